@@ -73,7 +73,7 @@ impl Network {
             }
             Step::Stranger(to, Blob(packet), padded) => {
                 let packet = [packet, &[0; 1200][..usize::from(padded) * 1200]].concat();
-                self.router(to).receive(now, address(HOSTS), None, &packet);
+                self.router(to).receive(now, now, address(HOSTS), None, &packet);
             }
             Step::Replay(which, from_elsewhere, edit) => {
                 let which = usize::from(which) % self.overheard.len().max(1);
@@ -84,7 +84,7 @@ impl Network {
                     edit.apply(&mut packet);
                 }
                 let from = address(if from_elsewhere { HOSTS } else { from });
-                self.router(to).receive(now, from, None, &packet);
+                self.router(to).receive(now, now, from, None, &packet);
             }
             Step::Restart(host) => *self.router(host) = boot(now, host % HOSTS),
         }
@@ -101,7 +101,7 @@ impl Network {
             while self.router(from).poll_incoming().is_some() {}
             while let Some((to, _, packet)) = self.router(from).poll_packet(now) {
                 if let Some(to) = (0..HOSTS).find(|&host| address(host) == to) {
-                    self.router(to).receive(now, address(from), None, &packet);
+                    self.router(to).receive(now, now, address(from), None, &packet);
                     self.overheard.push((from, to, packet.to_vec()));
                 }
             }

@@ -40,6 +40,11 @@ impl World {
         Duration::from_millis(self.round_ms.into())
     }
 
+    /// How often a busy peer asks to be woken. It sends next to nothing in between.
+    pub fn tick(&self) -> Duration {
+        crate::peer::tick_of(self.round())
+    }
+
     /// A hash of all the settings.
     pub fn id(&self) -> [u8; 32] {
         let settings = postcard::to_stdvec(self).expect("plain numbers always encode");

@@ -32,7 +32,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const REPORT_EVERY: Duration = Duration::from_secs(10);
-/// The core's shortest tick. Were it asleep for longer, a datagram would wake it.
+/// A busy core's tick. The driver lets the transport rest in between.
 const TICK: Duration = Duration::from_millis(6);
 
 #[tokio::main(flavor = "current_thread")]
@@ -103,6 +103,7 @@ impl Player {
             while let Some((time, input)) = tape.next_if(|&(time, _)| instant_of(time) <= now) {
                 self.give(time, input)?;
             }
+            self.transport.rest(true);
             while self.transport.poll(cx).is_ready() {}
             let log = self.log.poll(cx)?;
             if tape.peek().is_none() || until <= now {

@@ -26,7 +26,9 @@ use crate::{Options, PublishError, Stopped, lock};
 /// Leaving takes about five seconds. A peer that is cut off cannot finish, and gives up.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most inputs of one kind that are handled before the others get a turn.
-const INPUTS_PER_TURN: usize = 64;
+const INPUTS_PER_TURN: usize = 256;
+/// The runtime's timers fire up to this late, so a shorter tick is no time to rest for.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 type Reply = oneshot::Sender<Result<Receipt, PublishError>>;
 
@@ -63,6 +65,8 @@ pub(crate) struct Driver {
     alarm: Pin<Box<Sleep>>,
     /// When to give up on leaving gracefully.
     leave_by: Option<Instant>,
+    /// How often the core ticks when it is busy.
+    tick: Duration,
     publish_timeout: Duration,
     open_calls: HashMap<Ticket, Reply>,
     /// When each call times out, soonest first.
@@ -90,6 +94,7 @@ impl Driver {
             inputs,
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             leave_by: None,
+            tick: options.world.world.tick(),
             publish_timeout: options.publish_timeout,
             open_calls: HashMap::new(),
             expiries: VecDeque::new(),
@@ -125,16 +130,18 @@ impl Driver {
 
     /// Handles what is ready, and arranges to be woken for the rest.
     fn turn(&mut self, peer: &mut Peer, cx: &mut Context<'_>) -> Result<(), Stopped> {
+        // These come first, since they may have waited and the core's time never goes back.
+        self.take_datagrams(peer, cx)?;
         self.take_orders(peer, cx)?;
         self.take_disk_results(peer, cx)?;
         self.take_calls(peer, cx)?;
-        // What has arrived counts before any timeout does.
-        self.take_datagrams(peer, cx)?;
         if peer.poll_timeout() <= self.now() {
             peer.handle_timeout(self.now());
             self.carry_out(peer)?;
-            self.take_datagrams(peer, cx)?;
         }
+        let ticks_soon = peer.poll_timeout() <= self.now() + self.tick + TIMER_SLACK;
+        lock(&self.state.transport).rest(ticks_soon && self.tick > TIMER_SLACK);
+        self.take_datagrams(peer, cx)?;
         self.take_snapshot_reads(peer, cx);
         self.expire_calls();
         self.errands.review(peer);
@@ -150,6 +157,13 @@ impl Driver {
 
     fn now(&self) -> Time {
         self.state.now()
+    }
+
+    /// The time to give a datagram. A rest does not count as delay on the way, but a wait for the
+    /// processor does: the core should allow for that as it does for a slow network.
+    fn time_of(&self, arrived: Instant) -> Time {
+        let now = Instant::now();
+        self.state.timer.time_at(now - (now - arrived).min(self.tick + TIMER_SLACK))
     }
 
     fn take_orders(&mut self, peer: &mut Peer, cx: &mut Context<'_>) -> Result<(), Stopped> {
@@ -231,10 +245,10 @@ impl Driver {
         for _ in 0..INPUTS_PER_TURN {
             let Poll::Ready(incoming) = lock(&self.state.transport).poll(cx) else { return Ok(()) };
             match incoming {
-                Incoming::Datagram { from, bytes } => {
+                Incoming::Datagram { from, bytes, arrived } => {
                     self.hopes.clear();
                     self.standing.spoken_to();
-                    peer.handle_datagram(self.now(), from, &bytes);
+                    peer.handle_datagram(self.time_of(arrived), from, &bytes);
                 }
                 Incoming::Refused(by) => self.turned_down(peer, by)?,
                 Incoming::Barred(by, why) => self.standing.turned_away(by, why)?,

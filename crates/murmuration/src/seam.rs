@@ -40,6 +40,10 @@ pub trait Transport: Send {
     /// it is also the place to send what was held back.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Incoming>;
 
+    /// Says whether the node is sure to poll again at the next tick of a busy core. While it is,
+    /// nothing that can wait so long need wake it. A `poll` always follows.
+    fn rest(&mut self, _resting: bool) {}
+
     /// Totals since the start.
     fn stats(&self) -> WireStats;
 }
@@ -54,6 +58,8 @@ pub enum Incoming {
         from: PeerId,
         /// What it sent.
         bytes: Bytes,
+        /// When it reached this machine.
+        arrived: Instant,
     },
     /// A peer that we dialled turned down our invite.
     Refused(PeerId),

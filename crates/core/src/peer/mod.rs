@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub(crate) use self::tick::tick_of;
 use crate::admission::Admission;
 use crate::catchup::Catchup;
 use crate::clock::{Clock, Timer};

@@ -65,7 +65,11 @@ impl Times {
 }
 
 pub(super) fn tick_length(net: &Net) -> Duration {
-    (net.round / TICKS_PER_ROUND).max(Duration::from_millis(1))
+    tick_of(net.round)
+}
+
+pub(crate) fn tick_of(round: Duration) -> Duration {
+    (round / TICKS_PER_ROUND).max(Duration::from_millis(1))
 }
 
 impl Peer {

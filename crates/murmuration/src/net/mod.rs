@@ -8,7 +8,7 @@
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `router` | All of those together, without I/O |
-//! | `socket`, `whereabouts` | The socket and the timer, and what a restart remembers of them |
+//! | `socket`, `inbox`, `whereabouts` | The socket and the timer, when to read, and what a restart remembers |
 //!
 //! A peer behind NAT stays connected to two relays, learns its public address from them, and names
 //! one in its contact. Whoever dials it tries that address and the relay at once. Since both ends
@@ -19,6 +19,7 @@ mod connection;
 mod credentials;
 mod door;
 mod homes;
+mod inbox;
 mod links;
 mod quic;
 mod relay;

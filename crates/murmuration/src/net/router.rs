@@ -143,10 +143,11 @@ impl Router {
         }
     }
 
-    /// Takes a UDP packet that came to our address `local`.
+    /// Takes a UDP packet that `arrived` at our address `local`.
     pub fn receive(
         &mut self,
         now: Instant,
+        arrived: Instant,
         from: SocketAddr,
         local: Option<IpAddr>,
         packet: &[u8],
@@ -156,7 +157,7 @@ impl Router {
             match news {
                 News::Datagram { from: Far::Peer(from), bytes, .. } => {
                     self.first_heard.get_or_insert(now);
-                    self.incoming.push_back(Incoming::Datagram { from, bytes });
+                    self.incoming.push_back(Incoming::Datagram { from, bytes, arrived });
                 }
                 News::Datagram { from: Far::Relay(relay), bytes, .. } => {
                     self.hear_relay(now, relay, &bytes);
@@ -234,11 +235,6 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.next_ask <= now {
             self.ask_homes(now);
-            self.next_ask = now + ASK_EVERY;
-            self.homes.renew(now);
-            for home in self.homes.relays().collect::<Vec<_>>() {
-                self.tell_relay(now, home, Message::WhereAmI.encode());
-            }
         }
         self.links.handle_timeout(now);
     }

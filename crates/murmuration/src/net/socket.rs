@@ -1,7 +1,7 @@
 //! The UDP socket and the timer under the router.
 
-use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use murmuration_core::{Contact, PeerId};
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use quinn_udp::{Transmit, UdpSocketState};
 use tokio::time::Sleep;
 
+use super::inbox::Inbox;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
 use super::whereabouts::Whereabouts;
@@ -21,9 +20,6 @@ use crate::owner::SharedGate;
 use crate::seam::{Incoming, Transport};
 use crate::{Options, StartError, WireStats};
 
-/// One system call fills up to this many slots. The kernel may put a train of packets in each.
-const SLOTS: usize = if quinn_udp::BATCH_SIZE < 8 { quinn_udp::BATCH_SIZE } else { 8 };
-const SLOT_BYTES: usize = 64 << 10;
 /// A second of the reference workload, for when the machine is too busy to run us.
 const KERNEL_BUFFER_BYTES: usize = 1 << 20;
 const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(2);
@@ -34,7 +30,9 @@ pub(crate) struct Socket {
     bound: SocketAddr,
     router: Router,
     alarm: Pin<Box<Sleep>>,
-    slots: Vec<u8>,
+    inbox: Inbox,
+    /// A relay never rests, since what it carries for others goes on at once.
+    is_relay: bool,
     /// Present if the socket is bound to every interface, so that our address can change.
     roaming: Option<Roaming>,
     /// Where to keep our whereabouts, and what is kept there.
@@ -74,8 +72,7 @@ impl Socket {
         let remembered = memory.as_deref().and_then(Whereabouts::load);
         let old_port = remembered.filter(|_| options.listen.port() == 0).map(|last| last.port);
         let choices = old_port.map(|port| (options.listen.ip(), port).into()).into_iter();
-        let socket =
-            std::net::UdpSocket::bind(&choices.chain([options.listen]).collect::<Vec<_>>()[..])?;
+        let socket = UdpSocket::bind(&choices.chain([options.listen]).collect::<Vec<_>>()[..])?;
         let udp = UdpSocketState::new((&socket).into())?;
         // The system may allow less, which only makes loss likelier.
         let _ = udp.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
@@ -91,12 +88,13 @@ impl Socket {
         let own = options.advertise.or(found).unwrap_or(bound);
         let home = remembered.filter(|last| last.own == own).and_then(|last| last.home);
         let mut socket = Self {
-            socket: UdpSocket::from_std(socket)?,
+            inbox: Inbox::new(now, &socket)?,
+            is_relay: options.relay_bytes_per_s.is_some(),
+            socket,
             udp,
             bound,
             router: Router::new(now, options, secret, own, home),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            slots: vec![0; SLOTS * SLOT_BYTES],
             roaming,
             memory,
             remembered,
@@ -155,27 +153,15 @@ impl Socket {
 
     /// Reads one batch of packets.
     fn receive(&mut self, now: Instant) {
-        let mut metas = [RecvMeta::default(); SLOTS];
-        let mut filled = 0;
-        let mut slots = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
-        let mut slots: [_; SLOTS] =
-            std::array::from_fn(|_| slots.next().expect("there are enough"));
-        let _ = self.socket.try_io(Interest::READABLE, || {
-            filled = self.udp.recv((&self.socket).into(), &mut slots, &mut metas)?;
-            // A short batch has emptied the queue, and saying so saves a system call.
-            if filled < SLOTS { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
-        for (meta, slot) in metas.iter().zip(&slots).take(filled) {
+        self.inbox.read(&self.socket, &self.udp, |arrived, meta, packet| {
             let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
             // Answers must come from the address that was dialled, if we have several.
             let local = meta.dst_ip.filter(|_| self.bound.ip().is_unspecified());
-            for packet in slot[..meta.len].chunks(meta.stride.max(1)) {
-                self.received.count(from, packet);
-                if packet.len() <= RELAY_PACKET_BYTES.into() {
-                    self.router.receive(now, from, local, packet);
-                }
+            self.received.count(from, packet);
+            if packet.len() <= RELAY_PACKET_BYTES.into() {
+                self.router.receive(now, arrived, from, local, packet);
             }
-        }
+        });
     }
 
     fn handle_timeout(&mut self, now: Instant) {
@@ -210,14 +196,14 @@ impl Transport for Socket {
             return Poll::Ready(incoming);
         }
         self.flush(now);
-        if self.socket.poll_recv_ready(cx).is_ready() {
+        if self.inbox.is_ready(now, cx) {
             self.receive(now);
             if let Some(incoming) = self.router.poll_incoming() {
                 return Poll::Ready(incoming);
             }
             self.flush(now);
             // Yielding between batches keeps a flood of junk from starving the rest of the peer.
-            if self.socket.poll_recv_ready(cx).is_ready() {
+            if self.inbox.is_ready(now, cx) {
                 cx.waker().wake_by_ref();
             }
         }
@@ -229,6 +215,10 @@ impl Transport for Socket {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn rest(&mut self, resting: bool) {
+        self.inbox.rest(&self.socket, resting && !self.is_relay);
     }
 
     fn stats(&self) -> WireStats {
@@ -274,7 +264,7 @@ impl Roaming {
             [[0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into(), [192, 0, 2, 1].into()];
         let internet = internet.map(|ip| SocketAddr::new(ip, 9));
         self.contact.into_iter().chain(internet).chain(self.member).find_map(|toward| {
-            let probe = std::net::UdpSocket::bind((self.bound.ip(), 0)).ok()?;
+            let probe = UdpSocket::bind((self.bound.ip(), 0)).ok()?;
             probe.connect(toward).ok()?;
             Some((probe.local_addr().ok()?.ip().to_canonical(), self.bound.port()).into())
         })

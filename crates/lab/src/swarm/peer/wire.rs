@@ -1,8 +1,11 @@
 //! The scenario's network, between a peer and its real transport.
 //!
-//! A sender holds each datagram for as long as the [`Link`] says that it travels, and then gives it
-//! to the real socket. So QUIC below sees no delay or loss: its acknowledgements and handshakes are
-//! real and are counted, but are not delayed, and do not use up a capped uplink.
+//! A sender holds each datagram for nearly as long as the [`Link`] says that it travels, and then
+//! gives it to the real socket. So QUIC below sees no delay or loss: its acknowledgements and
+//! handshakes are real and are counted, but are not delayed, and do not use up a capped uplink.
+//!
+//! One more byte on each datagram tells the receiver how much of the way is left. That keeps the
+//! delays exact although neither end wakes between its ticks, just as a player's peer does not.
 
 use std::collections::{BTreeMap, HashMap};
 use std::pin::Pin;
@@ -25,8 +28,10 @@ use crate::swarm::orders::{Setup, Surroundings};
 /// The transport closes a connection after this much silence, and must then dial again.
 const IDLE_US: Micros = 10_000_000;
 
-/// The runtime's timers fire on the next whole millisecond. Aiming early makes that no bias.
-const EARLY_US: Micros = 500;
+/// A datagram may go this long before it is due, which is more than a tick of the reference world.
+const LEAD_US: Micros = 12_000;
+/// The unit of the byte that says how early it went.
+const LEAD_UNIT_US: Micros = 50;
 
 /// Wraps a peer's real transport.
 pub struct FaultyWire {
@@ -36,9 +41,14 @@ pub struct FaultyWire {
     site: Site,
     link: Link,
     remotes: HashMap<PeerId, Remote>,
-    /// By when they are due, and then in the order that they came.
-    held: BTreeMap<(Micros, u64), Held>,
-    serial: u64,
+    outgoing: Held<(PeerId, Option<Contact>, Bytes)>,
+    /// On the last of the way, and then in the downlink's queue.
+    arriving: Held<(PeerId, Bytes)>,
+    queued: Held<Incoming>,
+    /// When the downlink was last brought up to date.
+    read_until: Micros,
+    /// Whether the node will poll again before anything that is held here is overdue.
+    resting: bool,
     origin: Instant,
     alarm: Pin<Box<Sleep>>,
     tally: Arc<Tally>,
@@ -51,9 +61,27 @@ struct Remote {
     connected: std::ops::Range<Micros>,
 }
 
-enum Held {
-    Outgoing(PeerId, Option<Contact>, Bytes),
-    Incoming(Incoming),
+/// Things by when they are due, and then in the order that they came.
+struct Held<T>(BTreeMap<(Micros, u64), T>, u64);
+
+impl<T> Held<T> {
+    fn new() -> Self {
+        Self(BTreeMap::new(), 0)
+    }
+
+    fn hold(&mut self, until: Micros, thing: T) {
+        self.1 += 1;
+        self.0.insert((until, self.1), thing);
+    }
+
+    fn next_due(&self) -> Option<Micros> {
+        self.0.keys().next().map(|&(due, _)| due)
+    }
+
+    fn release(&mut self, now: Micros) -> Option<(Micros, T)> {
+        let first = self.0.first_entry().filter(|first| first.key().0 <= now)?;
+        Some((first.key().0, first.remove()))
+    }
 }
 
 impl FaultyWire {
@@ -73,8 +101,11 @@ impl FaultyWire {
             site,
             link: Link::new(site, setup.surroundings.line, setup.seed),
             remotes: (0..).zip(&setup.everyone).map(remote).collect(),
-            held: BTreeMap::new(),
-            serial: 0,
+            outgoing: Held::new(),
+            arriving: Held::new(),
+            queued: Held::new(),
+            read_until: 0,
+            resting: false,
             origin,
             alarm: Box::pin(sleep_until(origin)),
             tally,
@@ -90,33 +121,42 @@ impl FaultyWire {
         now
     }
 
-    fn hold(&mut self, until: Micros, datagram: Held) {
-        self.serial += 1;
-        self.held.insert((until.saturating_sub(EARLY_US), self.serial), datagram);
+    fn instant(&self, time: Micros) -> std::time::Instant {
+        self.origin.into_std() + Duration::from_micros(time)
     }
 
-    /// Sends what is due, up to the first incoming datagram that is.
-    fn release(&mut self, now: Micros) -> Option<Incoming> {
-        while let Some(due) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-            match due.remove() {
-                Held::Outgoing(to, route, datagram) => self.inner.send(to, route, datagram),
-                Held::Incoming(incoming) => return Some(incoming),
+    /// Sends what is nearly due, and takes all that the socket has.
+    fn exchange(&mut self, cx: &mut Context<'_>) {
+        let now = self.now();
+        while let Some((due, (to, route, datagram))) = self.outgoing.release(now + LEAD_US) {
+            let lead = (due.saturating_sub(now) / LEAD_UNIT_US) as u8;
+            self.inner.send(to, route, [&datagram[..], &[lead]].concat().into());
+        }
+        while let Poll::Ready(incoming) = self.inner.poll(cx) {
+            let Incoming::Datagram { from, mut bytes, arrived } = incoming else {
+                self.queued.hold(now, incoming);
+                continue;
+            };
+            let lead = Micros::from(*bytes.last().expect("every sender has this wire"));
+            bytes.truncate(bytes.len() - 1);
+            let arrived = (arrived - self.origin.into_std()).as_micros() as Micros;
+            self.arriving.hold(arrived + lead * LEAD_UNIT_US, (from, bytes));
+        }
+    }
+
+    /// Puts what has arrived through the downlink, and takes the first thing that has left it.
+    fn receive(&mut self) -> Option<Incoming> {
+        let now = self.now();
+        while let Some((due, (from, bytes))) = self.arriving.release(now) {
+            if let Some(remote) = self.remotes.get_mut(&from) {
+                remote.connected = 0..now + IDLE_US;
+            }
+            if let Some(at) = self.link.receive(due, bytes.len() + DATAGRAM_OVERHEAD_BYTES) {
+                self.queued.hold(at, Incoming::Datagram { from, bytes, arrived: self.instant(at) });
             }
         }
-        None
-    }
-
-    /// Puts what the socket received through the downlink.
-    fn receive(&mut self, now: Micros, incoming: Incoming) {
-        let Incoming::Datagram { from, bytes } = &incoming else {
-            return self.hold(now, Held::Incoming(incoming));
-        };
-        if let Some(remote) = self.remotes.get_mut(from) {
-            remote.connected = 0..now + IDLE_US;
-        }
-        if let Some(at) = self.link.receive(now, bytes.len() + DATAGRAM_OVERHEAD_BYTES) {
-            self.hold(at, Held::Incoming(incoming));
-        }
+        self.read_until = now;
+        self.queued.release(now).map(|(_, incoming)| incoming)
     }
 }
 
@@ -137,27 +177,35 @@ impl Transport for FaultyWire {
             return;
         }
         for at in fate.arrivals() {
-            self.hold(at + handshake_us, Held::Outgoing(to, route, datagram.clone()));
+            self.outgoing.hold(at + handshake_us, (to, route, datagram.clone()));
         }
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Incoming> {
         loop {
-            let now = self.now();
-            if let Some(incoming) = self.release(now) {
+            if let Some((_, incoming)) = self.queued.release(self.read_until) {
                 return Poll::Ready(incoming);
             }
-            if let Poll::Ready(incoming) = self.inner.poll(cx) {
-                self.receive(now, incoming);
-                continue;
+            self.exchange(cx);
+            if let Some(incoming) = self.receive() {
+                return Poll::Ready(incoming);
             }
-            let Some(&(due, _)) = self.held.keys().next() else { return Poll::Pending };
-            let deadline = self.origin + Duration::from_micros(due);
+            let send_by = self.outgoing.next_due().map(|due| due.saturating_sub(LEAD_US / 4));
+            let next = [send_by, self.arriving.next_due(), self.queued.next_due()];
+            let Some(due) = next.into_iter().flatten().min().filter(|_| !self.resting) else {
+                return Poll::Pending;
+            };
+            let deadline = self.instant(due).into();
             if self.alarm.deadline() != deadline {
                 self.alarm.as_mut().reset(deadline);
             }
             std::task::ready!(self.alarm.as_mut().poll(cx));
         }
+    }
+
+    fn rest(&mut self, resting: bool) {
+        self.resting = resting;
+        self.inner.rest(resting);
     }
 
     fn stats(&self) -> WireStats {

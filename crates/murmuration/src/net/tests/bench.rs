@@ -152,7 +152,7 @@ impl Internet {
             Site::Nat | Site::RandomNat => host.mappings.get(&from) == Some(&to.port()),
         };
         if let Some(host) = self.hosts.iter_mut().find(reached) {
-            host.router.receive(now, from, None, packet);
+            host.router.receive(now, now, from, None, packet);
         }
     }
 
@@ -164,7 +164,7 @@ impl Internet {
         }
         while let Some(incoming) = host.router.poll_incoming() {
             match incoming {
-                Incoming::Datagram { from, bytes } => host.received.push((from, bytes)),
+                Incoming::Datagram { from, bytes, .. } => host.received.push((from, bytes)),
                 Incoming::Refused(by) => drop(host.refused_by.insert(by)),
                 Incoming::Barred(_, why) => host.barred = Some(why),
                 Incoming::Moved { .. } => {}
