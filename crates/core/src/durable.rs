@@ -72,6 +72,12 @@ impl Checkpoint {
         moved
     }
 
+    /// The part that is still read once a later checkpoint follows it.
+    #[cfg(feature = "lab")]
+    pub fn superseded(&self) -> Self {
+        Self { ledger: self.ledger.clone(), notes: Vec::new(), keys: Vec::new(), lost: self.lost }
+    }
+
     /// The last round before it.
     pub fn round(&self) -> Round {
         self.ledger.head

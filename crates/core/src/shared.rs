@@ -1,11 +1,12 @@
 //! A memo of pure results, which simulated peers share to save time and memory.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 
+use crate::codec::pack;
 use crate::ledger::Ledger;
 use crate::parcel::{Hash, Parcel, Set};
 use crate::{Block, PeerId, Round};
@@ -14,6 +15,8 @@ use crate::{Block, PeerId, Round};
 const GENERATION: usize = 1 << 14;
 /// How many applied rounds it holds. Each may keep a roster alive.
 const APPLIED_ROUNDS: usize = 128;
+/// How many packed checkpoints it holds.
+const PACKED_LEDGERS: usize = 64;
 
 /// A memo of pure results. It never changes what a peer does, only how fast.
 ///
@@ -25,7 +28,13 @@ pub struct Shared {
     nearby: Option<Arc<Mutex<Verified>>>,
     verified: Arc<Mutex<Verified>>,
     applied: Arc<Mutex<BTreeMap<Application, Applied>>>,
+    /// What the peers' logs hold: blocks by their chain, and checkpoints' ledgers by their hash.
+    blocks: Originals<Block>,
+    ledgers: Originals<Ledger>,
+    packed: Arc<Mutex<VecDeque<(Hash, Bytes)>>>,
 }
+
+type Originals<T> = Arc<Mutex<BTreeMap<Hash, Weak<T>>>>;
 
 /// A ledger, by its head and base, and the set applied to it.
 type Application = (Round, Hash, Hash);
@@ -53,6 +62,16 @@ impl Verified {
 
 fn lock<T>(memo: &Mutex<T>) -> MutexGuard<'_, T> {
     memo.lock().expect("no holder of the memo panics")
+}
+
+/// The first value of this name that anyone still holds.
+fn original<T>(originals: &Originals<T>, name: Hash, value: Arc<T>) -> Arc<T> {
+    let mut originals = lock(originals);
+    let first = originals.entry(name).or_default();
+    first.upgrade().unwrap_or_else(|| {
+        *first = Arc::downgrade(&value);
+        value
+    })
 }
 
 impl Shared {
@@ -106,9 +125,29 @@ impl Shared {
         let (next, block) = cell.get_or_init(|| {
             let mut next = Ledger::clone(ledger);
             let block = next.apply(set);
-            (Arc::new(next), Arc::new(block))
+            (Arc::new(next), original(&self.blocks, block.chain, Arc::new(block)))
         });
         *ledger = next.clone();
         block.clone()
+    }
+
+    /// The ledger of a checkpoint, for the log. A peer that has caught up has a copy of its own.
+    pub(crate) fn checkpoint(&self, ledger: Arc<Ledger>) -> Arc<Ledger> {
+        if self.remembers() { original(&self.ledgers, ledger.base, ledger) } else { ledger }
+    }
+
+    /// The ledger of a checkpoint, as it is served.
+    pub(crate) fn pack(&self, ledger: &Ledger) -> Bytes {
+        if !self.remembers() {
+            return pack(ledger).into();
+        }
+        let mut packed = lock(&self.packed);
+        if let Some((_, bytes)) = packed.iter().find(|(hash, _)| *hash == ledger.base) {
+            return bytes.clone();
+        }
+        let bytes = Bytes::from(pack(ledger));
+        packed.push_front((ledger.base, bytes.clone()));
+        packed.truncate(PACKED_LEDGERS);
+        bytes
     }
 }

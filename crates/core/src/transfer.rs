@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::codec::{pack, prefix};
 use crate::net::Net;
 use crate::wire::{Chunk, Message, Object};
-use crate::{Contact, Manifest, Output, PeerId, Read, Record, Round, Ticket, Time};
+use crate::{Contact, Manifest, Output, PeerId, Read, Record, Round, Shared, Ticket, Time};
 
 const CHUNK_BYTES: usize = 1100;
 /// Bounds what a server can make a receiver hold: a checkpoint of half a million members.
@@ -251,16 +251,18 @@ impl Server {
     }
 
     /// Takes the answer to a read.
-    pub fn read(&mut self, ticket: Ticket, records: &[Record]) {
+    pub fn read(&mut self, shared: &Shared, ticket: Ticket, records: &[Record]) {
         let Some(served) = self.objects.iter().find(|served| served.ticket == ticket) else {
             return;
         };
         let bytes = match (served.object, records) {
-            (Object::Checkpoint(_), [Record::Checkpoint(checkpoint)]) => pack(&checkpoint.ledger),
-            (Object::Sets(from, _), [_, ..]) => pack_sets(from, records),
-            _ => Vec::new(),
+            (Object::Checkpoint(_), [Record::Checkpoint(checkpoint)]) => {
+                shared.pack(&checkpoint.ledger)
+            }
+            (Object::Sets(from, _), [_, ..]) => pack_sets(from, records).into(),
+            _ => Bytes::new(),
         };
-        self.fill(ticket, bytes.into());
+        self.fill(ticket, bytes);
     }
 
     /// Takes the bytes of the object that was read under this ticket.

@@ -130,7 +130,7 @@ impl Peer {
         let keys = self.publisher.keys.open.values().copied().map(Memo::Key);
         let notes = notes.chain(self.fence.note()).chain(keys).collect();
         let checkpoint = Checkpoint {
-            ledger: replica.ledger.clone(),
+            ledger: self.shared.checkpoint(replica.ledger.clone()),
             notes,
             keys: self.publisher.keys.saved(),
             lost,

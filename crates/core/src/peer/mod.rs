@@ -260,7 +260,7 @@ impl Peer {
     /// Answers an [`Output::Read`]. `records` is empty if the log does not retain them.
     pub fn handle_read(&mut self, now: Time, ticket: Ticket, records: Vec<Record>) {
         self.wake(now);
-        self.server.read(ticket, &records);
+        self.server.read(&self.shared, ticket, &records);
         self.answer_old_mark(ticket, &records);
         self.tick_soon();
     }
@@ -283,7 +283,12 @@ impl Peer {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.net.outputs.pop_front()
+        let output = self.net.outputs.pop_front();
+        if output.is_none() {
+            // This rewinds the ring, which would otherwise wander through cold memory.
+            self.net.outputs.clear();
+        }
+        output
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout).

@@ -1,6 +1,7 @@
 //! A log in memory that syncs, loses and forgets records as one on a disk does.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use murmuration_core::{LogIndex, Read, Record};
 use rand::{Rng, SeedableRng};
@@ -150,6 +151,10 @@ impl Disk {
 /// Drops what a new checkpoint makes needless: all notes, and all but the newest blocks.
 fn trim(durable: &mut Vec<(Micros, Record)>, retained_blocks: usize) {
     durable.retain(|(_, record)| !matches!(record, Record::Note(_)));
+    if let Some((_, Record::Checkpoint(last))) = durable.iter_mut().rfind(|it| is_checkpoint(&it.1))
+    {
+        *last = Arc::new(last.superseded());
+    }
     let blocks = (0..durable.len()).filter(|&index| matches!(durable[index].1, Record::Block(_)));
     if let Some(last_dropped) = blocks.rev().nth(retained_blocks) {
         durable.drain(..=last_dropped);

@@ -7,7 +7,6 @@ use rayon::prelude::*;
 
 use super::Options;
 use super::host::{Host, Order};
-use super::mail::Bag;
 use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
@@ -27,8 +26,6 @@ const STAGGER_US: Micros = 100_000;
 pub struct Simulation<'a> {
     stage: Stage<'a>,
     shards: Vec<Shard>,
-    /// What each shard sent to each shard in the last window.
-    sent: Vec<Vec<Bag>>,
     pool: Option<rayon::ThreadPool>,
     steps: Peekable<std::slice::Iter<'a, Step>>,
     calls: Peekable<Box<dyn Iterator<Item = Call> + 'a>>,
@@ -58,7 +55,6 @@ impl<'a> Simulation<'a> {
         let calls: Box<dyn Iterator<Item = Call>> = Box::new(schedule.calls());
         Self {
             shards: dealt.into_iter().map(shard).collect(),
-            sent: (0..count).map(|_| (0..count).map(|_| Bag::default()).collect()).collect(),
             stage,
             pool,
             steps: schedule.steps.iter().peekable(),
@@ -87,22 +83,22 @@ impl<'a> Simulation<'a> {
     pub fn advance(&mut self) -> Vec<Observation> {
         let until = self.now + self.stage.window_us;
         self.hand_out_orders(until);
-        let (stage, sent) = (&self.stage, &self.sent);
-        let cuts = stage.cuts_during(self.now..until);
-        let work = |(index, shard): (usize, &mut Shard)| {
-            shard.collect(sent.iter().map(|bags| &bags[index]));
-            shard.run(until, stage, &cuts);
-        };
+        let cuts = self.stage.cuts_during(self.now..until);
+        let work = |shard: &mut Shard| shard.run(until, &self.stage, &cuts);
         match &self.pool {
-            Some(pool) => pool
-                .install(|| self.shards.par_iter_mut().with_max_len(1).enumerate().for_each(work)),
-            None => self.shards.iter_mut().enumerate().for_each(work),
+            Some(pool) => {
+                pool.install(|| self.shards.par_iter_mut().with_max_len(1).for_each(work))
+            }
+            None => self.shards.iter_mut().for_each(work),
         }
         self.now = until;
         let mut observations = Vec::new();
-        for (shard, sent) in self.shards.iter_mut().zip(&mut self.sent) {
-            std::mem::swap(&mut shard.outbox, sent);
-            observations.append(&mut shard.observations);
+        for from in 0..self.shards.len() {
+            for to in 0..self.shards.len() {
+                let bag = std::mem::take(&mut self.shards[from].outbox[to]);
+                self.shards[to].inbox.push(bag);
+            }
+            observations.append(&mut self.shards[from].observations);
         }
         observations.sort_by_key(|observation| (observation.at, observation.peer));
         observations

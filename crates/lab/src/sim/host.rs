@@ -12,7 +12,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::disk::Disk;
 use super::game::Game;
-use super::mail::Packet;
+use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
 use super::snapshots::Shelf;
 use super::stage::{Outside, Stage, entropy};
@@ -128,7 +128,7 @@ impl Host {
     }
 
     /// Lives through one window, in which these packets arrive. A panic ends only this process.
-    pub fn run(&mut self, until: Micros, packets: &[Packet], bytes: &[u8], outside: &mut Outside) {
+    pub fn run(&mut self, until: Micros, packets: &[Packet], bytes: &Pages, outside: &mut Outside) {
         let ran = catch_unwind(AssertUnwindSafe(|| {
             for packet in packets {
                 self.work_before(packet.at, outside);

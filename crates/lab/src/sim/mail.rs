@@ -1,12 +1,15 @@
 //! Packets in flight.
 //!
-//! A packet's bytes are copied into a buffer that its holder owns and reuses, so that no thread
-//! frees what another allocated.
+//! A packet's bytes are copied into pages, which are freed whole. So memory follows what is in
+//! flight now, not the most that ever was, and a peer's own small buffers stay in one core's cache.
 
 use std::collections::VecDeque;
 
 use crate::schedule::Micros;
 use crate::schedule::PeerIx;
+
+/// A page holds many datagrams, and little is wasted on a bag that has few.
+const PAGE_BYTES: usize = 16 << 10;
 
 /// What a packet is for. See [`super::transport`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,14 +55,26 @@ pub struct Packet {
     /// Whether it has been through the receiver's downlink queue.
     pub queued: bool,
     /// Where its datagram is in the [`Bag`] that holds it.
-    pub span: (u32, u32),
+    pub span: Span,
 }
+
+/// A datagram's place in some [`Pages`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Span {
+    page: u32,
+    start: u16,
+    end: u16,
+}
+
+/// The bytes of some datagrams.
+#[derive(Default)]
+pub struct Pages(Vec<Vec<u8>>);
 
 /// Some packets and their datagrams.
 #[derive(Default)]
 pub struct Bag {
     pub packets: Vec<Packet>,
-    pub bytes: Vec<u8>,
+    pub bytes: Pages,
 }
 
 /// The packets bound for one shard, by the window in which they arrive.
@@ -72,8 +87,9 @@ pub struct Calendar {
 
 impl Packet {
     /// Its datagram, given the bytes of its bag.
-    pub fn datagram<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
-        &bytes[self.span.0 as usize..self.span.1 as usize]
+    pub fn datagram<'a>(&self, bytes: &'a Pages) -> &'a [u8] {
+        let Span { page, start, end } = self.span;
+        &bytes.0[page as usize][start.into()..end.into()]
     }
 
     /// An order that does not depend on how peers are dealt to shards.
@@ -82,17 +98,21 @@ impl Packet {
     }
 }
 
+impl Pages {
+    fn push(&mut self, datagram: &[u8]) -> Span {
+        if self.0.last().is_none_or(|page| page.len() + datagram.len() > PAGE_BYTES) {
+            self.0.push(Vec::with_capacity(PAGE_BYTES));
+        }
+        let page = self.0.len() - 1;
+        let start = self.0[page].len();
+        self.0[page].extend_from_slice(datagram);
+        Span { page: page as u32, start: start as u16, end: (start + datagram.len()) as u16 }
+    }
+}
+
 impl Bag {
     pub fn push(&mut self, packet: Packet, datagram: &[u8]) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(datagram);
-        let end = u32::try_from(self.bytes.len()).expect("a window's traffic is under 4 GiB");
-        self.packets.push(Packet { span: (start as u32, end), ..packet });
-    }
-
-    pub fn clear(&mut self) {
-        self.packets.clear();
-        self.bytes.clear();
+        self.packets.push(Packet { span: self.bytes.push(datagram), ..packet });
     }
 }
 
@@ -116,11 +136,5 @@ impl Calendar {
         let mut bag = self.bags.pop_front().unwrap_or_default();
         bag.packets.sort_unstable_by_key(Packet::order);
         bag
-    }
-
-    /// Takes a bag back for reuse.
-    pub fn recycle(&mut self, mut bag: Bag) {
-        bag.clear();
-        self.bags.push_back(bag);
     }
 }

@@ -13,6 +13,8 @@ pub struct Shard {
     pub hosts: Vec<Host>,
     /// What it sends in this window, in one bag for each shard.
     pub outbox: Vec<Bag>,
+    /// What each shard sent to it in the last window.
+    pub inbox: Vec<Bag>,
     pub observations: Vec<Observation>,
     calendar: Calendar,
     shared: Shared,
@@ -24,6 +26,7 @@ impl Shard {
         Self {
             hosts,
             outbox,
+            inbox: Vec::new(),
             observations: Vec::new(),
             calendar: Calendar::new(stage.window_us),
             shared,
@@ -31,8 +34,8 @@ impl Shard {
     }
 
     /// Files what all shards sent to this one in the last window.
-    pub fn collect<'a>(&mut self, inbox: impl Iterator<Item = &'a Bag>) {
-        for bag in inbox {
+    fn collect(&mut self) {
+        for bag in self.inbox.drain(..) {
             for packet in &bag.packets {
                 self.calendar.file(*packet, packet.datagram(&bag.bytes));
             }
@@ -41,7 +44,7 @@ impl Shard {
 
     /// Takes each machine in turn through the whole window, while its state is in the cache.
     pub fn run(&mut self, until: Micros, stage: &Stage, cuts: &[&Cut]) {
-        self.outbox.iter_mut().for_each(Bag::clear);
+        self.collect();
         let mut bag = self.calendar.turn();
         self.pass_downlinks(until, &mut bag);
         let shards = self.outbox.len();
@@ -55,7 +58,6 @@ impl Shard {
             (packets, rest) = rest.split_at(count);
             host.run(until, packets, &bag.bytes, &mut outside);
         }
-        self.calendar.recycle(bag);
     }
 
     /// Drops or delays packets at their receivers' downlinks, some into a later window.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use murmuration_core::{Contact, PeerId};
 use rustc_hash::FxHashMap;
 
-use super::mail::{Endpoint, Kind, Packet};
+use super::mail::{Endpoint, Kind, Packet, Span};
 use super::stage::Outside;
 use crate::link::{Fate, Link};
 use crate::schedule::Micros;
@@ -341,7 +341,7 @@ impl Wire {
         }
         self.serial = self.serial.wrapping_add(1);
         let Self { me: from, serial, .. } = *self;
-        let (wire_bytes, queued, span) = (wire_bytes as u16, false, (0, 0));
+        let (wire_bytes, queued, span) = (wire_bytes as u16, false, Span::default());
         let packet = Packet { at: 0, from, to, serial, wire_bytes, kind, queued, span };
         outside.post(now, packet, datagram, fate);
     }
