@@ -188,7 +188,9 @@ impl Net {
         frame: fn(Round, Vec<Name>) -> Frame<'static>,
     ) {
         let mut names = std::mem::take(list(&mut self[id]));
-        names.sort_unstable();
+        names.sort_unstable_by_key(|&(round, Name { slot, index })| {
+            u128::from(round.0) << 64 | u128::from(slot.0) << 8 | u128::from(index)
+        });
         for part in names.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(NAMES_PER_FRAME)) {
             self.post(id, &frame(part[0].0, part.iter().map(|&(_, name)| name).collect()));
         }
@@ -221,7 +223,9 @@ impl Net {
         self.uplink.charge(self.now, PACKET_OVERHEAD_BYTES);
         self.counters.datagrams_sent += 1;
         self.counters.bytes_sent += datagram.len() as u64;
-        self.outputs.push_back(Output::Send { to, route, datagram: datagram.into() });
+        // With no spare capacity, `Bytes` needs no allocation of its own.
+        let datagram = datagram.into_boxed_slice().into();
+        self.outputs.push_back(Output::Send { to, route, datagram });
     }
 }
 

@@ -248,7 +248,8 @@ impl Open {
             (self.favourite, self.waiting_since) = (None, None);
             return;
         }
-        let holds: Vec<Digest> = seats.iter().filter_map(|seat| seat.ballot.hold).collect();
+        let mut holds = Vec::with_capacity(seats.len());
+        holds.extend(seats.iter().filter_map(|seat| seat.ballot.hold));
         let popular = plurality(&holds).filter(|&(backers, _)| 8 * backers > 3 * seats.len());
         self.favourite = popular.map(|(_, digest)| digest);
 
@@ -395,6 +396,9 @@ pub(crate) fn plurality<T: Copy + Ord>(values: &[T]) -> Option<(usize, T)> {
     for (index, &value) in values.iter().enumerate() {
         if best.is_none_or(|(_, leader)| leader != value) {
             best = best.max(Some((values[index..].iter().filter(|&&v| v == value).count(), value)));
+        }
+        if best.is_some_and(|(count, _)| 2 * count > values.len()) {
+            break;
         }
     }
     best

@@ -202,7 +202,8 @@ impl Voter {
             Ok(stance) => *mine.ready.insert(stance),
             Err(verdict) => return verdict,
         };
-        mine.sure |= tally.agreed(hold, |b| b.large_quorum).map(Stance::For) == Some(ready_for);
+        mine.sure =
+            mine.sure || tally.agreed(hold, |b| b.large_quorum).map(Stance::For) == Some(ready_for);
         match mine.commit.map_or_else(|| tally.step(ready, impatient), Ok) {
             Ok(stance) => mine.commit = Some(stance),
             Err(verdict) => return verdict,
@@ -230,10 +231,10 @@ impl Voter {
         let overrule = bench.overrule?;
         let last_change = self.earlier.iter().rposition(|ballot| ballot.hold != Some(held));
         let since = &self.earlier[last_change.unwrap_or(0)..];
-        let seats = tally.jury.iter().take(bench.seats);
+        let seats = tally.seats(bench).iter();
         let against = seats.filter(|seat| seat.ballot.hold.is_some_and(|set| set != held)).count();
         let locked = since.iter().any(|ballot| backed(ballot) == Some(held));
-        let overruled = tally.count(backing, bench).reaching(overrule);
+        let overruled = tally.reaching(backing, bench, overrule);
         overruled.or((locked && against < bench.quorum).then_some(held))
     }
 }
@@ -277,59 +278,61 @@ struct Tally<'a, B> {
     benches: B,
 }
 
-/// One step's votes on one bench.
-#[derive(Default)]
-struct Count {
-    heard: usize,
-    expected: usize,
-    /// The set with the most votes, and their number.
-    leader: Option<(usize, Digest)>,
-}
-
-impl Count {
-    fn reaching(&self, votes: usize) -> Option<Digest> {
-        self.leader.filter(|&(count, _)| count >= votes).map(|(_, set)| set)
-    }
-}
-
 impl<B: Iterator<Item = Bench> + Clone> Tally<'_, B> {
-    fn count(&self, step: impl Step, bench: Bench) -> Count {
-        let seats = &self.jury[..bench.seats.min(self.jury.len())];
-        let mut count = Count::default();
+    fn seats(&self, bench: Bench) -> &[Seat] {
+        &self.jury[..bench.seats.min(self.jury.len())]
+    }
+
+    fn heard(&self, step: impl Step, bench: Bench) -> usize {
+        self.seats(bench).iter().filter(|seat| step(&seat.ballot).is_some()).count()
+    }
+
+    /// The set with the most of the votes that were `heard`, and their number.
+    fn leader(&self, step: impl Step, bench: Bench, heard: usize) -> Option<(usize, Digest)> {
+        let (seats, mut leader) = (self.seats(bench), None);
         for (index, seat) in seats.iter().enumerate() {
-            let vote = step(&seat.ballot);
-            count.heard += usize::from(vote.is_some());
-            count.expected += usize::from(vote.is_none() && seat.expected);
-            if let Some(Stance::For(set)) = vote
-                && count.leader.is_none_or(|(_, leader)| leader != set)
+            if let vote @ Some(Stance::For(set)) = step(&seat.ballot)
+                && leader.is_none_or(|(_, leader)| leader != set)
             {
                 let votes = seats[index..].iter().filter(|s| step(&s.ballot) == vote).count();
-                count.leader = count.leader.max(Some((votes, set)));
+                leader = leader.max(Some((votes, set)));
+                if 2 * votes > heard {
+                    break;
+                }
             }
         }
-        count
+        leader
     }
 
-    fn agreed(&self, step: impl Step, votes: fn(&Bench) -> usize) -> Option<Digest> {
-        self.benches.clone().find_map(|bench| self.count(step, bench).reaching(votes(&bench)))
+    /// The leading set, if it has this many `votes`.
+    fn reaching(&self, step: impl Step, bench: Bench, votes: usize) -> Option<Digest> {
+        let heard = Some(self.heard(step, bench)).filter(|&heard| heard >= votes)?;
+        let (count, set) = self.leader(step, bench, heard)?;
+        (count >= votes).then_some(set)
+    }
+
+    fn agreed(&self, step: impl Step, votes: impl Fn(&Bench) -> usize) -> Option<Digest> {
+        self.benches.clone().find_map(|bench| self.reaching(step, bench, votes(&bench)))
     }
 
     /// The outcome of a step, or why there is none yet.
     fn step(&self, step: impl Step, impatient: bool) -> Result<Stance, Verdict> {
-        let (mut heard, mut open) = (false, false);
-        for bench in self.benches.clone() {
-            let count = self.count(step, bench);
-            if let Some(set) = count.reaching(bench.quorum) {
-                return Ok(Stance::For(set));
-            }
-            heard |= count.heard >= bench.quorum;
-            open |= count.leader.map_or(0, |(votes, _)| votes) + count.expected >= bench.quorum;
+        if let Some(set) = self.agreed(step, |b| b.quorum) {
+            return Ok(Stance::For(set));
         }
-        match (heard, open && !impatient) {
-            (false, _) => Err(Verdict::Wait),
-            (true, true) => Err(Verdict::Divided),
-            (true, false) => Ok(Stance::Unsure),
+        if self.benches.clone().all(|bench| self.heard(step, bench) < bench.quorum) {
+            return Err(Verdict::Wait);
         }
+        let is_open = |bench| {
+            let expected = |seat: &&Seat| seat.expected && step(&seat.ballot).is_none();
+            let leader = self.leader(step, bench, self.heard(step, bench));
+            leader.map_or(0, |(votes, _)| votes) + self.seats(bench).iter().filter(expected).count()
+                >= bench.quorum
+        };
+        if !impatient && self.benches.clone().any(is_open) {
+            return Err(Verdict::Divided);
+        }
+        Ok(Stance::Unsure)
     }
 
     /// The set that another peer may have sealed in this attempt.
@@ -340,7 +343,7 @@ impl<B: Iterator<Item = Bench> + Clone> Tally<'_, B> {
     /// The set that another peer may have sealed in an earlier attempt. All honest voters then hold
     /// it, yet liars who answer first can keep every one of them from being ready for it again.
     fn prevailing(&self) -> Option<Digest> {
-        let count = self.count(hold, self.benches.clone().next()?);
-        count.reaching(count.heard * PREVAILING_PERCENT / 100 + 1)
+        let bench = self.benches.clone().next()?;
+        self.reaching(hold, bench, self.heard(hold, bench) * PREVAILING_PERCENT / 100 + 1)
     }
 }

@@ -283,12 +283,11 @@ impl Peer {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let output = self.net.outputs.pop_front();
-        if output.is_none() {
+        if self.net.outputs.is_empty() {
             // This rewinds the ring, which would otherwise wander through cold memory.
             self.net.outputs.clear();
         }
-        output
+        self.net.outputs.pop_front()
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout).
