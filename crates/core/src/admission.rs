@@ -50,6 +50,10 @@ impl Admission {
         let carried =
             (usual.unwrap_or(f64::MAX) / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
         self.load = stream_bytes_per_s / carried.min(self.world_bytes_per_s);
+        // Processors can be what is full.
+        if net.strain.pressure() > 0.0 {
+            self.load = self.load.max(CROWDED + (FULL - CROWDED) * net.strain.pressure());
+        }
         let span = (net.round * USAGE_ROUNDS as u32).as_secs_f64();
         let copies = least_copies(net);
         self.own_limit = net.uplink.bytes_per_s() * span / (3 * copies) as f64;

@@ -175,7 +175,9 @@ impl Timer {
         let median = quantile(paces.into_iter().chain([1.0, 1.0]), 0.5).unwrap_or(1.0);
         let before = std::mem::replace(&mut self.last_median, median);
         let steady = (median / before - 1.0).abs() < PACE_NOISE;
-        if !steady || (median - 1.0).abs() < LEAST_PACE_ERROR {
+        // What is left of a mistaken correction may be too small to be corrected in its turn.
+        let is_true = self.rate != 1.0 && (self.rate * median - 1.0).abs() < PACE_NOISE / 2.0;
+        if !steady || ((median - 1.0).abs() < LEAST_PACE_ERROR && !is_true) {
             return false;
         }
         self.anchor = (self.raw(now), now);

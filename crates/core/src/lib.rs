@@ -44,6 +44,7 @@ mod seal;
 mod shared;
 mod snapshot;
 mod spread;
+mod strain;
 mod transfer;
 mod units;
 mod uplink;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::codec::prefix;
 use crate::link::{Link, LinkId};
 use crate::parcel::Name;
+use crate::strain::Strain;
 use crate::uplink::{PACKET_OVERHEAD_BYTES, Uplink};
 use crate::wire::{Frame, Message};
 use crate::{Contact, Counters, MAX_DATAGRAM_BYTES, Output, PeerId, Round, Time};
@@ -28,6 +29,7 @@ pub(crate) struct Net {
     /// The round trip to a typical source.
     pub nearby: Duration,
     pub uplink: Uplink,
+    pub strain: Strain,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
     links: Vec<Option<Link>>,
@@ -57,6 +59,7 @@ impl Net {
             rng: fastrand::Rng::with_seed(seed),
             nearby: Duration::ZERO,
             uplink: Uplink::new(now),
+            strain: Strain::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
             links: Vec::new(),

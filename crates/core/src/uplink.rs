@@ -178,7 +178,12 @@ impl Uplink {
         }
     }
 
-    /// Takes back any lowering since the last probes, because the timer was wrong.
+    /// Whether two probes have ever agreed.
+    pub fn is_probed(&self) -> bool {
+        self.probed_bytes_per_s > 0.0
+    }
+
+    /// Takes back any lowering since the last probes, because the timer was wrong or read late.
     pub fn forget_delays(&mut self, now: Time) {
         self.bytes_per_s = self.bytes_per_s.max(self.probed_bytes_per_s);
         self.window = Window { start: now, ..Window::default() };

@@ -38,7 +38,8 @@ impl Peer {
             }
         }
         // A link is taken for dead once it has missed about five pulses, or four if it is idle.
-        let (busy_wait, idle_wait) = (net.patience(5, 50), net.patience(20, 25));
+        let (busy_wait, idle_wait) =
+            (net.patience(5, 50) + net.strain.turns(4), net.patience(20, 25));
         for id in net.places() {
             let Some(link) = net.get_mut(id) else { continue };
             let wait = if link.pulse.flags.busy { busy_wait } else { idle_wait };
@@ -92,10 +93,14 @@ impl Peer {
         let near = quantile(jurors.clone().filter(|link| link.source).map(Link::distance), 0.5)
             .unwrap_or(far * 2)
             / 2;
-        self.times.stable_age = plan::stable_age(jury.voters, net.round, far, near);
+        self.times.stable_age =
+            plan::stable_age(jury.voters, net.round, far, near) + net.strain.turns(1);
         let heads = jurors.map(|link| link.pulse.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);
+        if net.strain.is_felt() && net.uplink.is_probed() {
+            net.uplink.forget_delays(net.now);
+        }
         net.uplink.review(net.now);
         if jury.is_alone() {
             net.uplink.be_alone();

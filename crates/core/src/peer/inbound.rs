@@ -70,7 +70,7 @@ impl Peer {
         let delay = link.round_trip.unwrap_or_default() / 2;
         link.clock_offset = replica.clock.offset_of(now, link.pulse.head, link.pulse.clock, delay);
         if link.juror_through > head {
-            if let Some(pace) = sample.pace {
+            if let Some(pace) = sample.pace.filter(|_| !net.strain.is_felt()) {
                 self.timer.note_pace(pace);
             }
             if let Some(echo) = sample.echo {

@@ -83,7 +83,9 @@ impl Peer {
     /// The shortest time between two pulses to all links.
     fn least_pause(&self) -> Duration {
         let paced = self.net.uplink.time_to_send(UPLINK_PARTS * self.cadence.bytes);
-        paced.clamp(self.net.round / MAX_PULSES_PER_ROUND, self.net.round * 2)
+        paced
+            .clamp(self.net.round / MAX_PULSES_PER_ROUND, self.net.round * 2)
+            .max(self.net.strain.turns(2))
     }
 
     /// The part of a pulse that is the same for every link.

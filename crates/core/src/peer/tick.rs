@@ -26,6 +26,8 @@ const COMPANY_BYTES: usize = 6000;
 pub(super) struct Times {
     pub next_tick: Time,
     last_tick: Time,
+    /// When it last signed anything. Peers that are short of time put more under one signature.
+    stamped: Time,
     next_chores: Time,
     /// When the head last moved.
     pub progress: Time,
@@ -44,6 +46,7 @@ impl Times {
         Self {
             next_tick: now,
             last_tick: now,
+            stamped: now,
             next_chores: now,
             progress: now,
             busy_until: now,
@@ -80,6 +83,9 @@ impl Peer {
         if now < self.times.next_tick {
             return;
         }
+        let unsealed = self.replica.as_ref().map(|it| it.clock.read(now).0.since(it.ledger.head));
+        let (late, apart) = (now.since(self.times.next_tick), now.since(self.times.last_tick));
+        self.net.strain.note(late, apart, unsealed.unwrap_or(0));
         (self.times.last_tick, self.times.next_tick) = (now, now + self.net.round);
         if self.end.is_some() {
             return self.finish_leaving();
@@ -134,10 +140,12 @@ impl Peer {
         let sent = replica.clock.read(net.now + sending + replica.clock.doubt(net.now));
         if let Some(stamp @ (round, _)) = self.publisher.due(sent)
             && self.spread.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
+            && net.now.since(self.times.stamped) >= net.strain.turns(4)
             && round <= self.times.open_elsewhere
             && let Some(open) = replica.window.open_mut(round)
             && let Some(slot) = open.jury.slot
         {
+            self.times.stamped = net.now;
             for parcel in self.publisher.stamp(&replica.ledger, slot, stamp) {
                 open.pool.insert(net, parcel.clone(), None);
                 self.spread.publish(parcel);

@@ -1,0 +1,188 @@
+//! A world whose peers cannot get the processor time that they need slows down, and recovers.
+//!
+//! Simulated peers take no time to think, so here each is put behind a model of a crowded machine.
+//! Its costs are rounded from a profile of real peers (`journal/47-starvation.md`).
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use murmuration_core::wire::Frame;
+use murmuration_core::{
+    ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
+    Time, World,
+};
+use murmuration_lab::check::judge;
+use murmuration_lab::history::History;
+use murmuration_lab::report::Figures;
+use murmuration_lab::scenario::{Scenario, Scope};
+use murmuration_lab::schedule::Schedule;
+use murmuration_lab::sim::{Boot, Node, Options, Protocol, Shipped, Simulation, recorder};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+const RECEIVE_US: u64 = 15;
+const PARCEL_US: u64 = 35;
+const SEND_US: u64 = 20;
+const TICK_US: u64 = 100;
+const SYNC_US: u64 = 250;
+/// However little it has to do, a process waits for the others' slices.
+const WAIT_US: Range<u64> = 20_000..120_000;
+/// What the kernel holds for it, how much of that one turn reads, and how far back it dates that.
+const SOCKET_DATAGRAMS: usize = 1000;
+const TURN_DATAGRAMS: usize = 256;
+const REST_US: u64 = 8000;
+/// In seconds since a peer started, which is 6 s before the load.
+const FAMINE_S: Range<u64> = 11..41;
+
+/// Every peer has this share of a core during the famine.
+struct Famine(f64);
+
+impl Protocol for Famine {
+    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+        Shipped.genesis(world, members, seed)
+    }
+
+    fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
+        let [from, to] = [FAMINE_S.start, FAMINE_S.end].map(|s| boot.now + Duration::from_secs(s));
+        let (rng, now) = (Xoshiro256PlusPlus::from_seed(boot.seed), boot.now);
+        Ok(Box::new(Starved {
+            node: Shipped.start(boot)?,
+            share: self.0,
+            famine: from..to,
+            turns: now..now,
+            socket: VecDeque::new(),
+            synced: [None; 2],
+            outputs: VecDeque::new(),
+            rng,
+        }))
+    }
+}
+
+struct Starved {
+    node: Box<dyn Node>,
+    share: f64,
+    famine: Range<Time>,
+    /// When its last turn was, and when it may have the next.
+    turns: Range<Time>,
+    socket: VecDeque<(Time, PeerId, Vec<u8>)>,
+    /// The disk's thread waits for a turn too, so news of a sync takes two.
+    synced: [Option<LogIndex>; 2],
+    outputs: VecDeque<Output>,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Starved {
+    /// Does what the real driver does when it gets the processor, unless it must wait for that.
+    fn turn(&mut self, now: Time) {
+        if now < self.turns.end {
+            return;
+        }
+        let mut cost_us = TICK_US;
+        for (came, from, bytes) in self.socket.drain(..self.socket.len().min(TURN_DATAGRAMS)) {
+            let balls = Frame::parse(&bytes).filter(|frame| matches!(frame, Ok(Frame::Ball(..))));
+            cost_us += RECEIVE_US + PARCEL_US * balls.count() as u64;
+            self.node.handle_datagram(came.max(Time(now.0.saturating_sub(REST_US))), from, &bytes);
+        }
+        let starved = self.famine.contains(&now);
+        let [older, newer] = std::mem::take(&mut self.synced);
+        self.synced[0] = newer.filter(|_| starved);
+        if let Some(through) = older.max(newer.filter(|_| !starved)) {
+            self.node.handle_synced(now, through);
+            cost_us += SYNC_US;
+        }
+        self.node.handle_timeout(now);
+        while let Some(output) = self.node.poll_output() {
+            cost_us += if matches!(output, Output::Send { .. }) { SEND_US } else { 0 };
+            self.outputs.push_back(output);
+        }
+        let wait_us = ((cost_us as f64 / self.share) as u64).max(self.rng.random_range(WAIT_US));
+        self.turns = now..Time(now.0 + if starved { wait_us } else { 0 });
+    }
+}
+
+impl Node for Starved {
+    fn broadcast(&mut self, _: Time, event: Bytes, key: Option<&[u8]>) -> Result<Ticket, Refused> {
+        self.node.broadcast(self.turns.start, event, key)
+    }
+
+    fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
+        if self.socket.len() < SOCKET_DATAGRAMS {
+            self.socket.push_back((now, from, bytes.to_vec()));
+        }
+        self.turn(now);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.turn(now);
+    }
+
+    fn handle_synced(&mut self, now: Time, through: LogIndex) {
+        self.synced[1] = Some(through);
+        self.turn(now);
+    }
+
+    fn handle_read(&mut self, _: Time, ticket: Ticket, records: Vec<Record>) {
+        self.node.handle_read(self.turns.start, ticket, records);
+    }
+
+    fn leave(&mut self, _: Time) {
+        unreachable!("there is no churn");
+    }
+
+    fn jump_clock(&mut self, _: Time, _: ClockJump) {
+        unreachable!("there are no other faults");
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front().or_else(|| self.node.poll_output())
+    }
+
+    fn poll_timeout(&self) -> Time {
+        let has_work = !self.socket.is_empty() || self.synced != [None; 2];
+        if has_work { self.turns.end } else { self.node.poll_timeout().max(self.turns.end) }
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.node.status(now)
+    }
+}
+
+/// Forty peers that need about 7% of a core each. The famine is from second 5 to second 35.
+fn simulate(share: f64) -> History {
+    let text = "peers = 40\nseconds = 50\nload.rate = 1000\nchurn.per_minute = 0";
+    let schedule = Schedule::new(&Scenario::parse(text).unwrap());
+    let (famine, mut recorder) = (Famine(share), recorder(&schedule));
+    let options = Options { threads: 2, ..Options::default() };
+    let mut simulation = Simulation::new(&schedule, &options, &famine);
+    while !simulation.finished() {
+        simulation.advance().into_iter().for_each(|it| recorder.record(it));
+    }
+    recorder.finish()
+}
+
+fn between(history: &History, from_s: f64, to_s: f64) -> Figures {
+    judge(history, &Scope { from_s: Some(from_s), to_s: Some(to_s), ..Scope::default() }).figures
+}
+
+/// Checks the last 20 s of the famine, and that all is as usual 5 s after it.
+fn slows_down_and_recovers(share: f64, least_accepted: f64, longest_median_ms: u32) {
+    let history = simulate(share);
+    let (during, after) = (between(&history, 15.0, 35.0), between(&history, 40.0, 50.0));
+    println!("{during:?}\n{after:?}");
+    assert_eq!((during.violations, during.worlds, during.never_delivered), (0, 1, 0));
+    assert!(during.latency_ms.p50 > 2 * after.latency_ms.p50, "the famine is felt");
+    assert!(during.accepted_share >= least_accepted && during.latency_ms.p50 <= longest_median_ms);
+    assert!(after.accepted_share >= 0.999 && after.latency_ms.p99 <= 1300 && after.misses == 0);
+}
+
+#[test]
+fn with_a_third_of_the_time_that_it_needs_a_world_is_slower_but_takes_nearly_all() {
+    slows_down_and_recovers(0.025, 0.9, 3000);
+}
+
+#[test]
+fn with_a_sixth_it_refuses_some_and_stays_within_the_time_that_callers_wait() {
+    slows_down_and_recovers(0.012, 0.3, 7000);
+}
