@@ -18,7 +18,9 @@ pub struct Usage {
     pub busy_cores: f64,
     /// The same, in the busiest second.
     pub peak_busy_cores: f64,
-    /// How many of them the harness used.
+    /// How many more had work, and were kept waiting by the host of this virtual machine.
+    pub stolen_cores: f64,
+    /// How many of the busy ones the harness used.
     pub harness_cores: f64,
     /// The most memory that was in use, by anything at all.
     pub peak_memory_mib: f64,
@@ -30,6 +32,10 @@ pub struct Usage {
     pub peer_waiting_share: f64,
     /// The disk's slowest sync for any peer, without what the scenario added.
     pub slowest_sync_ms: u64,
+    /// Its mean sync.
+    pub mean_sync_ms: f64,
+    /// The real round trip to the first machine's harness, on average.
+    pub round_trip_ms: f64,
     /// The most memory that a peer held, on average.
     pub peer_memory_mib: f64,
     /// The same for the largest peer.
@@ -72,13 +78,15 @@ impl fmt::Display for Usage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { machine, cores, busy_cores, peak_busy_cores, harness_cores, .. } = self;
         write!(f, "machine {machine}: {busy_cores:.1} of {cores} cores busy ")?;
-        write!(f, "(peak {peak_busy_cores:.1}, harness {harness_cores:.2}); a peer takes ")?;
+        write!(f, "(peak {peak_busy_cores:.1}, harness {harness_cores:.2}) ")?;
+        write!(f, "and {:.1} stolen; a peer takes ", self.stolen_cores)?;
         let (mean, most) = (self.peer_cores * 100.0, self.busiest_peer_cores * 100.0);
         write!(f, "{mean:.1}% of a core (most {most:.1}%) and ")?;
         let (mean, most) = (self.peer_memory_mib, self.largest_peer_memory_mib);
         write!(f, "{mean:.0} MiB (most {most:.0}), and waits for a core ")?;
         let (waiting, sync_ms) = (self.peer_waiting_share * 100.0, self.slowest_sync_ms);
-        write!(f, "{waiting:.0}% of the time; slowest sync {sync_ms} ms; ")?;
+        write!(f, "{waiting:.0}% of the time; slowest sync {sync_ms} ms ")?;
+        write!(f, "(mean {:.1}); round trip {:.1} ms; ", self.mean_sync_ms, self.round_trip_ms)?;
         write!(f, "sockets sent {:.1} MB", megabytes(self.socket_bytes))?;
         for (name, bytes) in &self.interface_bytes {
             write!(f, ", {name} {:.1}", megabytes(*bytes))?;

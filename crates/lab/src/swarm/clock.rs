@@ -63,22 +63,28 @@ pub async fn tell_time(socket: UdpSocket) {
 /// Measures the offset from the machine that runs [`tell_time`] at `teller`, by Cristian's method.
 /// Gives `None` if there is no answer within `patience`.
 pub async fn measure_offset(teller: SocketAddr, patience: Duration) -> io::Result<Option<Offset>> {
+    let (began, mut offsets) = (Instant::now(), Vec::new());
+    while offsets.len() < PROBES && began.elapsed() < patience {
+        offsets.extend(probe(teller).await?);
+    }
+    Ok(offsets.into_iter().min_by_key(|offset| offset.error_us))
+}
+
+/// Asks `teller` for the time once. Gives `None` if the question or the answer is lost.
+pub async fn probe(teller: SocketAddr) -> io::Result<Option<Offset>> {
     let mut any = teller;
     any.set_port(0);
     any.set_ip(if teller.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() });
     let socket = UdpSocket::bind(any).await?;
-    let (began, mut offsets) = (Instant::now(), Vec::new());
-    while offsets.len() < PROBES && began.elapsed() < patience {
-        socket.send_to(&unix_us().to_le_bytes(), teller).await?;
-        let mut answer = [[0; 8]; 2];
-        if let Ok(Ok(16)) = timeout(PROBE_TIMEOUT, socket.recv(answer.as_flattened_mut())).await {
-            let [asked_us, told_us] = answer.map(u64::from_le_bytes);
-            let error_us = unix_us().saturating_sub(asked_us).div_ceil(2);
-            let ahead_us = (asked_us + error_us).wrapping_sub(told_us) as i64;
-            offsets.push(Offset { ahead_us, error_us });
-        }
-    }
-    Ok(offsets.into_iter().min_by_key(|offset| offset.error_us))
+    socket.send_to(&unix_us().to_le_bytes(), teller).await?;
+    let mut answer = [[0; 8]; 2];
+    let Ok(Ok(16)) = timeout(PROBE_TIMEOUT, socket.recv(answer.as_flattened_mut())).await else {
+        return Ok(None);
+    };
+    let [asked_us, told_us] = answer.map(u64::from_le_bytes);
+    let error_us = unix_us().saturating_sub(asked_us).div_ceil(2);
+    let ahead_us = (asked_us + error_us).wrapping_sub(told_us) as i64;
+    Ok(Some(Offset { ahead_us, error_us }))
 }
 
 #[cfg(test)]

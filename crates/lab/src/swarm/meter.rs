@@ -17,6 +17,7 @@ const MIB: f64 = 1024.0 * 1024.0;
 struct Reading {
     at: std::time::Instant,
     busy_s: f64,
+    stolen_s: f64,
     harness_s: f64,
     interfaces: HashMap<String, DeviceStatus>,
     overflowed_datagrams: u64,
@@ -37,8 +38,29 @@ pub struct Meter {
     last: Option<Reading>,
     peers: BTreeMap<PeerIx, PeerTotals>,
     busy_s: f64,
+    stolen_s: f64,
     harness_s: f64,
     waiting_us: u64,
+    syncs: Spans,
+    round_trips: Spans,
+}
+
+/// Lengths of time, added up.
+#[derive(Default)]
+struct Spans {
+    count: u64,
+    total_us: u64,
+}
+
+impl Spans {
+    fn add(&mut self, count: u64, total_us: u64) {
+        self.count += count;
+        self.total_us += total_us;
+    }
+
+    fn mean_ms(&self) -> f64 {
+        self.total_us as f64 / 1e3 / self.count.max(1) as f64
+    }
 }
 
 /// The processor time that this process has used, and the memory that it holds.
@@ -61,6 +83,7 @@ impl Reading {
         Ok(Self {
             at: std::time::Instant::now(),
             busy_s: busy_ticks as f64 / procfs::ticks_per_second() as f64,
+            stolen_s: cpu.steal.unwrap_or(0) as f64 / procfs::ticks_per_second() as f64,
             harness_s: own_cpu_us_and_memory_bytes()?.0 as f64 / 1e6,
             interfaces: procfs::net::dev_status()?,
             overflowed_datagrams: overflowed_datagrams()
@@ -105,6 +128,7 @@ impl Meter {
                 }
             }
             self.busy_s += busy_s;
+            self.stolen_s += now.stolen_s - last.stolen_s;
             self.harness_s += now.harness_s - last.harness_s;
         }
         self.last = Some(now);
@@ -119,6 +143,7 @@ impl Meter {
         totals.memory_bytes = totals.memory_bytes.max(sample.memory_bytes);
         self.waiting_us += sample.waiting_us;
         self.usage.slowest_sync_ms = self.usage.slowest_sync_ms.max(sample.slowest_sync_us / 1000);
+        self.syncs.add(sample.syncs, sample.sync_us);
         self.usage.socket_bytes += sample.socket_bytes;
         self.usage.lost_bytes += sample.lost_bytes;
     }
@@ -133,6 +158,11 @@ impl Meter {
         self.usage.clock_offsets.push(offset);
     }
 
+    /// Notes a round trip to the first machine.
+    pub fn timed(&mut self, round_trip_us: u64) {
+        self.round_trips.add(1, round_trip_us);
+    }
+
     /// The figures so far.
     pub fn usage(&self) -> Usage {
         let peers = || self.peers.values();
@@ -141,6 +171,9 @@ impl Meter {
         let (cpu_us, samples) = peers().fold((0, 0), |(c, s), p| (c + p.cpu_us, s + p.samples));
         Usage {
             busy_cores: self.busy_s / self.usage.seconds.max(1.0),
+            stolen_cores: self.stolen_s / self.usage.seconds.max(1.0),
+            mean_sync_ms: self.syncs.mean_ms(),
+            round_trip_ms: self.round_trips.mean_ms(),
             harness_cores: self.harness_s / self.usage.seconds.max(1.0),
             peer_cores: cpu_us as f64 / 1e6 / samples.max(1) as f64,
             peer_waiting_share: self.waiting_us as f64 / 1e6 / samples.max(1) as f64,

@@ -31,7 +31,7 @@ use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
-use self::clock::{Clock, measure_offset, tell_time, unix_us};
+use self::clock::{Clock, measure_offset, probe, tell_time, unix_us};
 use self::conductor::Conductor;
 use self::folders::{Folders, Share};
 use self::layout::Layout;
@@ -45,6 +45,8 @@ use crate::schedule::{Action, SECOND, Schedule, micros};
 
 /// Two threads read 200,000 lines a second with room to spare; the other cores are the peers'.
 const THREADS: usize = 2;
+/// How often the real round trip is measured. It shares no factor with a round or a tick.
+const PROBE_PAUSE: Duration = Duration::from_millis(331);
 /// How long a machine waits for the first one to start.
 const FIRST_MACHINE_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -186,7 +188,7 @@ async fn take_share(stage: &Arc<Stage>, layout: &Layout, start_unix_us: u64) -> 
     stage.meter().measured(share.offset);
     let clock = stage.begin(start_unix_us.saturating_add_signed(share.offset.ahead_us));
     if machine > 0 {
-        tokio::spawn(measure_drift(stage.clone(), clock, teller));
+        tokio::spawn(watch_clock(stage.clone(), clock, teller));
     }
     Ok(())
 }
@@ -225,9 +227,15 @@ async fn conduct(
     tokio::select! { outcome = conductor.play(clock, from) => outcome, outcome = show => outcome }
 }
 
-/// Measures the clock's offset once more when the load is over, to see how far it has drifted.
-async fn measure_drift(stage: Arc<Stage>, clock: Clock, teller: SocketAddr) {
-    clock.until(stage.schedule.load.end).await;
+/// Times round trips under the load, and then measures how far the clock's offset has drifted.
+async fn watch_clock(stage: Arc<Stage>, clock: Clock, teller: SocketAddr) {
+    clock.until(stage.schedule.load.start).await;
+    while clock.now() < stage.schedule.load.end {
+        if let Ok(Some(offset)) = probe(teller).await {
+            stage.meter().timed(2 * offset.error_us);
+        }
+        tokio::time::sleep(PROBE_PAUSE).await;
+    }
     match measure_offset(teller, Duration::from_secs(2)).await {
         Ok(Some(offset)) => stage.meter().measured(offset),
         _ => stage.note("some clocks' drift during the run could not be measured".into()),

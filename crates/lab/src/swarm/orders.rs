@@ -101,6 +101,10 @@ pub struct Sample {
     pub cpu_us: u64,
     /// How long it was ready to run and had no core.
     pub waiting_us: u64,
+    /// How often the real disk was synced.
+    pub syncs: u64,
+    /// How long that took in all.
+    pub sync_us: u64,
     /// The real disk's slowest sync.
     pub slowest_sync_us: u64,
     /// The memory that it holds now.

@@ -117,7 +117,10 @@ impl Disk for FaultyDisk {
         let least = Duration::from_micros(self.surroundings.borrow().sync_us);
         let began = Instant::now();
         self.inner.sync(segment)?;
-        self.tally.slowest_sync_us.fetch_max(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+        let took_us = began.elapsed().as_micros() as u64;
+        self.tally.syncs.fetch_add(1, Ordering::Relaxed);
+        self.tally.sync_us.fetch_add(took_us, Ordering::Relaxed);
+        self.tally.slowest_sync_us.fetch_max(took_us, Ordering::Relaxed);
         std::thread::sleep(least.saturating_sub(began.elapsed()));
         if segment == self.written.0 { self.mark() } else { Ok(()) }
     }

@@ -31,6 +31,8 @@ const LIVE_POLL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Tally {
     lost_bytes: AtomicU64,
+    syncs: AtomicU64,
+    sync_us: AtomicU64,
     slowest_sync_us: AtomicU64,
 }
 
@@ -145,6 +147,8 @@ impl Controls {
             phase: self.node.status().phase,
             socket_bytes: since(&mut self.sampled_socket_bytes, self.node.stats().wire.bytes_sent),
             lost_bytes: self.tally.lost_bytes.swap(0, Ordering::Relaxed),
+            syncs: self.tally.syncs.swap(0, Ordering::Relaxed),
+            sync_us: self.tally.sync_us.swap(0, Ordering::Relaxed),
             slowest_sync_us: self.tally.slowest_sync_us.swap(0, Ordering::Relaxed),
             waiting_us: since(&mut self.sampled_waiting_us, own_waiting_us()),
             cpu_us: since(&mut self.sampled_cpu_us, cpu_us),
