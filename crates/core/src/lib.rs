@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod abridged;
 mod admission;
 mod block;
 mod catchup;

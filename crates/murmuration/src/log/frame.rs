@@ -4,7 +4,11 @@
 //! header  "MRMRLOG\n" | format u32 | salt u32 | checksum u32
 //! frame   body length u32 | body checksum u32 | synced u32 | checksum of those three u32 | body
 //! body    kind u8 | round u64 | after u64 | through u64 | the record
+//!    or   4 u8    | round u64 | after u64 | through u64 | note's start u32, end u32 | abridged block
 //! ```
+//!
+//! An abridged block leaves out the parcels of an earlier note in the same segment. A crash, a
+//! rollback and retention can each take the block without the note, but never the note alone.
 //!
 //! `synced` is how many bytes of the segment were durable when the frame was written. It tells a
 //! torn write from damage: a bad frame is damage if a later frame says that it had been synced. A
@@ -13,7 +17,10 @@
 //! A frame's own checksum starts from the segment's random salt and the frame's offset, so neither
 //! a payload nor a stale disk block can pass for a frame.
 
-use murmuration_core::{Gap, Position, Record, Round};
+use std::ops::Range;
+use std::sync::Arc;
+
+use murmuration_core::{Gap, Note, Position, Record, Round};
 
 use crate::LogError;
 
@@ -21,7 +28,9 @@ pub const HEADER_BYTES: usize = 20;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
-const FORMAT: u32 = 1;
+/// The first format is the same without abridged blocks.
+const FORMAT: u32 = 2;
+const ABRIDGED: u8 = 4;
 
 pub fn header(salt: u32) -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &salt.to_le_bytes()].concat();
@@ -36,7 +45,7 @@ pub fn salt(segment: &[u8]) -> Result<Option<u32>, LogError> {
         return Ok(None);
     }
     match word(header, 8) {
-        FORMAT => Ok(Some(word(header, 12))),
+        1..=FORMAT => Ok(Some(word(header, 12))),
         other => Err(LogError::Version(other)),
     }
 }
@@ -77,15 +86,53 @@ impl Label {
         Self { kind, round, after, through }
     }
 
-    /// Splits a frame's body into its label and its record's bytes.
-    pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
+    /// Splits a frame's body into its label and the rest.
+    pub fn split(body: &[u8]) -> Option<(Self, Contents<'_>)> {
         let (label, record) = body.split_first_chunk::<LABEL_BYTES>()?;
-        let kinds = [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap];
+        let kinds = [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block];
         let kind = *kinds.get(usize::from(label[0]))?;
         let [round, after, through] =
             [1, 9, 17].map(|at| u64::from(word(label, at)) | u64::from(word(label, at + 4)) << 32);
         let (round, after, through) = (Round(round), Position(after), Position(through));
-        Some((Self { kind, round, after, through }, record))
+        let contents = if label[0] == ABRIDGED {
+            let (note, block) = record.split_first_chunk::<8>()?;
+            Contents::Abridged(word(note, 0).into()..word(note, 4).into(), block)
+        } else {
+            Contents::Whole(record)
+        };
+        Some((Self { kind, round, after, through }, contents))
+    }
+}
+
+/// What follows a label.
+pub enum Contents<'a> {
+    Whole(&'a [u8]),
+    /// Where the note's frame is, and the block's own bytes.
+    Abridged(Range<u64>, &'a [u8]),
+}
+
+/// A note with parcels, and where its frame is in the last segment.
+pub struct Source {
+    pub note: Arc<Note>,
+    pub bytes: Range<u64>,
+}
+
+fn small(offset: u64) -> u32 {
+    u32::try_from(offset).expect("a segment is far under 4 GiB")
+}
+
+fn write_body(record: &Record, source: Option<&Source>, out: &mut Vec<u8>) {
+    let Label { kind, round, after, through } = Label::of(record);
+    let label = [round.0, after.0, through.0].map(u64::to_le_bytes);
+    if let (Record::Block(block), Some(Source { note, bytes })) = (record, source) {
+        out.push(ABRIDGED);
+        out.extend(label.as_flattened());
+        out.extend([bytes.start, bytes.end].map(|at| small(at).to_le_bytes()).as_flattened());
+        block.abridge(note, out);
+    } else {
+        out.push(kind as u8);
+        out.extend(label.as_flattened());
+        record.encode(out);
     }
 }
 
@@ -104,20 +151,16 @@ impl Place {
         hasher.finalize()
     }
 
-    /// Adds a frame to `out`: of a record, or else a mark.
-    pub fn write(self, synced: u64, record: Option<&Record>, out: &mut Vec<u8>) {
+    /// Adds a frame to `out`: of a record, abridged if it has a source, or else a mark.
+    pub fn write(self, synced: u64, record: Option<(&Record, Option<&Source>)>, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; FRAME_BYTES]);
-        if let Some(record) = record {
-            let Label { kind, round, after, through } = Label::of(record);
-            out.push(kind as u8);
-            out.extend([round.0, after.0, through.0].map(u64::to_le_bytes).as_flattened());
-            record.encode(out);
+        if let Some((record, source)) = record {
+            write_body(record, source, out);
         }
         let (frame, body) = out[start..].split_at_mut(FRAME_BYTES);
         let length = u32::try_from(body.len()).expect("a record is far under 4 GiB");
-        let synced = u32::try_from(synced).expect("a segment is far under 4 GiB");
-        let fields = [length, crc32fast::hash(body), synced].map(u32::to_le_bytes);
+        let fields = [length, crc32fast::hash(body), small(synced)].map(u32::to_le_bytes);
         frame[..12].copy_from_slice(fields.as_flattened());
         frame[12..].copy_from_slice(&self.checksum(fields.as_flattened()).to_le_bytes());
     }

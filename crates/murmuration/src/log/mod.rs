@@ -10,14 +10,14 @@ mod segment;
 mod tests;
 mod verify;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use murmuration_core::{Position, Read, Record, Round};
 use serde::Serialize;
 
 pub(crate) use self::files::Files;
-use self::frame::{Kind, Label};
+use self::frame::{Kind, Label, Source};
 use self::segment::{Head, Segment, Span, damage};
 pub use self::verify::LogSummary;
 pub(crate) use self::verify::verify;
@@ -51,6 +51,8 @@ pub(crate) struct Log {
     /// Oldest first, and never empty once the log is open.
     segments: VecDeque<Segment>,
     head: Head,
+    /// For each open round, the last note with its parcels, if that is in the last segment.
+    sources: BTreeMap<Round, Source>,
     stats: LogStats,
     buffer: Vec<u8>,
 }
@@ -90,8 +92,8 @@ impl Log {
         retention_bytes: u64,
     ) -> Result<(Self, Vec<Record>), LogError> {
         let Scan { segments, head, last, torn_bytes } = scan(&mut *disk)?;
-        let (stats, buffer) = (LogStats::default(), Vec::new());
-        let mut log = Self { disk, retention_bytes, segments, head, stats, buffer };
+        let (sources, stats, buffer) = Default::default();
+        let mut log = Self { disk, retention_bytes, segments, head, sources, stats, buffer };
         if torn_bytes > 0 {
             tracing::info!(
                 torn_bytes,
@@ -147,18 +149,31 @@ impl Log {
                 self.start_segment(self.last().number + 1)?;
                 synced = self.last().bytes;
             }
-            let label = Label::of(record);
-            if !self.head.pass(label) {
-                return Err(LogError::OutOfOrder);
-            }
-            let segment = self.segments.back_mut().expect("an open log has a segment");
-            let before = self.buffer.len();
-            segment.end().write(synced, Some(record), &mut self.buffer);
-            segment.index(label, (self.buffer.len() - before) as u64, self.head);
+            self.write(record, synced)?;
         }
         self.flush()?;
         self.sync()?;
         self.mark()
+    }
+
+    /// Adds a record's frame to the buffer and to the index.
+    fn write(&mut self, record: &Record, synced: u64) -> Result<(), LogError> {
+        let label = Label::of(record);
+        if !self.head.pass(label) {
+            return Err(LogError::OutOfOrder);
+        }
+        let segment = self.segments.back_mut().expect("an open log has a segment");
+        let (start, before) = (segment.bytes, self.buffer.len());
+        let source = self.sources.get(&label.round).filter(|_| label.kind == Kind::Block);
+        segment.end().write(synced, Some((record, source)), &mut self.buffer);
+        segment.index(label, (self.buffer.len() - before) as u64, self.head);
+        if let Record::Note(note) = record
+            && let Some(round) = note.round_held()
+        {
+            self.sources.insert(round, Source { note: note.clone(), bytes: start..segment.bytes });
+        }
+        self.sources.retain(|&round, _| Some(round) > self.head.round);
+        Ok(())
     }
 
     /// Records, without waiting for the disk, that all before is durable.
@@ -172,6 +187,7 @@ impl Log {
     fn start_segment(&mut self, number: u64) -> Result<(), LogError> {
         let salt = u32::from_le_bytes(random());
         self.segments.push_back(Segment::new(number, salt));
+        self.sources.clear();
         self.buffer.extend(frame::header(salt));
         self.flush()?;
         self.sync()
@@ -220,7 +236,7 @@ impl Log {
         let mut records = Vec::new();
         for segment in self.segments.iter().filter(|segment| segment.number >= first) {
             let start = if segment.number == first { offset } else { frame::HEADER_BYTES as u64 };
-            records.extend(segment.read(&mut *self.disk, start..segment.bytes, |_| true)?);
+            records.extend(segment.read(&mut *self.disk, start..segment.bytes, &|_| true)?);
         }
         Ok(records)
     }
@@ -234,7 +250,7 @@ impl Log {
                 let mut all = all.flat_map(|s| s.checkpoints.iter().map(move |at| (s, at)));
                 match all.clone().rfind(|(_, at)| at.position <= at_most).or_else(|| all.next()) {
                     Some((segment, at)) => {
-                        segment.read(&mut *self.disk, at.bytes.clone(), |_| true)
+                        segment.read(&mut *self.disk, at.bytes.clone(), &|_| true)
                     }
                     None => Ok(Vec::new()),
                 }
@@ -249,7 +265,7 @@ impl Log {
         }
         for (segment, span) in spans_from(&self.segments, |head| head.round < Some(rounds.start)) {
             let wanted = |label: &Label| label.kind == Kind::Block && rounds.contains(&label.round);
-            records.extend(segment.read(&mut *self.disk, span.bytes.clone(), wanted)?);
+            records.extend(segment.read(&mut *self.disk, span.bytes.clone(), &wanted)?);
             if span.head.round >= Some(rounds.end - 1) {
                 break;
             }
@@ -267,7 +283,7 @@ impl Log {
         };
         let spans = spans_from(&self.segments, |head| head.position < cursor.position);
         for (segment, span) in spans.filter(|(_, span)| span.delivers) {
-            let records = segment.read(&mut *self.disk, span.bytes.clone(), wanted)?;
+            let records = segment.read(&mut *self.disk, span.bytes.clone(), &wanted)?;
             records.iter().for_each(|record| batch.add(record));
             if batch.is_full() {
                 return Ok(batch.deliveries);

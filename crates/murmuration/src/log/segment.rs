@@ -1,10 +1,11 @@
 //! One file of the log, and the sparse index into it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use murmuration_core::{Position, Record, Round};
+use murmuration_core::{Block, Position, Record, Round};
 
-use super::frame::{self, FRAME_BYTES, HEADER_BYTES, Kind, Label, Place};
+use super::frame::{self, Contents, FRAME_BYTES, HEADER_BYTES, Kind, Label, Place};
 use crate::LogError;
 use crate::seam::Disk;
 
@@ -140,7 +141,7 @@ impl Segment {
         &self,
         disk: &mut dyn Disk,
         range: Range<u64>,
-        wanted: impl Fn(&Label) -> bool,
+        wanted: &dyn Fn(&Label) -> bool,
     ) -> Result<Vec<Record>, LogError> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         disk.read(self.number, range.start, &mut bytes)?;
@@ -151,13 +152,31 @@ impl Segment {
             let damaged = |problem| damage(self.number, offset, problem);
             let body = Place { salt: self.salt, offset }.body(&bytes[at..]);
             let body = body.ok_or_else(|| damaged("a bad checksum"))?;
-            if let Some((label, record)) = Label::split(body).filter(|(label, _)| wanted(label)) {
-                let record = Record::decode(record).ok().filter(|r| Label::of(r) == label);
+            if let Some((label, contents)) = Label::split(body).filter(|(label, _)| wanted(label)) {
+                let record = self.decode(disk, offset, contents)?.filter(|r| Label::of(r) == label);
                 records.push(record.ok_or_else(|| damaged("a record of another version"))?);
             }
             at += FRAME_BYTES + body.len();
         }
         Ok(records)
+    }
+
+    /// The record in the frame at `offset`, unless this version could not have written it.
+    fn decode(
+        &self,
+        disk: &mut dyn Disk,
+        offset: u64,
+        contents: Contents,
+    ) -> Result<Option<Record>, LogError> {
+        Ok(match contents {
+            Contents::Whole(record) => Record::decode(record).ok(),
+            Contents::Abridged(note, block) if note.start < note.end && note.end <= offset => {
+                let notes = self.read(disk, note, &|label| label.kind == Kind::Note)?;
+                let [Record::Note(note)] = &notes[..] else { return Ok(None) };
+                Block::restore(block, note).ok().map(|block| Record::Block(Arc::new(block)))
+            }
+            Contents::Abridged(..) => None,
+        })
     }
 }
 

@@ -107,8 +107,16 @@ fn checkpoint() -> Record {
     checkpoint.expect("a founder starts its log with a checkpoint")
 }
 
+/// The note of a peer that held the first `count` of the parcels of a block like this.
+fn note(round: u64, count: u64, payload: &[u8]) -> Record {
+    let Record::Block(held) = block_of(round, 0, count, payload) else { unreachable!() };
+    Record::Note(Arc::new(Note::holding(&held)))
+}
+
+/// Each block follows a note of the round after it, which holds none, one, both or more of its parcels.
 fn history() -> Vec<Record> {
-    (1..=8).flat_map(|round| [block(round), late(2 * round)]).collect()
+    let round = |n| [note(n + 1, n % 4, b"sell 3 ore"), block(n), late(2 * n)];
+    (1..=8).flat_map(round).collect()
 }
 
 fn encoded(records: &[Record]) -> Vec<u8> {
@@ -192,11 +200,11 @@ fn a_flipped_bit_in_any_synced_byte_is_an_error_and_nothing_is_cut() {
 fn a_missing_segment_and_a_newer_format_are_errors() {
     let (disk, _) = written(&(1..30).map(block).collect::<Vec<_>>());
     let newer = disk.altered(|_, bytes, _| {
-        bytes[8] = 2;
+        bytes[8] = 3;
         let checksum = crc32fast::hash(&bytes[..16]);
         bytes[16..20].copy_from_slice(&checksum.to_le_bytes());
     });
-    assert!(matches!(newer.open(), Err(LogError::Version(2))));
+    assert!(matches!(newer.open(), Err(LogError::Version(3))));
     disk.clone().remove(2).unwrap();
     assert!(matches!(disk.open(), Err(LogError::Damaged { segment: 2, .. })));
 }
@@ -272,6 +280,32 @@ fn what_follows_the_newest_snapshot_is_kept_up_to_twice_the_retention() {
     }
     assert!(grown > RETENTION * 3 / 2);
     assert!(log.stats().retained_bytes <= RETENTION);
+}
+
+#[test]
+fn a_noted_parcel_is_written_once_and_read_back_after_its_older_segments_are_gone() {
+    const ROUNDS: u64 = 400;
+    let (disk, retention, payload) = (Memory::default(), 4 << 20, [5; 999]);
+    let (mut log, _) = Log::open(Box::new(disk.clone()), retention).unwrap();
+    let sealed = |round| block_of(round, 20 * round, 20, &payload);
+    let mut block_bytes = 0;
+    for round in 1..=ROUNDS {
+        // Notes run three rounds ahead, and half of them lack a parcel.
+        let mut records = vec![note(round + 3, 20 - round % 2, &payload), sealed(round)];
+        block_bytes += encoded(&records[1..]).len() as u64;
+        records.extend((round % 50 == 25).then(checkpoint));
+        log.commit(&records).unwrap();
+        log.trim(None).unwrap();
+    }
+    assert!(log.stats().bytes_written < block_bytes * 5 / 4, "{:?}", log.stats());
+
+    let (mut log, recovered) = Log::open(Box::new(disk.clone()), retention).unwrap();
+    let oldest = log.first_block().unwrap().round;
+    assert!(oldest > Round(100));
+    let blocks = log.read(Read::Blocks { from: oldest, count: 1000 }).unwrap();
+    assert!(encoded(&blocks) == encoded(&Vec::from_iter((oldest.0..=ROUNDS).map(sealed))));
+    // The first blocks after the last checkpoint have their notes before it.
+    assert!(encoded(&recovered[2..3]) == encoded(&[sealed(ROUNDS - 24)]));
 }
 
 #[test]
