@@ -43,8 +43,9 @@ use crate::history::{History, Offset, Recorder, Runner};
 use crate::progress::Progress;
 use crate::schedule::{Action, SECOND, Schedule, micros};
 
-/// Two threads read 200,000 lines a second with room to spare; the other cores are the peers'.
-const THREADS: usize = 2;
+/// The harness has a thread for this many cores, and two at least. That reads all that the peers
+/// on the other cores can deliver.
+const CORES_PER_THREAD: usize = 4;
 /// How often the real round trip is measured. It shares no factor with a round or a tick.
 const PROBE_PAUSE: Duration = Duration::from_millis(331);
 /// How long a machine waits for the first one to start.
@@ -97,7 +98,8 @@ impl SwarmArgs {
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, rustix::process::Rlimit { current: files.maximum, ..files })?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let history = runtime.worker_threads(THREADS).enable_all().build()?.block_on(async {
+        let threads = (std::thread::available_parallelism()?.get() / CORES_PER_THREAD).max(2);
+        let history = runtime.worker_threads(threads).enable_all().build()?.block_on(async {
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             tokio::select! {
