@@ -1,6 +1,6 @@
 //! Draws the peers, then plays churn and faults forward to see whom each strikes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +10,8 @@ use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::{
-    Action, Condition, Disk, Effect, Exit, Mark, Micros, PeerIx, PeerPlan, SECOND, Schedule, Step,
-    Surge, micros,
+    Action, Condition, Disk, Effect, Exit, InForce, Mark, Micros, PeerIx, PeerPlan, SECOND,
+    Schedule, Step, Surge, micros,
 };
 use crate::scenario::{Amount, Fault, FaultKind, Return, Scenario, StopHow, Target};
 
@@ -384,6 +384,7 @@ impl<'a> Expansion<'a> {
                 Arc::make_mut(condition).peers = peers.collect();
             }
         }
+        keep_a_way_in(&mut steps, self.schedule.initial);
         let Schedule { peers, groups, initial, .. } = &mut self.schedule;
         let network = &self.scenario.network;
         for (peer, plan) in everyone.zip(peers) {
@@ -428,6 +429,35 @@ impl<'a> Expansion<'a> {
 
     fn between(&mut self, [low_s, high_s]: [f64; 2]) -> Micros {
         micros(self.rng.random_range(low_s..=high_s))
+    }
+}
+
+/// Dead links are a share of each view, and a newcomer's contacts are all the view that it has. If
+/// every one is dead, the last gives way to the first running peer within reach. Nothing is drawn,
+/// so the rest of the schedule stays as it was.
+fn keep_a_way_in(steps: &mut [Step], initial: PeerIx) {
+    let (mut in_force, mut running) = (InForce::default(), BTreeSet::from_iter(0..initial));
+    for step in steps {
+        in_force.apply(&step.action);
+        match &mut step.action {
+            Action::Start { peer, disk, contacts, .. } => {
+                let is_dead = |other: PeerIx| {
+                    let is_dead_links =
+                        |it: &&Condition| matches!(it.effect, Effect::DeadLinks { .. });
+                    let ends = in_force.conditions(*peer).chain(in_force.conditions(other));
+                    ends.filter(is_dead_links).any(|condition| condition.blocks(*peer, other))
+                };
+                if *disk == Disk::Empty
+                    && contacts.iter().all(|&contact| is_dead(contact))
+                    && let Some(last) = contacts.last_mut()
+                {
+                    *last = running.iter().copied().find(|&other| !is_dead(other)).unwrap_or(*last);
+                }
+                running.insert(*peer);
+            }
+            Action::Stop { peer, .. } => drop(running.remove(peer)),
+            _ => {}
+        }
     }
 }
 

@@ -121,3 +121,17 @@ fn newcomers_and_skewed_clocks_get_their_grace() {
     let expected = [(vec![(0, 30), (35, 80)], 1), (vec![(0, 80)], 99), (vec![(20, 80)], 2)];
     assert_eq!(health(&schedule), expected);
 }
+
+#[test]
+fn dead_links_take_up_to_two_of_a_newcomers_three_contacts() {
+    let schedule = quiet(&(fault(0, "do.dead_links = 0.25") + &fault(1, "do.join = 500")));
+    let (mut in_force, mut counts) = (InForce::default(), [0; 4]);
+    for step in &schedule.steps {
+        in_force.apply(&step.action);
+        if let Action::Start { peer, contacts, .. } = &step.action {
+            counts[contacts.iter().filter(|&&other| in_force.blocks(*peer, other)).count()] += 1;
+        }
+    }
+    assert!(counts[2] > 50 && counts[3] == 0, "{counts:?}");
+    assert!(schedule.lives().iter().all(|life| !life.healthy.is_empty()));
+}
