@@ -17,6 +17,9 @@ const MAX_GUESTS: usize = 128;
 /// Enough answers to see through jitter.
 const PROBED_LINKS: usize = 16;
 const PADDED_PACKET_BYTES: usize = 1000;
+/// What the dialler sends in a handshake, and how far ahead of the uplink handshakes may begin.
+const HANDSHAKE_BYTES: usize = 2800;
+const HANDSHAKE_LEAD: Duration = Duration::from_millis(150);
 /// As many names as always fit one datagram.
 pub(crate) const NAMES_PER_FRAME: usize = 200;
 
@@ -36,6 +39,8 @@ pub(crate) struct Net {
     /// The start of each link's key, which is quicker to search.
     keys: Vec<[u8; 8]>,
     scratch: Vec<u8>,
+    /// When the uplink will have carried the handshakes begun so far.
+    handshakes_end: Time,
 }
 
 impl Index<LinkId> for Net {
@@ -65,6 +70,7 @@ impl Net {
             links: Vec::new(),
             keys: Vec::new(),
             scratch: Vec::new(),
+            handshakes_end: now,
         }
     }
 
@@ -129,6 +135,17 @@ impl Net {
     pub fn welcome(&mut self, peer: PeerId, head: Round) -> Option<LinkId> {
         let guests = self.links().filter(|(_, link)| link.juror_through <= head).count();
         (guests < MAX_GUESTS).then(|| self.open(peer))
+    }
+
+    /// Whether one more link may be greeted now. A whole jury's handshakes at once would overflow a
+    /// narrow uplink, and each that is lost waits a second.
+    pub fn may_greet(&mut self) -> bool {
+        let has_room = self.handshakes_end.since(self.now) < HANDSHAKE_LEAD;
+        if has_room {
+            let time = self.uplink.time_to_send(HANDSHAKE_BYTES);
+            self.handshakes_end = self.handshakes_end.max(self.now) + time;
+        }
+        has_room
     }
 
     pub fn close(&mut self, id: LinkId) {
@@ -218,7 +235,7 @@ impl Net {
     }
 
     pub fn ask(&mut self, whom: Contact, message: Message) {
-        self.tell(whom.id, Some(whom), message);
+        self.tell(whom.id, Some(whom).filter(|whom| *whom != unrouted(whom.id)), message);
     }
 
     fn emit(&mut self, to: PeerId, route: Option<Contact>, datagram: Vec<u8>) {
@@ -230,6 +247,11 @@ impl Net {
         let datagram = datagram.into_boxed_slice().into();
         self.outputs.push_back(Output::Send { to, route, datagram });
     }
+}
+
+/// Stands for a peer whose address is not known, and that is reached over the link that it opened.
+pub(crate) fn unrouted(id: PeerId) -> Contact {
+    Contact { id, addr: ([0; 4], 0).into(), relay: None }
 }
 
 /// The value that this share of the values does not pass.

@@ -15,13 +15,16 @@ use crate::wire::{Directions, Mark, Message};
 use crate::{Contact, PeerId, Position, Round, Time};
 
 /// How many jurors a guide names.
-pub(crate) const ADVISERS: usize = 8;
+pub(crate) const ADVISERS: usize = 12;
 const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// How often a guide is asked for its head during a replay, and how long its answer is of use.
+const REFRESH: Duration = Duration::from_millis(200);
+const FRESH: Duration = Duration::from_millis(800);
 /// More unanswered requests than this are not bad luck.
 const FEW_REQUESTS: u32 = 4;
 /// How many times a poll asks before it stops counting a guide's silent advisers, and before it fails.
-const PATIENT_ASKS: u8 = 3;
-const MAX_ASKS: u8 = 6;
+const PATIENT_ASKS: u8 = 6;
+const MAX_ASKS: u8 = 12;
 
 /// Peers that are ahead, to fetch from and to ask.
 #[derive(Clone)]
@@ -85,9 +88,20 @@ impl Poll {
         self.answers.iter().any(|&(answered, _)| answered == peer)
     }
 
-    /// Whether it has gone unanswered for too long.
-    pub fn is_hopeless(&self) -> bool {
-        self.asked > MAX_ASKS
+    /// What the members say. Those of an earlier panel no longer count.
+    fn marks(&self, panel: &Panel) -> Vec<Mark> {
+        let sits = |peer| panel.members.iter().any(|member| member.id == peer);
+        self.answers.iter().filter(|&&(peer, _)| sits(peer)).map(|&(_, mark)| mark).collect()
+    }
+
+    /// Whether it has gone unanswered for too long, or most of a guide's advisers contradict it.
+    pub fn is_hopeless(&self, panel: &Panel) -> bool {
+        let Trust::Guide { guide, .. } = panel.trust else { return self.asked > MAX_ASKS };
+        let is_outvoted = plurality(&self.marks(panel)).is_some_and(|(agree, mark)| {
+            let dissents = |&(peer, its): &(PeerId, Mark)| peer == guide && its != mark;
+            2 * agree > panel.members.len() && self.answers.iter().any(dissents)
+        });
+        is_outvoted || self.asked > MAX_ASKS
     }
 
     /// The mark to believe. Until there is one, it keeps asking.
@@ -95,7 +109,7 @@ impl Poll {
         if let Trust::Owner(mark) = panel.trust {
             return (self.round == panel.head).then_some(mark);
         }
-        let marks: Vec<Mark> = self.answers.iter().map(|&(_, mark)| mark).collect();
+        let marks = self.marks(panel);
         let believed = plurality(&marks).filter(|&(agree, mark)| match panel.trust {
             Trust::Jury { seats, voters } => witnessed(agree, marks.len() - agree, seats, voters),
             Trust::Owner(_) => false,
@@ -107,7 +121,7 @@ impl Poll {
             }
         });
         if believed.is_none() && net.now >= self.ask_at {
-            (self.ask_at, self.asked) = (net.now + ASK_AGAIN, self.asked.saturating_add(1));
+            (self.ask_at, self.asked) = (net.now + REFRESH, self.asked.saturating_add(1));
             for &member in panel.members.iter().filter(|member| !self.has_answered(member.id)) {
                 net.ask(member, Message::AskMark(self.round));
             }
@@ -125,6 +139,8 @@ pub(crate) struct Guides {
     unanswered: u32,
     ask_at: Time,
     answer: Option<(Time, Panel)>,
+    /// The last guide that nothing came of. Others are asked first.
+    failed: Option<PeerId>,
     /// The last one that answered.
     pub latest: Option<Contact>,
 }
@@ -139,12 +155,20 @@ impl Guides {
             unanswered: 0,
             ask_at: Time(0),
             answer: None,
+            failed: None,
             latest: None,
         }
     }
 
     pub fn hear(&mut self, now: Time, me: PeerId, from: PeerId, directions: &Directions) {
         let Some(guide) = self.asked.iter().copied().find(|asked| asked.id == from) else { return };
+        self.asked.clear();
+        self.unanswered = 0;
+        // The same advisers will do, and are connected already.
+        if let Some((when, panel)) = self.answer.as_mut().filter(|_| self.latest == Some(guide)) {
+            (*when, panel.head) = (now, directions.head);
+            return;
+        }
         let mut members = Vec::new();
         for &adviser in directions.advisers.iter().take(ADVISERS) {
             if ![me, from].contains(&adviser.id)
@@ -157,8 +181,7 @@ impl Guides {
         members.push(guide);
         let trust = Trust::Guide { guide: from, start: directions.start };
         self.answer = Some((now, Panel { members, head: directions.head, trust }));
-        (self.latest, self.unanswered) = (Some(guide), 0);
-        self.asked.clear();
+        self.latest = Some(guide);
     }
 
     /// Whether there has been a guide, and the last few requests did not all go unanswered.
@@ -166,32 +189,41 @@ impl Guides {
         self.latest.is_some() && self.unanswered <= FEW_REQUESTS
     }
 
-    /// A fresh panel, or none while it asks for one. `others` may guide if no contact answers.
-    pub fn panel(&mut self, net: &mut Net, others: &[Contact]) -> Option<Panel> {
-        if let Some((_, panel)) =
-            self.answer.take().filter(|(when, _)| net.now.since(*when) < ASK_AGAIN)
-        {
-            return Some(panel);
-        }
+    /// A fresh panel, or none while it asks for one. `others` may guide if no contact answers. A
+    /// peer that is `replaying` stays with its guide.
+    pub fn panel(&mut self, net: &mut Net, others: &[Contact], replaying: bool) -> Option<Panel> {
+        self.answer.take_if(|(when, _)| net.now.since(*when) >= FRESH && !replaying);
         if net.now >= self.ask_at {
-            let silent = self.unanswered > FEW_REQUESTS || self.contacts.is_empty();
-            let spare = if silent { [&self.advisers[..], others].concat() } else { Vec::new() };
-            // One at first, so that a quick liar is not always the guide. Then several.
-            let count = if self.unanswered == 0 { 1 } else { 3 };
-            for guide in net.rng.choose_multiple([&self.contacts[..], &spare].concat(), count) {
+            let own =
+                self.latest.filter(|_| replaying && self.answer.is_some() && self.is_answering());
+            for guide in own.map_or_else(|| self.candidates(net, others), |own| vec![own]) {
                 net.ask(guide, Message::AskDirections);
                 self.asked.retain(|asked| asked.id != guide.id);
                 self.asked.truncate(ADVISERS);
                 self.asked.insert(0, guide);
             }
-            (self.ask_at, self.unanswered) =
-                (net.now + ASK_AGAIN, self.unanswered.saturating_add(1));
+            self.ask_at = net.now + if own.is_some() { REFRESH } else { ASK_AGAIN };
+            self.unanswered = self.unanswered.saturating_add(1);
         }
-        None
+        self.answer.as_ref().map(|(_, panel)| panel.clone())
     }
 
-    /// Lets the next request go at once, because the last answer was put to use.
-    pub fn hurry(&mut self) {
-        self.ask_at = Time(0);
+    /// Whom to ask next. One at first, so that a quick liar is not always the guide. Then several.
+    fn candidates(&self, net: &mut Net, others: &[Contact]) -> Vec<Contact> {
+        let silent = self.unanswered > FEW_REQUESTS || self.contacts.is_empty();
+        let spare = if silent { [&self.advisers[..], others].concat() } else { Vec::new() };
+        let mut all = [&self.contacts[..], &spare].concat();
+        if all.len() > 1 && self.unanswered < FEW_REQUESTS {
+            all.retain(|contact| Some(contact.id) != self.failed);
+        }
+        net.rng.choose_multiple(all, if self.unanswered == 0 { 1 } else { 3 })
+    }
+
+    /// Nothing came of the last panel, so the next is to be another's.
+    pub fn dismiss(&mut self) {
+        if self.answer.take().is_some() {
+            self.failed = self.latest.map(|guide| guide.id);
+            (self.unanswered, self.asked) = (0, Vec::new());
+        }
     }
 }

@@ -8,27 +8,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::codec::{pack, prefix};
+use crate::catchup::{MAX_SETS, checkpoint_parts, pack_sets};
+use crate::codec::prefix;
 use crate::net::Net;
 use crate::wire::{Chunk, Message, Object};
-use crate::{Contact, Manifest, Output, PeerId, Read, Record, Round, Shared, Ticket, Time};
+use crate::{Contact, Manifest, Output, PeerId, Read, Record, Shared, Ticket, Time};
 
 const CHUNK_BYTES: usize = 1100;
-/// Bounds what a server can make a receiver hold: a checkpoint of half a million members.
+/// Bounds what a server can make a receiver hold: several times the fullest round.
 const MAX_CHUNKS: u32 = (32 << 20) / CHUNK_BYTES as u32;
-/// A server sends fewer rounds than asked for when they pass this.
-const MAX_SETS_BYTES: usize = 256 << 10;
-pub(crate) const MAX_SETS: u16 = 1024;
 /// Bounds on what a server keeps for others.
 const MAX_OBJECTS: usize = 16;
 const MAX_ORDERS: usize = 64;
 const MAX_ORDERS_PER_PEER: usize = 4;
 const OBJECT_LIFE: Duration = Duration::from_secs(10);
 const OBJECT_IDLE: Duration = Duration::from_millis(500);
-/// How long a receiver waits for a handshake and a disk read, and then between chunks.
+/// The least and the most that a receiver waits before it asks again.
+const WAIT: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(400));
+/// Long enough for a handshake and a disk read.
 const FIRST_WAIT: Duration = Duration::from_millis(700);
-const NEXT_WAIT: Duration = Duration::from_millis(350);
-const MAX_SILENCES: u8 = 3;
+/// A server that has sent nothing for this long has failed.
+const MAX_SILENCE: Duration = Duration::from_millis(2100);
 
 /// The receiving end.
 pub(crate) struct Download {
@@ -38,11 +38,16 @@ pub(crate) struct Download {
     version: [u8; 4],
     chunks: Vec<Option<Bytes>>,
     lacking: usize,
-    /// The chunk whose arrival ends the present order.
+    /// The chunk that ends the present order.
     last_asked: u32,
-    deadline: Time,
-    silences: u8,
-    max_silences: u8,
+    asked_at: Time,
+    /// When the last new chunk came.
+    heard_at: Time,
+    /// How long the server takes to start on an order, and then between chunks.
+    delay: Duration,
+    gap: Duration,
+    ask_at: Time,
+    max_silence: Duration,
     state: Fate,
 }
 
@@ -66,9 +71,12 @@ impl Download {
             chunks: Vec::new(),
             lacking: 0,
             last_asked: 0,
-            deadline: net.now,
-            silences: 0,
-            max_silences: MAX_SILENCES,
+            asked_at: net.now,
+            heard_at: net.now,
+            delay: WAIT.1,
+            gap: WAIT.1 / 4,
+            ask_at: net.now,
+            max_silence: MAX_SILENCE,
             state: Fate::Pending,
         };
         download.order(net);
@@ -77,7 +85,7 @@ impl Download {
 
     /// Waits longer for the server after each of several `failures`: all servers may be crowded.
     pub fn after_failures(self, failures: u8) -> Self {
-        Self { max_silences: MAX_SILENCES << failures.min(3), ..self }
+        Self { max_silence: MAX_SILENCE * (1 << failures), ..self }
     }
 
     fn order(&mut self, net: &mut Net) {
@@ -87,7 +95,8 @@ impl Download {
         };
         let mask = (0..128).filter(lacks).fold(0u128, |mask, bit| mask | 1 << bit);
         self.last_asked = first as u32 + mask.ilog2();
-        self.deadline = net.now + if self.chunks.is_empty() { FIRST_WAIT } else { NEXT_WAIT };
+        let wait = (self.delay * 5 / 4 + WAIT.0).max(net.now.since(self.heard_at));
+        (self.asked_at, self.ask_at) = (net.now, net.now + wait.min(WAIT.1));
         net.ask(self.server, Message::Fetch(self.object, first as u32, mask));
     }
 
@@ -118,7 +127,7 @@ impl Download {
             return;
         }
         *place = Some(chunk.bytes.clone());
-        (self.lacking, self.silences, self.deadline) = (self.lacking - 1, 0, net.now + NEXT_WAIT);
+        self.lacking -= 1;
         if self.lacking == 0 {
             let whole = self.chunks.drain(..).flatten().collect::<Vec<_>>().concat();
             self.state = if version(&whole) == self.version {
@@ -126,21 +135,34 @@ impl Download {
             } else {
                 Fate::Failed
             };
-        } else if chunk.index as usize >= (self.last_asked as usize).min(self.chunks.len() - 1) {
-            self.order(net);
+        } else {
+            let is_last = chunk.index >= self.last_asked.min(chunk.count.saturating_sub(1));
+            self.pace(net.now, is_last);
         }
     }
 
+    /// Sets when to ask again: once the order's chunks have stopped, or its last has overtaken a few.
+    fn pace(&mut self, now: Time, is_last: bool) {
+        if self.heard_at <= self.asked_at {
+            self.delay = now.since(self.asked_at);
+        } else {
+            self.gap = (self.gap * 7 + now.since(self.heard_at)) / 8;
+        }
+        let wait = if is_last { WAIT.0 } else { WAIT.0 * 2 + self.gap * 4 };
+        (self.heard_at, self.ask_at) = (now, now + wait.min(WAIT.1));
+    }
+
     /// Whether the server has let the first wait pass without a word. It may be out of reach.
-    pub fn is_mute(&self) -> bool {
-        self.state == Fate::Pending && self.chunks.is_empty() && self.silences > 0
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.state == Fate::Pending
+            && self.chunks.is_empty()
+            && now.since(self.started) > FIRST_WAIT
     }
 
     /// Asks again if that is due, and says how it stands.
     pub fn poll(&mut self, net: &mut Net) -> Fate {
-        if self.state == Fate::Pending && net.now >= self.deadline {
-            self.silences += 1;
-            if self.silences == self.max_silences {
+        if self.state == Fate::Pending && net.now >= self.ask_at {
+            if net.now.since(self.heard_at) >= self.max_silence {
                 self.state = Fate::Failed;
             } else {
                 self.order(net);
@@ -168,10 +190,16 @@ pub(crate) struct Server {
 struct Served {
     object: Object,
     ticket: Ticket,
-    /// The bytes and their version, once read. No bytes means that the log lacks the object.
-    content: Option<(Bytes, [u8; 4])>,
+    /// The bytes and version of each part that the log has, once read.
+    parts: Option<Vec<(Bytes, [u8; 4])>>,
     read_at: Time,
     used_at: Time,
+}
+
+impl Served {
+    fn serves(&self, object: Object) -> bool {
+        self.object == whole_and_part(object).0
+    }
 }
 
 struct Order {
@@ -184,6 +212,11 @@ struct Order {
 impl Server {
     pub fn is_busy(&self) -> bool {
         !self.orders.is_empty()
+    }
+
+    /// Whether an object can be served with no read of the log.
+    pub fn has_loaded(&self, object: Object) -> bool {
+        self.objects.iter().any(|served| served.serves(object))
     }
 
     /// Takes an order. `ticket` is unused so far, and goes with a read of the log if one is needed.
@@ -209,19 +242,19 @@ impl Server {
     }
 
     fn load(&mut self, net: &mut Net, ticket: Ticket, object: Object) -> bool {
-        if self.objects.iter().any(|served| served.object == object) {
+        if self.has_loaded(object) {
             return true;
         }
         if self.objects.len() == MAX_OBJECTS {
             let unused =
-                |served: &Served| self.orders.iter().all(|order| order.object != served.object);
+                |served: &Served| self.orders.iter().all(|order| !served.serves(order.object));
             let Some(place) = self.objects.iter().position(unused) else { return false };
             self.objects.remove(place);
         }
         self.objects.push(Served {
-            object,
+            object: whole_and_part(object).0,
             ticket,
-            content: None,
+            parts: None,
             read_at: net.now,
             used_at: net.now,
         });
@@ -238,7 +271,7 @@ impl Server {
             self.snapshots.iter().find(|held| held.offer().name() == name).ok_or(Bytes::new())
         };
         Ok(match object {
-            Object::Checkpoint(at_most) => Output::Read(ticket, Read::Checkpoint { at_most }),
+            Object::Checkpoint(at_most, _) => Output::Read(ticket, Read::Checkpoint { at_most }),
             Object::Sets(from, count) => {
                 Output::Read(ticket, Read::Blocks { from, count: count.min(MAX_SETS).into() })
             }
@@ -255,21 +288,24 @@ impl Server {
         let Some(served) = self.objects.iter().find(|served| served.ticket == ticket) else {
             return;
         };
-        let bytes = match (served.object, records) {
-            (Object::Checkpoint(_), [Record::Checkpoint(checkpoint)]) => {
-                shared.pack(&checkpoint.ledger)
+        let parts = match (served.object, records) {
+            (Object::Checkpoint(asked, _), [Record::Checkpoint(checkpoint)]) => {
+                checkpoint_parts(shared, &checkpoint.ledger, asked)
             }
-            (Object::Sets(from, _), [_, ..]) => pack_sets(from, records).into(),
-            _ => Bytes::new(),
+            (Object::Sets(from, _), _) => Vec::from_iter(pack_sets(from, records)),
+            _ => Vec::new(),
         };
-        self.fill(ticket, bytes);
+        self.stock(ticket, parts);
     }
 
-    /// Takes the bytes of the object that was read under this ticket.
+    /// Takes the bytes of the object that was read under this ticket. None means that it is gone.
     pub fn fill(&mut self, ticket: Ticket, bytes: Bytes) {
+        self.stock(ticket, Vec::from_iter(Some(bytes).filter(|bytes| !bytes.is_empty())));
+    }
+
+    fn stock(&mut self, ticket: Ticket, parts: Vec<Bytes>) {
         if let Some(served) = self.objects.iter_mut().find(|served| served.ticket == ticket) {
-            let version = version(&bytes);
-            served.content = Some((bytes, version));
+            served.parts = Some(parts.iter().map(|part| (part.clone(), version(part))).collect());
         }
     }
 
@@ -296,13 +332,12 @@ impl Server {
             && self.has_room(net)
             && let Some(mut order) = self.orders.pop_front()
         {
-            let Some(served) = self.objects.iter_mut().find(|served| served.object == order.object)
+            let Some(served) = self.objects.iter_mut().find(|served| served.serves(order.object))
             else {
                 continue;
             };
             served.used_at = net.now;
-            let Some((bytes, version)) = served.content.as_ref().filter(|_| chosen(order.object))
-            else {
+            let Some(parts) = served.parts.as_ref().filter(|_| chosen(order.object)) else {
                 waiting += 1;
                 self.orders.push_back(order);
                 continue;
@@ -310,9 +345,11 @@ impl Server {
             let index = order.first.saturating_add(order.mask.trailing_zeros());
             order.mask &= order.mask.wrapping_sub(1);
             waiting = 0;
-            if bytes.is_empty() {
+            let Some((bytes, version)) = parts.get(whole_and_part(order.object).1) else {
                 net.tell(order.peer, None, Message::Missing(order.object));
-            } else if let Some(part) = bytes.chunks(CHUNK_BYTES).nth(index as usize) {
+                continue;
+            };
+            if let Some(part) = bytes.chunks(CHUNK_BYTES).nth(index as usize) {
                 let count = bytes.len().div_ceil(CHUNK_BYTES) as u32;
                 let chunk = Chunk {
                     object: order.object,
@@ -331,17 +368,10 @@ impl Server {
     }
 }
 
-/// The parcels of consecutive blocks from `from`, as a list of lists; nothing if there are none.
-fn pack_sets(from: Round, records: &[Record]) -> Vec<u8> {
-    let (mut sets, mut bytes) = (Vec::new(), 0);
-    for record in records {
-        let Record::Block(block) = record else { break };
-        if bytes >= MAX_SETS_BYTES || block.round() != from + sets.len() as u64 {
-            break;
-        }
-        let set: Vec<&Bytes> = block.set.parcels().iter().map(|parcel| &parcel.bytes).collect();
-        bytes += set.iter().map(|parcel| parcel.len()).sum::<usize>();
-        sets.push(set);
+/// What one read serves, and which part of that an object is.
+fn whole_and_part(object: Object) -> (Object, usize) {
+    match object {
+        Object::Checkpoint(position, part) => (Object::Checkpoint(position, 0), part.into()),
+        other => (other, 0),
     }
-    if sets.is_empty() { Vec::new() } else { pack(&sets) }
 }

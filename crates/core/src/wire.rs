@@ -114,8 +114,9 @@ pub fn abbreviated(digest: Digest) -> Digest {
 /// Something that can be fetched in chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Object {
-    /// The ledger at the last checkpoint at or before a position.
-    Checkpoint(Position),
+    /// Part 0 outlines the ledger at the last checkpoint at or before a position. The other parts are
+    /// the pieces of the one at exactly that position.
+    Checkpoint(Position, u16),
     /// The sealed sets of up to this many rounds from this one.
     Sets(Round, u16),
     /// The hashes of the pieces of the snapshot whose own hash starts like this.

@@ -18,6 +18,8 @@ const LONG_ABSENCE: Duration = Duration::from_secs(300);
 /// A restarted peer takes a few jurors for guides only after this long without the rest. They may
 /// be all that is left of its jury, but they may also be liars on its side of a cut.
 const LEAST_ABSENCE: Duration = Duration::from_secs(20);
+/// How many rounds a peer that has just come makes up without a replay.
+const COLD_REACH: u64 = 3;
 
 impl Replica {
     /// Nobody can be past what the only voter has said, unless its disk is an old copy.
@@ -48,12 +50,8 @@ impl Peer {
         let decreed = self.restart_panel();
         let net = &mut self.net;
         let Some(replica) = &mut self.replica else {
-            if !self.catchup.is_busy()
-                && let Some(panel) = self.guides.panel(net, &[])
-            {
-                self.catchup.begin(net, panel, None);
-            }
-            return;
+            let panel = self.guides.panel(net, &[], self.catchup.is_under_way(net));
+            return self.catchup.pursue(net, panel, None);
         };
         let head = replica.ledger.head;
         let jurors = Panel::of_jury(net, &replica.window.next().jury, head);
@@ -62,27 +60,26 @@ impl Peer {
         if !self.has_been_live {
             replica.notice_old_disk(net);
         }
-        if self.catchup.is_busy() || self.log.is_backed_up() {
+        if self.log.is_backed_up() {
             return;
         }
         let chosen = self.choose_panel(jurors, lag);
-        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        if let Some(panel) = decreed {
-            self.catchup.begin(net, panel, Some(&replica.ledger));
-        } else if let Some(panel) = chosen {
+        let Some(replica) = &mut self.replica else { return };
+        if let Some(panel) = chosen.as_ref().filter(|_| decreed.is_none()) {
             replica.head_elsewhere = replica.head_elsewhere.max(panel.head);
-            self.catchup.begin(net, panel, Some(&replica.ledger));
         }
+        self.catchup.pursue(&mut self.net, decreed.or(chosen), Some(&replica.ledger));
     }
 
     /// Whom to replay from, if anyone: a guide, or the `jurors` that are `lag` rounds ahead.
     fn choose_panel(&mut self, jurors: Option<Panel>, lag: u64) -> Option<Panel> {
         let (replica, net) = (self.replica.as_ref()?, &mut self.net);
+        let replaying = self.catchup.is_under_way(net);
         // The jury of a roster from long ago may be a founder or two, whom every newcomer would ask.
         // A full jury is quicker than a guide, being linked already and needing no signature checks.
         let is_thin = jurors.as_ref().is_none_or(|panel| panel.members.len() < JURY / 2);
         if !self.has_been_live && lag > 2 * WINDOW && is_thin && self.guides.is_answering() {
-            return self.guides.panel(net, &[]);
+            return self.guides.panel(net, &[], replaying);
         }
         let (head, jury) = (replica.ledger.head, &replica.window.next().jury);
         let stalled = net.now.since(self.times.progress);
@@ -91,10 +88,13 @@ impl Peer {
             || (self.guides.latest.is_some() && !jury.has_quorum(true, |id| net[id].alive));
         if lag == 0 && may_trust && adrift {
             let others = if stalled < LEAST_ABSENCE { Vec::new() } else { jurors_ahead(net, head) };
-            return self.guides.panel(net, &others);
+            return self.guides.panel(net, &others, replaying);
         }
         // A peer whose head is moving may yet close a wider gap by itself.
         let within_reach = if stalled > net.round * 4 { FOLLOW_ROUNDS } else { 2 * FOLLOW_ROUNDS };
+        // One that has just come has none of the open rounds' parcels, and replays faster than it asks.
+        let is_cold = !self.has_been_live || self.replayed == Some(head);
+        let within_reach = if is_cold { COLD_REACH } else { within_reach };
         jurors.filter(|_| lag > within_reach || stalled >= net.time_to_seal())
     }
 
@@ -115,11 +115,12 @@ impl Peer {
                 for set in sets.into_iter().skip(done as usize) {
                     self.deliver(set);
                 }
-                self.guides.hurry();
+                self.replayed =
+                    self.replica.as_ref().map(|it| it.ledger.head).filter(|_| done == 0);
                 self.times.hurry(self.net.now);
             }
             Some(Progress::Diverged) => self.stop(End::Diverged),
-            None if self.catchup.has_checkpoint() && !self.catchup.is_busy() => self.guides.hurry(),
+            Some(Progress::Failed) => self.guides.dismiss(),
             None => {}
         }
     }

@@ -81,6 +81,8 @@ pub struct Peer {
     publisher: Publisher,
     membership: Membership,
     catchup: Catchup,
+    /// The head that the last stage left, if the head had not been moving by itself.
+    replayed: Option<Round>,
     guides: Guides,
     whereabouts: Whereabouts,
     server: Server,
@@ -151,6 +153,7 @@ impl Peer {
             membership: Membership::new(Contact { id: me, addr, relay }),
             catchup: Catchup::new(world.id(), shared.clone()),
             whereabouts: Whereabouts::new(&contacts),
+            replayed: None,
             guides: Guides::new(contacts),
             server: Server::default(),
             search: None,

@@ -122,6 +122,10 @@ impl Peer {
             if link.pulsed.is_some_and(|then| !wanted || too_soon(then)) {
                 continue;
             }
+            if link.pulsed.is_none() && link.heard.is_none() && !net.may_greet() {
+                continue;
+            }
+            let link = &net[id];
             let votes = replica.window.votes_for(net, id, last_spoken);
             let mut pulse = Pulse { votes, flags: Flags { needs_you, ..common.flags }, ..common };
             if link.juror_through > head && link.alive {

@@ -11,6 +11,7 @@ use crate::panel::ADVISERS;
 use crate::roll::RollCall;
 use crate::roster::Change;
 use crate::spread::ANSWER_BACKLOG;
+use crate::transfer::Server;
 use crate::wire::{Directions, Message, Object};
 use crate::{Output, PeerId, Position, Read, Record, Round, Ticket, lists, scout};
 
@@ -24,9 +25,12 @@ const MAX_MARK_READS: usize = 16;
 
 /// What a request is charged, in bytes, for its answer or for the read behind it. History goes at a
 /// sixteenth of its size, since it uses only idle uplink.
-fn price(request: &Message) -> usize {
-    match request {
-        Message::Fetch(Object::Sets(..) | Object::Checkpoint(_), ..) => 8000,
+fn price(request: &Message, server: &Server) -> usize {
+    match *request {
+        Message::Fetch(object @ (Object::Sets(..) | Object::Checkpoint(..)), _, chunks) => {
+            let asked = if server.has_loaded(object) { chunks } else { u128::MAX };
+            1000 + 55 * asked.count_ones() as usize
+        }
         _ => 1000,
     }
 }
@@ -47,7 +51,7 @@ impl Peer {
     pub(super) fn hear_request(&mut self, from: PeerId, request: Message) {
         if self.net.backlog() >= ANSWER_BACKLOG {
             self.net.counters.dropped_over_limit += 1;
-        } else if self.rations.grant(&mut self.net, from, price(&request)) {
+        } else if self.rations.grant(&mut self.net, from, price(&request, &self.server)) {
             match request {
                 Message::AskSnapshots => {
                     self.net.tell(from, None, Message::Snapshots(self.offers()))

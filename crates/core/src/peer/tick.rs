@@ -106,7 +106,8 @@ impl Peer {
         self.advance_search();
         self.server.serve(&mut self.net);
         self.times.next_tick = self.times.next_tick.min(self.times.next_chores);
-        if self.is_busy() || self.catchup.is_busy() || self.server.is_busy() {
+        let is_greeting = || self.net.links().any(|(_, link)| link.pulsed.is_none());
+        if self.is_busy() || self.catchup.is_busy() || self.server.is_busy() || is_greeting() {
             self.tick_soon();
         }
     }

@@ -121,7 +121,7 @@ impl Cheater {
             held.filter(spelt_out).take(8).map(|(r, digest)| Message::AskList(r, digest, 0));
         let others = [
             Message::Fetch(Object::Sets(bearings.head - self.rng.u64(..200), 1024), 0, u128::MAX),
-            Message::Fetch(Object::Checkpoint(Position(self.rng.u64(..))), 0, u128::MAX),
+            Message::Fetch(Object::Checkpoint(Position(self.rng.u64(..)), 0), 0, u128::MAX),
             Message::AskMark(bearings.head - 40),
             Message::AskDirections,
             Message::AskSnapshots,
