@@ -32,6 +32,13 @@ pub(crate) struct Admission {
     usage: Usage,
 }
 
+/// The usage up to which any publisher may publish in a world under this load.
+pub(crate) fn fair_usage(limits: Limits, load: f64) -> f64 {
+    let most = f64::from(limits.bytes_per_round) * USAGE_ROUNDS as f64;
+    let crowding = ((load - CROWDED) / (FULL - CROWDED)).max(0.0);
+    most * (SMALL_EVENT_BYTES / most).min(1.0).powf(crowding)
+}
+
 impl Admission {
     pub fn new(world: &World) -> Self {
         let (limits, world_bytes_per_s) = (Limits::of(world), world.capacity_bytes_per_s.into());
@@ -59,16 +66,10 @@ impl Admission {
         self.own_limit = net.uplink.bytes_per_s() * span / (3 * copies) as f64;
     }
 
-    /// The usage up to which any publisher may publish at the present load.
-    pub fn fair_usage(&self) -> f64 {
-        let most = f64::from(self.limits.bytes_per_round) * USAGE_ROUNDS as f64;
-        let crowding = ((self.load - CROWDED) / (FULL - CROWDED)).max(0.0);
-        most * (SMALL_EVENT_BYTES / most).min(1.0).powf(crowding)
-    }
-
     /// Counts an event that will take `bytes`, unless this publisher is over its share.
     pub fn admit(&mut self, net: &mut Net, round: Round, bytes: usize) -> Result<(), Refused> {
-        let (used, allowed) = (self.usage.at(round) as f64, self.fair_usage().min(self.own_limit));
+        let (used, allowed) =
+            (self.usage.at(round) as f64, fair_usage(self.limits, self.load).min(self.own_limit));
         // In a crowded world a large event needs room for itself, too.
         let needed = used + if self.load > CROWDED { bytes as f64 / 2.0 } else { 0.0 };
         if needed > allowed {

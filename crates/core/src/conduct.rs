@@ -1,189 +1,249 @@
-//! Publishers whose parcels this peer will not spread or hold for a while.
+//! Which parcels this peer will not spread or hold, and whom it complains of.
 //!
 //! Two offences cost the world far more than they cost a cheater: signing two versions of a parcel,
-//! which divides the vote, and publishing on when the world is swamped. A peer that sees either
-//! *bars* the publisher. That is its own opinion and touches neither order nor safety: it still
-//! fetches and delivers whatever the vote seals. `journal/35-cheaters.md` has the measurements.
+//! and publishing on when the world is full. The first can be proved, and a peer that has the proof
+//! bars the author. Against the second, a peer that sees its world swamped declares a *siege*, in
+//! which nobody may publish much more than it used to. Honest publishers keep to that, so whoever
+//! does not is a flooder, and its jurors have it [muted](crate::mutes). That ends the siege.
+//!
+//! Bars and sieges are this peer's own opinion and touch neither order nor safety: it still fetches
+//! and delivers whatever the vote seals. `journal/18-floods.md` has the measurements.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use crate::ledger::{Ledger, USAGE_ROUNDS};
-use crate::parcel::{Header, Name, Parcel};
-use crate::roster::{Slot, WINDOW};
+use crate::admission::fair_usage;
+use crate::ledger::{Ledger, USAGE_ROUNDS, Usage};
+use crate::net::Net;
+use crate::parcel::{Name, Parcel};
+use crate::roster::{ACCUSATION_ROUNDS, Change, Slot, WINDOW};
 use crate::window::Window;
-use crate::{Block, PeerId, Round, World};
+use crate::{PeerId, Round, World, tiebreak};
 
 /// How long a proof of two versions bars their author: ten minutes of 100 ms rounds.
 const TWO_FACED_ROUNDS: u64 = 6000;
-/// A heavy publisher is barred until it has paused this long, as an honest one soon does.
-pub(crate) const HEAVY_ROUNDS: u64 = 24;
-/// For this long after a bar, this many heavy rounds close together earn one as long again.
-/// So do twice as many during the bar.
-const PROBATION_ROUNDS: u64 = 600;
-const RELAPSES: u8 = 3;
-/// How long a peer stays wary after its world was last swamped.
-const WARY_ROUNDS: u64 = 24;
-/// What any publisher may stamp for one round, however swamped the world is.
+/// A siege lasts this long after the last sign that it is defied, which is long enough for a mute to
+/// begin. It lasts no more than the second after the last swamping.
+const SIEGE_ROUNDS: (u64, u64) = (WINDOW + 8, 300);
+/// What any publisher may stamp for one round of a siege, besides a multiple of its usual rate.
 const LIGHT_BYTES: u64 = 1000;
-/// A world is swamped once the open rounds hold this much more than 1.25 times its capacity. An
-/// honest burst overshoots by about half of that before admission bites, and barring then makes it
-/// far worse.
+/// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
+const GROWTH: (u64, u64) = (5, 10);
+/// Each time that the world is swamped again all allowances halve, down to one small event.
+const MOST_HALVINGS: u32 = 2;
+/// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
+/// honest burst overshoots by about half of that before admission bites.
 const LEAST_SWAMP_BYTES: u64 = 1 << 20;
+/// A publisher is greedy if it goes on at this many times the fair usage, which allows for its
+/// seeing a tenth less load than others do, and at no less than about one small event a round.
+const GREED: f64 = 32.0;
+const LEAST_GREEDY_USAGE: u64 = 4000;
+/// What a round of defying a siege counts against a publisher. A round of greed
+/// counts one, and any other takes one off.
+const DEFIANCE: u64 = 4;
+/// The counts at which its parcels are no longer taken from it, and at which a juror complains.
+const SHUNNED: u64 = 3 * DEFIANCE;
+const GUILTY: u64 = 6 * DEFIANCE;
+/// Jurors complain at random, so that the whole world sends about this many parcels a round.
+const COMPLAINTS_PER_ROUND: usize = 128;
 
 pub(crate) struct Conduct {
     capacity_per_round: u64,
-    bars: BTreeMap<Slot, Bar>,
-    /// The head when the world was first found swamped, and when it last was.
-    swamped: Option<(Round, Round)>,
+    /// The authors of two versions, and until when they are barred.
+    two_faced: BTreeMap<Slot, (PeerId, Round)>,
+    /// The latest round in which it has found one.
+    last_proof: Option<Round>,
+    /// How far the rounds up to this one were over capacity, since the last swamping.
+    excess: (Round, u64),
+    siege: Option<Siege>,
+    /// The usage that is greedy, while the world is so full that any is.
+    greedy_usage: Option<u64>,
+    suspects: BTreeMap<Slot, Suspect>,
 }
 
-struct Bar {
-    author: PeerId,
-    rounds: Range<Round>,
-    /// The last round since in which it was heavy, and how many such came close together.
-    streak: (Round, u8),
-    kind: Kind,
+struct Siege {
+    /// The heads at which the world was last swamped, and at which the siege was last defied.
+    swamped: Round,
+    defied: Round,
+    halvings: u32,
+    /// What the busier publishers have stamped within their allowances. Going by sealed rounds
+    /// alone, one that had only just become busy would take seconds to be allowed its rate.
+    earned: BTreeMap<Slot, Usage>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    TwoFaced,
-    Heavy,
-    /// Heavy, but the world seals its parcels all the same. This peer takes them from others, so
-    /// as not to divide the vote, but not from the publisher itself.
-    Tolerated,
+#[derive(Default)]
+struct Suspect {
+    /// The last round that counted against it, and the count then.
+    last: Round,
+    count: u64,
+    /// The head from which this peer may complain of it again.
+    next_complaint: Round,
 }
 
-impl Bar {
-    /// Notes a round in which its publisher is heavy again, and returns the length of that streak.
-    fn persists(&mut self, round: Round) -> u8 {
-        let (last, streak) = &mut self.streak;
-        if round > *last {
-            *streak = if round.since(*last) < WINDOW / 4 { streak.saturating_add(1) } else { 1 };
-            *last = round;
-        }
-        *streak
+impl Suspect {
+    /// Guilt outlasts a pause, or a flooder could wait out its jurors.
+    fn count_at(&self, round: Round) -> u64 {
+        let kept = if self.count >= GUILTY { ACCUSATION_ROUNDS } else { 1 };
+        self.count.saturating_sub(round.since(self.last).saturating_sub(kept))
     }
-}
 
-impl Kind {
-    /// Peers never quite agree on who is heavy, so a light parcel must not depend on that.
-    fn covers(self, name: Name, bytes: usize) -> bool {
-        self == Self::TwoFaced || name.index > 0 || bytes as u64 > LIGHT_BYTES
+    fn strike(&mut self, round: Round, weight: u64) {
+        if round > self.last {
+            (self.count, self.last) = ((self.count_at(round) + weight).min(GUILTY), round);
+        }
     }
 }
 
 impl Conduct {
     pub fn new(world: &World) -> Self {
         let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        Self { capacity_per_round: capacity, bars: BTreeMap::new(), swamped: None }
+        Self {
+            capacity_per_round: capacity,
+            two_faced: BTreeMap::new(),
+            last_proof: None,
+            excess: (Round(0), 0),
+            siege: None,
+            greedy_usage: None,
+            suspects: BTreeMap::new(),
+        }
     }
 
-    /// Whether a parcel of this name and size is barred. Its size is zero if it is not known yet.
-    pub fn bars(&self, round: Round, name: Name, bytes: usize) -> bool {
-        let bar = self.bars.get(&name.slot).filter(|bar| bar.kind != Kind::Tolerated);
-        bar.is_some_and(|bar| round < bar.rounds.end && bar.kind.covers(name, bytes))
+    /// What a publisher may stamp for a round if it is granted this many times its usual rate.
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
+        if ledger.mutes.covers(slot, round) {
+            return 0;
+        }
+        let Some(siege) = &self.siege else { return u64::MAX };
+        let earned = siege.earned.get(&slot).copied().unwrap_or_default();
+        let usual = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
+        (LIGHT_BYTES + times * usual / USAGE_ROUNDS) >> siege.halvings
     }
 
-    /// Whether to drop a parcel unchecked. Only its own author can prolong a bar by sending it.
-    pub fn turns_away(&mut self, header: Header, bytes: usize, from: PeerId) -> bool {
-        let Header { round, name, .. } = header;
-        match self.bars.get_mut(&name.slot).filter(|bar| bar.kind.covers(name, bytes)) {
-            Some(bar) if from == bar.author && round < bar.rounds.end => {
-                let stubborn = bar.persists(round) >= 2 * RELAPSES;
-                let more = if stubborn { PROBATION_ROUNDS } else { HEAVY_ROUNDS };
-                bar.rounds.end = bar.rounds.end.max(round + more);
-                true
-            }
-            _ => self.bars(round, name, bytes),
+    /// What this peer stamps for a round at most.
+    pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
+        self.allowance(ledger, round, slot, GROWTH.0).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Whether a parcel of this name is barred if it has this many bytes.
+    pub fn bars(&self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+        tiebreak::attempt_of(name).is_none()
+            && (self.two_faced.get(&name.slot).is_some_and(|&(_, until)| round < until)
+                || name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1))
+    }
+
+    /// Whether others may have barred a publisher that this peer has not.
+    pub fn is_unsettled(&self, head: Round) -> bool {
+        self.siege.is_some() || self.last_proof.is_some_and(|round| head < round + WINDOW)
+    }
+
+    /// Whether to drop, unchecked, a parcel that a link hands over as its own.
+    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+        if tiebreak::attempt_of(name).is_some() {
+            return false;
+        }
+        if self.siege.is_some()
+            && !ledger.mutes.covers(name.slot, round)
+            && name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1)
+            && let Some(siege) = &mut self.siege
+        {
+            siege.defied = ledger.head;
+            self.suspects.entry(name.slot).or_default().strike(round, DEFIANCE);
+        }
+        let bar = if self.siege.is_some() { SHUNNED } else { GUILTY };
+        self.suspects.get(&name.slot).is_some_and(|suspect| suspect.count_at(round) >= bar)
+    }
+
+    /// Takes note of an authentic parcel that is not barred.
+    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel) {
+        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
+        if let Some(siege) = self.siege.as_mut().filter(|siege| siege.halvings == 0)
+            && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
+        {
+            siege.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
+        }
+        if self.greedy_usage.is_some_and(|most| ledger.account(slot).usage.at(ledger.head) > most) {
+            self.suspects.entry(slot).or_default().strike(round, 1);
         }
     }
 
     /// Bars the author of a parcel that has two versions. Returns whether that is news.
     pub fn convict(&mut self, window: &mut Window, parcel: &Parcel) -> bool {
-        let bar = self.bars.get(&parcel.header.name.slot);
-        let news = bar
-            .is_none_or(|bar| bar.kind != Kind::TwoFaced || bar.rounds.end <= parcel.header.round);
+        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
+        let news = self.two_faced.get(&slot).is_none_or(|&(_, until)| until <= round);
         if news {
-            self.bar(window, parcel, Kind::TwoFaced, TWO_FACED_ROUNDS);
+            self.two_faced.insert(slot, (parcel.author, round + TWO_FACED_ROUNDS));
+            self.last_proof = self.last_proof.max(Some(round));
+        }
+        for open in window.rounds_mut().filter(|_| news) {
+            open.pool.set_aside_all_of(slot);
         }
         news
     }
 
-    /// Bars the author of an authentic parcel if it is heavy while the world is swamped, or heavy
-    /// again and again soon after such a bar. A publisher may go on at thrice its sealed rate, but
-    /// less and less so if the swamping lasts.
-    pub fn weigh(&mut self, window: &mut Window, ledger: &Ledger, parcel: &Parcel) {
-        let Header { round, name, .. } = parcel.header;
-        let claim = parcel.header.claim(parcel.bytes.len());
-        let usual = || ledger.account(name.slot).usage.at(ledger.head) / USAGE_ROUNDS;
-        let fading = self.swamped.map_or(0, |(first, last)| last.since(first) / WINDOW).min(32);
-        if claim <= LIGHT_BYTES
-            || claim <= LIGHT_BYTES + ((3 * usual()) >> fading)
-            || self.bars(round, name, parcel.bytes.len())
-        {
-            return;
-        }
-        if self.bars.get_mut(&name.slot).is_some_and(|bar| bar.persists(round) >= RELAPSES) {
-            self.bar(window, parcel, Kind::Heavy, PROBATION_ROUNDS);
-        } else if self.swamped.is_some() {
-            self.bar(window, parcel, Kind::Heavy, HEAVY_ROUNDS);
-        }
-    }
-
-    fn bar(&mut self, window: &mut Window, parcel: &Parcel, kind: Kind, length: u64) {
-        let (Header { round, name, .. }, author) = (parcel.header, parcel.author);
-        let rounds = round - 1..round + length;
-        for open in window.rounds_mut().filter(|open| rounds.contains(&open.round)) {
-            open.pool
-                .set_aside(|other, bytes| other.slot == name.slot && kind.covers(other, bytes));
-        }
-        self.bars.insert(name.slot, Bar { author, rounds, streak: (round, 0), kind });
-    }
-
-    /// Learns which heavy publishers the world lets in, well after it could have barred them too.
-    pub fn sealed(&mut self, block: &Block) {
-        for parcel in block.set.parcels() {
-            if let Some(bar) = self.bars.get_mut(&parcel.header.name.slot)
-                && bar.kind == Kind::Heavy
-                && bar.kind.covers(parcel.header.name, parcel.bytes.len())
-                && block.round() > bar.rounds.start + WINDOW / 2
-            {
-                bar.kind = Kind::Tolerated;
-            }
-        }
-    }
-
     /// Notices a swamped world. Call this in every tick: a flood fills a round in a moment.
-    pub fn watch(&mut self, window: &mut Window, ledger: &Ledger) {
-        let (mut excess, mut most) = (0, 0);
-        for open in window.rounds() {
+    pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
+        let (counted, mut excess) = self.excess;
+        let mut most = 0;
+        for open in window.rounds().filter(|open| open.round > counted) {
             excess = (excess + open.pool.claimed_bytes())
                 .saturating_sub(self.capacity_per_round * 5 / 4);
             most = excess.max(most);
+            if open.round == self.excess.0.max(ledger.head) + 1 && open.said(0).is_some() {
+                self.excess = (open.round, excess);
+            }
         }
         if most <= LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
             return;
         }
-        let first = self.swamped.map(|(first, _)| first);
-        self.swamped = Some((first.unwrap_or(ledger.head), ledger.head));
-        if first.is_none() {
-            let unvoted = window.rounds().filter(|open| open.said(0).is_none());
-            let parcels: Vec<_> = unvoted.flat_map(|open| open.pool.parcels().cloned()).collect();
-            for parcel in &parcels {
-                self.weigh(window, ledger, parcel);
-            }
+        let halvings = self.siege.as_ref().map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
+        self.siege = Some(Siege {
+            swamped: ledger.head,
+            defied: ledger.head,
+            halvings,
+            earned: BTreeMap::new(),
+        });
+        self.excess = (now.max(counted) + 1, 0);
+        net.counters.sieges += u64::from(halvings == 0);
+        for open in window.rounds_mut() {
+            let round = open.round;
+            open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
         }
     }
 
-    /// Forgets what has run out, and slots that have changed hands.
-    pub fn review(&mut self, ledger: &Ledger) {
-        self.swamped.take_if(|(_, last)| ledger.head > *last + WARY_ROUNDS);
-        self.bars.retain(|&slot, bar| {
-            let member = ledger.roster.member(slot);
-            bar.rounds.end + PROBATION_ROUNDS > ledger.head
-                && member.is_some_and(|it| it.contact.id == bar.author)
+    /// Forgets what has run out, and slots that have changed hands. Call this once a round.
+    pub fn review(&mut self, net: &Net, ledger: &Ledger, stream_bytes_per_s: f64) {
+        let (head, bytes) = (ledger.head, stream_bytes_per_s * net.round.as_secs_f64());
+        let most = GREED * fair_usage(ledger.limits, bytes / self.capacity_per_round.max(1) as f64);
+        self.greedy_usage = Some((most as u64).max(LEAST_GREEDY_USAGE))
+            .filter(|&most| most < ledger.limits.usage());
+        self.siege.take_if(|siege| {
+            head > siege.defied.max(ledger.mutes.last_complaint) + SIEGE_ROUNDS.0
+                || head > siege.swamped + SIEGE_ROUNDS.1
         });
+        self.suspects.retain(|_, suspect| suspect.count_at(head) > 0);
+        if head.0.is_multiple_of(SIEGE_ROUNDS.0) {
+            self.two_faced.retain(|&slot, &mut (author, until)| {
+                until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)
+            });
+        }
+    }
+
+    /// The complaints that this peer, which holds slot `me`, should publish now.
+    pub fn complaints(&mut self, net: &mut Net, ledger: &Ledger, me: Slot) -> Vec<Change> {
+        let (head, voters) = (ledger.head, ledger.voters());
+        if self.suspects.is_empty() || net.rng.usize(..voters.div_ceil(COMPLAINTS_PER_ROUND)) != 0 {
+            return Vec::new();
+        }
+        let mut changes = Vec::new();
+        for (&slot, suspect) in &mut self.suspects {
+            if suspect.count >= GUILTY
+                && head >= suspect.next_complaint
+                && ledger.mutes.term(slot).is_none()
+            {
+                suspect.next_complaint = head + ACCUSATION_ROUNDS / 4;
+                let jurors = ledger.roster.neighbours(Some(slot), head + 1, voters);
+                changes.extend(jurors.contains(&me).then_some(Change::Complain(slot)));
+            }
+        }
+        changes
     }
 }

@@ -136,6 +136,8 @@ pub struct Counters {
     pub restamped_events: u64,
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
+    /// How often a flood made it limit every publisher for a while.
+    pub sieges: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
 }

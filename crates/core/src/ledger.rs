@@ -10,9 +10,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, pack, prefix};
+use crate::mutes::Mutes;
 use crate::parcel::{Hash, Item, MAX_PARCEL_BYTES, Parcel, Set};
 use crate::restart::OWNER;
-use crate::roster::{Roster, Slot, WINDOW};
+use crate::roster::{Change, Roster, Slot, WINDOW};
+use crate::tiebreak::SUGGESTION_INDEX;
 use crate::{
     Block, Certificate, Contact, Gate, MAX_PAYLOAD_BYTES, PeerId, Position, Restart, Round, World,
 };
@@ -44,7 +46,8 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn of(world: &World) -> Self {
         let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        let parcels = (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, 255);
+        let parcels = (2 * bytes / MAX_PARCEL_BYTES as u64)
+            .clamp(MIN_PARCELS_PER_ROUND, SUGGESTION_INDEX.into());
         Self { bytes_per_round: bytes.min(1 << 20) as u32, parcels_per_round: parcels as u8 }
     }
 
@@ -111,6 +114,7 @@ pub(crate) struct Ledger {
     pub checkpoint: (Round, Position, u64),
     pub roster: Arc<Roster>,
     pub gate: Gate,
+    pub mutes: Arc<Mutes>,
     /// The owner's last restart.
     pub restart: Option<Restart>,
     accounts: Vec<Account>,
@@ -135,6 +139,7 @@ impl Ledger {
             checkpoint: Default::default(),
             roster: Arc::new(Roster::founded(founders, seed)),
             gate: Gate::new(world),
+            mutes: Arc::default(),
             restart: None,
             accounts: vec![Account::default(); founders.len()],
             terms: vec![terms; WINDOW as usize].into(),
@@ -257,7 +262,11 @@ impl Ledger {
     /// or passes the rate limit is void; an honest publisher then stamps its events again.
     fn count(&mut self, round: Round, chain: &Hash, parcel: &Parcel) -> bool {
         let slot = parcel.header.name.slot;
-        if parcel.header.round != round || self.roster.active(slot, round).is_none() {
+        if parcel.header.round != round
+            || parcel.header.name.index >= SUGGESTION_INDEX
+            || self.roster.active(slot, round).is_none()
+            || self.mutes.covers(slot, round)
+        {
             return false;
         }
         let limit = self.limits.usage();
@@ -269,16 +278,25 @@ impl Ledger {
         account.sequence = account.sequence.wrapping_add(1);
         for item in parcel.items() {
             let Item::Change(change) = item else { continue };
+            if let Change::Complain(flooder) = change {
+                let when = (round, self.voters());
+                Arc::make_mut(&mut self.mutes).complain(&self.roster, when, slot, flooder);
+                continue;
+            }
             let when = (round, self.voters(), chain);
             let roster = Arc::make_mut(&mut self.roster);
             if let Some(new) = roster.apply((&self.world, &mut self.gate), when, slot, &change) {
                 *self.account_mut(new) = Account::default();
+                Arc::make_mut(&mut self.mutes).forget(new);
             }
         }
         true
     }
 
     fn pass_milestone(&mut self) {
+        if !self.mutes.is_empty() {
+            Arc::make_mut(&mut self.mutes).expire(self.head);
+        }
         let mark = prefix(self.chain());
         let milestones = Arc::make_mut(&mut self.milestones);
         if milestones.len() == MAX_MILESTONES {

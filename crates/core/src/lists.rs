@@ -4,13 +4,12 @@
 //! jurors, which are drawn uniformly, and asks others each time until it has the set. If a sealed
 //! set is slow to come, it also *presses*: each round it asks a few more, and waits for none of them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::link::LinkId;
 use crate::net::Net;
-use crate::parcel::{Hash, Name, Parcel, Set};
+use crate::parcel::{Hash, Name, Set};
 use crate::pool::{MAX_PARCELS, Pool};
 use crate::spread::cost;
 use crate::vote::Digest;
@@ -141,7 +140,7 @@ impl Lists {
             None => self.fetch(net, pool, &entries, from, holders),
             Some(_) => {}
         }
-        let Some(set) = self.gather(pool, &entries) else { return false };
+        let Some(set) = pool.gather(&entries, self.version_salt) else { return false };
         if set.digest(&self.salt) == digest {
             self.keep(Arc::new(set));
             return true;
@@ -223,15 +222,6 @@ impl Lists {
         }
     }
 
-    fn find<'a>(&self, pool: &'a Pool, (name, version): Entry) -> Option<&'a Arc<Parcel>> {
-        pool.versions(name).find(|parcel| parcel.version(self.version_salt) == version)
-    }
-
-    fn gather(&self, pool: &Pool, entries: &[Entry]) -> Option<Set> {
-        let parcels = entries.iter().map(|&entry| self.find(pool, entry).cloned());
-        parcels.collect::<Option<Vec<_>>>().map(Set::from)
-    }
-
     /// Asks for the entries that the pool lacks: the first few from `from`, the rest all around.
     fn fetch(
         &self,
@@ -241,8 +231,7 @@ impl Lists {
         from: LinkId,
         holders: &[LinkId],
     ) {
-        let lacking = entries.iter().filter(|&&entry| self.find(pool, entry).is_none());
-        let names: Vec<Name> = lacking.map(|&(name, _)| name).collect();
+        let names: Vec<Name> = pool.lacking(entries, self.version_salt).collect();
         let mut first = Some(from).filter(|&from| net.get(from).is_some());
         for some in names.chunks(NAMES_PER_HOLDER) {
             let mut any = || net.rng.choice(holders).copied();
@@ -255,20 +244,10 @@ impl Lists {
         }
     }
 
-    /// Asks early for the lists that [`Lists::common`] will need, which saves it a round trip.
-    pub fn prepare(&mut self, net: &mut Net, holds: &[(Digest, Option<LinkId>)]) {
-        for (digest, (_, links)) in by_digest(net, holds) {
-            if digest != Set::EMPTY && self.get(digest).is_none() {
-                self.ask(net, digest, &links, false);
-            }
-        }
-    }
-
     /// Asks one holder for the first few entries that the pool lacks, whoever else was asked.
     fn insist(&self, net: &mut Net, pool: &mut Pool, entries: &[Entry], from: LinkId) {
-        let lacking = entries.iter().filter(|&&entry| self.find(pool, entry).is_none());
         let most = if net.get(from).is_some() { plan::PRESSED_PARCELS } else { 0 };
-        for name in Vec::from_iter(lacking.take(most).map(|&(name, _)| name)) {
+        for name in Vec::from_iter(pool.lacking(entries, self.version_salt).take(most)) {
             pool.need(net, name, &[from]);
             let link = &mut net[from];
             if !link.wants.contains(&(self.round, name)) {
@@ -277,77 +256,11 @@ impl Lists {
             }
         }
     }
-
-    /// The set of the parcels that more than `share` of the jurors hold, given what each holds and
-    /// its link, if it is not this peer. With `impatient` it makes do with what it has by now.
-    pub fn common(
-        &mut self,
-        net: &mut Net,
-        pool: &mut Pool,
-        holds: &[(Digest, Option<LinkId>)],
-        share: f64,
-        impatient: bool,
-    ) -> Option<Digest> {
-        let by_digest = by_digest(net, holds);
-        let mut lists = Vec::new();
-        for (&digest, (jurors, links)) in &by_digest {
-            let entries = match self.get(digest) {
-                Some(set) => Some(entries_of(set, self.version_salt)),
-                None if digest == Set::EMPTY => Some(Vec::new()),
-                None => self
-                    .ask(net, digest, links, false)
-                    .and_then(|l| l.entries().map(Vec::from_iter)),
-            };
-            lists.extend(entries.map(|entries| (entries, *jurors, links)));
-        }
-        let listed: usize = lists.iter().map(|(_, jurors, _)| jurors).sum();
-        if 5 * listed < 4 * holds.len() && !impatient {
-            return None;
-        }
-        let mut support: BTreeMap<Entry, (usize, Option<LinkId>)> = BTreeMap::new();
-        for (mut entries, jurors, links) in lists {
-            entries.sort_unstable();
-            entries.dedup();
-            let holder = net.rng.choice(links).copied();
-            for entry in entries {
-                let (votes, known) = support.entry(entry).or_default();
-                (*votes, *known) = (*votes + jurors, holder.or(*known));
-            }
-        }
-        support.retain(|_, (votes, _)| *votes as f64 > share * listed as f64);
-        let mut parcels = Vec::new();
-        for (&entry, &(_, holder)) in &support {
-            if let Some(parcel) = self.find(pool, entry) {
-                parcels.push(parcel.clone());
-            } else if let Some(link) = holder {
-                pool.need(net, entry.0, &[link]);
-            }
-        }
-        (parcels.len() == support.len() || impatient).then(|| self.keep(Arc::new(parcels.into())))
-    }
-}
-
-/// How many jurors hold each set, and the live links among them.
-fn by_digest(
-    net: &Net,
-    holds: &[(Digest, Option<LinkId>)],
-) -> BTreeMap<Digest, (usize, Vec<LinkId>)> {
-    let mut by_digest: BTreeMap<Digest, (usize, Vec<LinkId>)> = BTreeMap::new();
-    for &(digest, link) in holds {
-        let (jurors, links) = by_digest.entry(digest).or_default();
-        *jurors += 1;
-        links.extend(link.filter(|&link| net[link].alive));
-    }
-    by_digest
-}
-
-fn entries_of(set: &Set, salt: u32) -> Vec<Entry> {
-    set.parcels().iter().map(|parcel| (parcel.header.name, parcel.version(salt))).collect()
 }
 
 /// Answers a request for the list of `set`.
 pub(crate) fn send(net: &mut Net, to: PeerId, round: Round, digest: Digest, salt: u32, set: &Set) {
-    let entries = entries_of(set, salt);
+    let entries = set.entries(salt);
     let parts = entries.len().div_ceil(ENTRIES_PER_PART) as u8;
     for (entries, part) in entries.chunks(ENTRIES_PER_PART).zip(0..parts) {
         let list = ListPart { round, digest, salt, part, parts, entries: entries.to_vec() };

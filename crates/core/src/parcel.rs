@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Malformed, Reader, pack, prefix, put_number, unpack};
 use crate::identity::all_signed;
 use crate::roster::{Change, Slot};
+use crate::tiebreak::SUGGESTION_INDEX;
 use crate::vote::Digest;
 use crate::{Identity, MAX_DATAGRAM_BYTES, PeerId, Round, Signature};
 
@@ -37,6 +38,13 @@ pub struct Name {
     pub index: u8,
 }
 
+impl Name {
+    /// About how much the publisher has stamped for the round, if this parcel has so many `bytes`.
+    pub(crate) fn claim(self, bytes: usize) -> u64 {
+        bytes as u64 * if self.index < SUGGESTION_INDEX { u64::from(self.index) + 1 } else { 1 }
+    }
+}
+
 /// What a parcel says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -54,11 +62,6 @@ impl Header {
     /// Reads the header of an encoded parcel, checking nothing else.
     pub fn peek(bytes: &[u8]) -> Result<Self, Malformed> {
         Self::read(&mut Reader(bytes))
-    }
-
-    /// About how much the publisher has stamped for the round, if this parcel has so many `bytes`.
-    pub(crate) fn claim(&self, bytes: usize) -> u64 {
-        bytes as u64 * (u64::from(self.name.index) + 1)
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
@@ -234,6 +237,11 @@ impl Set {
             return Self::EMPTY;
         }
         Digest(prefix(blake3::keyed_hash(salt, &self.hash).as_bytes()))
+    }
+
+    /// Each parcel's name, and its version under `salt`.
+    pub fn entries(&self, salt: u32) -> Vec<(Name, u8)> {
+        self.parcels.iter().map(|parcel| (parcel.header.name, parcel.version(salt))).collect()
     }
 
     /// The parcels with this name: one at most, unless their publisher cheats.

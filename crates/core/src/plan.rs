@@ -35,6 +35,12 @@ pub fn balls(voters: usize) -> usize {
     ((voters as f64 * BALLS_PER_BIN) as usize).max(voters.saturating_sub(1).min(EXACT_VOTERS))
 }
 
+/// What a link is charged for a ball's reach, in copies. Honest reaches grow with the world, so
+/// beyond 10,000 voters the price falls to match.
+pub(crate) fn priced_reach(reach: usize, voters: usize) -> usize {
+    reach.saturating_mul(10_000) / voters.max(10_000)
+}
+
 /// How many throws in a row go to links anywhere in the world, before the last one.
 pub fn far_throws(voters: usize) -> u32 {
     if voters <= EXACT_VOTERS {

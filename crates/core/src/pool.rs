@@ -1,6 +1,6 @@
 //! The parcels that a peer has, or has heard of, for one open round.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use foldhash::fast::FixedState;
 
 use crate::link::LinkId;
 use crate::net::Net;
-use crate::parcel::{Name, Parcel, Set};
+use crate::parcel::{MAX_PARCEL_BYTES, Name, Parcel, Set};
 use crate::roster::Slot;
+use crate::tiebreak::attempt_of;
 use crate::{Round, Time};
 
 /// Bounds on one round, far above what an honest world admits. Parcels that a vote turns out to
@@ -33,6 +34,8 @@ pub(crate) struct Pool {
     /// For publishers of many parcels, the most that one of them claims, and the sum of that.
     claims: HashMap<Slot, u64, FixedState>,
     claimed: u64,
+    /// Whether a parcel that comes now is too late to be sure that everyone gets it in time.
+    pub closing: bool,
 }
 
 #[derive(Default)]
@@ -44,8 +47,10 @@ struct Entry {
     requested: bool,
     /// A vote may depend on it, so no limit but the last applies.
     needed: bool,
-    /// Its publisher is barred, so this peer holds it only if the vote says so.
+    /// It is barred or a suggestion, so this peer holds it only if the vote says so.
     aside: bool,
+    /// It came before the pool was closing.
+    punctual: bool,
 }
 
 impl Entry {
@@ -92,6 +97,7 @@ impl Pool {
             max_bytes,
             claims: HashMap::with_hasher(FixedState::with_seed(seed)),
             claimed: 0,
+            closing: false,
         }
     }
 
@@ -126,10 +132,63 @@ impl Pool {
         kept.filter_map(|entry| entry.parcel.clone()).collect::<Vec<_>>().into()
     }
 
-    /// Leaves some of the parcels that it has out of snapshots, going by name and size.
-    pub fn set_aside(&mut self, barred: impl Fn(Name, usize) -> bool) {
+    /// The share of the punctual publishers whose parcels a set leaves out, barred ones apart.
+    pub fn slighted_share(&self, set: &Set) -> f64 {
+        let punctual = self.entries.iter().filter(|(_, entry)| entry.punctual && !entry.aside);
+        let publishers = |names: &mut dyn Iterator<Item = &Name>| {
+            BTreeSet::from_iter(names.map(|name| name.slot)).len() as f64
+        };
+        let names = punctual.map(|(name, _)| name);
+        publishers(&mut names.clone().filter(|&&name| set.named(name).next().is_none()))
+            / publishers(&mut names.clone()).max(1.0)
+    }
+
+    /// The parcel with a name and a version under `salt`.
+    fn find(&self, (name, version): (Name, u8), salt: u32) -> Option<&Arc<Parcel>> {
+        self.versions(name).find(|parcel| parcel.version(salt) == version)
+    }
+
+    /// The set of these names and versions, if the pool has them all.
+    pub fn gather(&self, entries: &[(Name, u8)], salt: u32) -> Option<Set> {
+        let parcels = entries.iter().map(|&entry| self.find(entry, salt).cloned());
+        parcels.collect::<Option<Vec<_>>>().map(Set::from)
+    }
+
+    /// The names of those that it lacks.
+    pub fn lacking(&self, entries: &[(Name, u8)], salt: u32) -> impl Iterator<Item = Name> {
+        entries
+            .iter()
+            .filter(move |&&entry| self.find(entry, salt).is_none())
+            .map(|&(name, _)| name)
+    }
+
+    /// Leaves parcels out of snapshots, going by name and size, and stops asking for such.
+    pub fn set_aside(&mut self, net: &mut Net, barred: impl Fn(Name, usize) -> bool) {
+        let mut unwanted = Vec::new();
         for (&name, entry) in &mut self.entries {
-            entry.aside |= entry.parcel.as_ref().is_some_and(|it| barred(name, it.bytes.len()));
+            match &entry.parcel {
+                Some(parcel) => entry.aside |= barred(name, parcel.bytes.len()),
+                None if !entry.needed && name.index > 0 && barred(name, MAX_PARCEL_BYTES / 2) => {
+                    unwanted.push(name)
+                }
+                None => {}
+            }
+        }
+        unwanted.sort_unstable();
+        for name in unwanted {
+            self.answered(net, name, None);
+        }
+    }
+
+    /// Leaves one parcel out of snapshots.
+    pub fn set_aside_one(&mut self, name: Name) {
+        self.entries.entry(name).and_modify(|entry| entry.aside = true);
+    }
+
+    /// The same for all that it has of one publisher's.
+    pub fn set_aside_all_of(&mut self, slot: Slot) {
+        for (_, entry) in self.entries.iter_mut().filter(|(name, _)| name.slot == slot) {
+            entry.aside = true;
         }
     }
 
@@ -181,7 +240,7 @@ impl Pool {
         self.bytes += parcel.bytes.len();
         if name.index > 0 {
             let claim = self.claims.entry(name.slot).or_default();
-            let more = parcel.header.claim(parcel.bytes.len()).saturating_sub(*claim);
+            let more = name.claim(parcel.bytes.len()).saturating_sub(*claim);
             (*claim, self.claimed) = (*claim + more, self.claimed + more);
         }
         let entry = self.entries.entry(name).or_default();
@@ -192,6 +251,7 @@ impl Pool {
         let first = entry.parcel.is_none();
         if first {
             entry.parcel = Some(parcel);
+            (entry.aside, entry.punctual) = (attempt_of(name).is_some(), !self.closing);
         } else {
             self.rivals.push(parcel);
         }

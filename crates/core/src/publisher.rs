@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::conduct::HEAVY_ROUNDS;
+use crate::codec::pack;
 use crate::durable::Log;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::net::Net;
-use crate::parcel::{Hash, Header, ITEM_OVERHEAD, ITEM_ROOM, Item, Name, Parcel};
+use crate::parcel::{Hash, Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Name, Parcel};
 use crate::roster::{Change, Slot};
 use crate::{Block, Identity, Output, Receipt, Refused, Round, Ticket};
 
@@ -24,8 +24,8 @@ const QUIET_ROUNDS: u64 = 3;
 /// A miss halves the parcels that go in one round, down to this many, which hold the largest event.
 /// A long backlog that went again all at once would lose a parcel again, and void the rest.
 const LEAST_PACE: usize = 18;
-/// After this many misses in a row it falls silent for a while.
-const MISSES_BEFORE_PAUSE: u64 = 3;
+/// An event that is larger than the allowance waits this long for that to be lifted.
+const BLOCKED_ROUNDS: u64 = 100;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
 const GRACE_TICKS: u8 = 64;
 /// How many changes to the roster may wait, and how many parcels they may take from events at a time.
@@ -35,6 +35,15 @@ const MAX_CHANGE_PARCELS: usize = 4;
 const MAX_TICKETS: usize = 64;
 /// More than any change takes.
 const CHANGE_BYTES: usize = ITEM_ROOM / 2;
+
+/// The most that a parcel adds to its items.
+const ENVELOPE_BYTES: usize = MAX_PARCEL_BYTES - ITEM_ROOM;
+
+/// The most that an event takes if it has its parcels to itself.
+pub(crate) fn stamped_bytes(payload: usize) -> usize {
+    let parcels = payload.div_ceil(ITEM_ROOM - ITEM_OVERHEAD).max(1);
+    payload + parcels * (ENVELOPE_BYTES + ITEM_OVERHEAD)
+}
 
 pub(crate) struct Publisher {
     identity: Identity,
@@ -55,8 +64,8 @@ pub(crate) struct Publisher {
     floor: Round,
     /// How many parcels may go in one round.
     pace: usize,
-    /// How often in a row it has had to stamp everything again.
-    misses: u64,
+    /// Since when the first call in the queue has been larger than the allowance.
+    blocked: Option<Round>,
 }
 
 struct Call {
@@ -86,7 +95,7 @@ impl Publisher {
             sequence: 0,
             floor: Round(0),
             pace: u8::MAX.into(),
-            misses: 0,
+            blocked: None,
         }
     }
 
@@ -165,13 +174,16 @@ impl Publisher {
         (hurry || clock.0 != asked.0).then_some(stamp.max((self.floor, 0)))
     }
 
-    /// Signs as much of what waits as the round has room for. This peer holds `slot` in it.
+    /// Signs as much of what waits as the round has room for. This peer holds `slot` in it, and
+    /// may stamp `allowance` bytes for it in all.
     pub fn stamp(
         &mut self,
+        net: &mut Net,
         ledger: &Ledger,
-        slot: Slot,
+        (slot, allowance): (Slot, usize),
         (round, tick): (Round, u8),
     ) -> Vec<Arc<Parcel>> {
+        self.unblock(net, round, allowance);
         if self.flights.is_empty() {
             self.sequence = ledger.account(slot).sequence;
         }
@@ -182,7 +194,8 @@ impl Publisher {
         let room = self.pace.min(ledger.limits.parcels_per_round.into());
         let room = room.saturating_sub(flight.parcels.len());
         let mut parcels = Vec::new();
-        for items in self.pack(room, &mut flight.calls) {
+        let budget = allowance.saturating_sub(flight.parcels.len() * MAX_PARCEL_BYTES);
+        for items in self.pack(room, budget, &mut flight.calls) {
             let name = Name { slot, index: flight.parcels.len() as u8 };
             let header = Header { round, name, sequence: self.sequence, tick };
             let parcel = Parcel::sign(&ledger.world, &self.identity, header, &items);
@@ -197,10 +210,33 @@ impl Publisher {
         parcels
     }
 
-    /// Fills up to `room` parcels with what waits, and moves the calls to `packed`.
-    fn pack(&mut self, room: usize, packed: &mut Vec<Call>) -> Vec<Vec<u8>> {
+    /// Gives up the calls that have too long been larger than the allowance, and hold up the rest.
+    fn unblock(&mut self, net: &mut Net, round: Round, allowance: usize) {
+        let too_large = |call: &Call| stamped_bytes(call.payload.len()) > allowance;
+        let since = self.blocked.unwrap_or(round);
+        self.blocked = self.queue.front().is_some_and(too_large).then_some(since);
+        while round > since + BLOCKED_ROUNDS
+            && let Some(call) = self.queue.pop_front_if(|call| too_large(call))
+        {
+            self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
+            net.outputs.extend(call.tickets.into_iter().map(Output::Unknown));
+        }
+    }
+
+    /// Fills up to `room` parcels and `budget` bytes with what waits, and moves the calls to
+    /// `packed`. Every parcel but the last counts as full.
+    fn pack(&mut self, room: usize, budget: usize, packed: &mut Vec<Call>) -> Vec<Vec<u8>> {
         let mut parcels = vec![Vec::new()];
         let free = |parcels: &[Vec<u8>]| ITEM_ROOM - parcels.last().map_or(0, Vec::len);
+        let affords = |parcels: &[Vec<u8>], bytes: usize| {
+            let unused = if bytes > free(parcels) && free(parcels) < ITEM_ROOM {
+                0
+            } else {
+                free(parcels) + ENVELOPE_BYTES
+            };
+            parcels.len() * MAX_PARCEL_BYTES - unused + stamped_bytes(bytes - ITEM_OVERHEAD)
+                <= budget
+        };
         let write = |parcels: &mut Vec<Vec<u8>>, item: Item, bytes: usize| {
             if bytes > free(parcels) {
                 parcels.push(Vec::new());
@@ -209,7 +245,9 @@ impl Publisher {
         };
         while parcels.len() + usize::from(CHANGE_BYTES > free(&parcels))
             <= room.min(MAX_CHANGE_PARCELS)
-            && let Some(change) = self.changes.pop_front()
+            && let Some(change) = self
+                .changes
+                .pop_front_if(|change| affords(&parcels, pack(change).len() + ITEM_OVERHEAD))
         {
             write(&mut parcels, Item::Change(change), CHANGE_BYTES);
         }
@@ -218,7 +256,9 @@ impl Publisher {
             let last = pieces.pop().unwrap_or_default();
             let first_bytes = (call.payload.len() + ITEM_OVERHEAD).min(ITEM_ROOM);
             let opens = pieces.len() + usize::from(first_bytes > free(&parcels));
-            if parcels.len() + opens > room {
+            if parcels.len() + opens > room
+                || !affords(&parcels, call.payload.len() + ITEM_OVERHEAD)
+            {
                 break;
             }
             for piece in pieces {
@@ -268,9 +308,6 @@ impl Publisher {
                 log.then(net, Output::Accepted(ticket, receipt));
             }
         }
-        if !counted.is_empty() {
-            self.misses = 0;
-        }
         if parcels.len() >= LEAST_PACE / 2 {
             let pace =
                 if counted.len() < parcels.len() { parcels.len() / 2 } else { self.pace + 1 };
@@ -288,14 +325,7 @@ impl Publisher {
             last = flight.round;
             calls.extend(flight.calls);
         }
-        // Its links may have barred it, and would go on so if it never paused.
-        self.misses += 1;
-        let pause = if self.misses >= MISSES_BEFORE_PAUSE {
-            net.rng.u64(HEAVY_ROUNDS..2 * HEAVY_ROUNDS)
-        } else {
-            0
-        };
-        self.floor = self.floor.max(last + 1 + pause);
+        self.floor = self.floor.max(last + 1);
         net.counters.restamped_events += calls.len() as u64;
         for call in calls.into_iter().rev() {
             self.queue_bytes += call.payload.len() + ITEM_OVERHEAD;

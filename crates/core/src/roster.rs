@@ -54,6 +54,8 @@ pub enum Change {
     Revoke(Box<Revocation>),
     /// The owner restarts the world. From a member this does nothing.
     Restart(Box<Resumption>),
+    /// This juror of mine floods the world.
+    Complain(Slot),
 }
 
 /// A newcomer's signed wish to join, which any member can publish for it.
@@ -97,7 +99,27 @@ pub(crate) struct Member {
     /// Decides its places on the rings. It is drawn from the round that let the member in: were it
     /// the key, a joiner could try keys until one sat next to its victim.
     lot: [u8; 8],
-    accusers: Vec<(Slot, Round)>,
+    accusers: Charges,
+}
+
+/// Which of a member's jurors have spoken against it, and when.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Charges(Vec<(Slot, Round)>);
+
+impl Charges {
+    /// Adds the word of one of the `jurors`. Returns whether most of them now agree.
+    pub fn add(&mut self, juror: Slot, round: Round, jurors: &[Slot]) -> bool {
+        self.0.retain(|&(other, when)| {
+            other != juror && round < when + ACCUSATION_ROUNDS && jurors.contains(&other)
+        });
+        self.0.push((juror, round));
+        self.0.len() > jurors.len() / 2
+    }
+
+    /// Whether any still counts in `round`.
+    pub fn stand(&self, round: Round) -> bool {
+        self.0.last().is_some_and(|&(_, when)| round < when + ACCUSATION_ROUNDS)
+    }
 }
 
 impl Member {
@@ -155,7 +177,7 @@ impl Roster {
             until: None,
             validity: None,
             lot: lot(seed, contact.id),
-            accusers: vec![],
+            accusers: Charges::default(),
         };
         let ring = |index: usize| Ring {
             salt: blake3::keyed_hash(seed, &[index as u8]).into(),
@@ -279,7 +301,7 @@ impl Roster {
                     self.dismiss_barred(gate, round);
                 }
             }
-            Change::Restart(_) => {}
+            Change::Restart(_) | Change::Complain(_) => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round, voters),
             Change::Move(addr, relay) => {
                 let contact = &mut self.member_mut(author)?.contact;
@@ -327,7 +349,8 @@ impl Roster {
         let free = self.members.iter().position(Option::is_none).unwrap_or(self.members.len());
         self.members.resize(self.members.len().max(free + 1), None);
         let (since, lot) = (round + WINDOW, lot(chain, contact.id));
-        let member = Member { contact, since, until: None, validity, lot, accusers: Vec::new() };
+        let member =
+            Member { contact, since, until: None, validity, lot, accusers: Charges::default() };
         let slot = Slot(free as u32);
         self.slots.insert(contact.id, slot);
         for ring in &mut self.rings {
@@ -344,7 +367,7 @@ impl Roster {
             && let Some(member) = self.member_mut(slot).filter(|member| member.until.is_none())
         {
             member.until = Some(round + WINDOW);
-            member.accusers.clear();
+            member.accusers = Charges::default();
             self.departing.push((round + WINDOW, slot));
         }
     }
@@ -357,12 +380,7 @@ impl Roster {
         if !jurors.contains(&accuser) {
             return;
         }
-        let accusers = &mut self.member_mut(accused).expect("it is active").accusers;
-        accusers.retain(|&(other, when)| {
-            other != accuser && round < when + ACCUSATION_ROUNDS && jurors.contains(&other)
-        });
-        accusers.push((accuser, round));
-        if accusers.len() > jurors.len() / 2 {
+        if self.member_mut(accused).expect("it is active").accusers.add(accuser, round, &jurors) {
             self.dismiss(accused, round);
         }
     }

@@ -11,15 +11,16 @@ use std::time::Duration;
 use crate::codec::{pack, prefix};
 use crate::durable::Ballots;
 use crate::jury::Jury;
-use crate::ledger::Terms;
+use crate::ledger::{Ledger, Terms};
 use crate::link::LinkId;
 use crate::lists::Lists;
 use crate::net::Net;
-use crate::parcel::{Hash, Set};
+use crate::parcel::{Hash, Parcel, Set};
 use crate::pool::Pool;
+use crate::tiebreak::Tiebreak;
 use crate::vote::{Ballot, Digest, EXACT_VOTERS, JURY, Seat, Stance, Verdict, Voter, witnessed};
 use crate::wire::Vote;
-use crate::{Round, Time, plan};
+use crate::{Identity, Round, Time, plan};
 
 /// From this attempt on, the coin may throw out all of a round's parcels. That ends any stalemate,
 /// and their publishers stamp them again. A sampled voter does so only while it hears nearly all its
@@ -54,6 +55,9 @@ pub(crate) struct Open {
     waiting_since: Option<Time>,
     /// A set that many jurors hold and this peer does not.
     favourite: Option<Digest>,
+    /// The last attempt that has looked like being needed.
+    expected_attempt: usize,
+    tiebreak: Tiebreak,
 }
 
 /// What a peer may do about an open round at this moment.
@@ -65,6 +69,8 @@ pub(crate) struct Licence {
     pub fetch: bool,
     /// How long after its end the round is stable.
     pub stable_age: Duration,
+    /// Peers may differ on who is barred.
+    pub unsettled: bool,
 }
 
 impl Open {
@@ -88,6 +94,8 @@ impl Open {
             note_by: None,
             waiting_since: None,
             favourite: None,
+            expected_attempt: 0,
+            tiebreak: Tiebreak::default(),
         }
     }
 
@@ -161,11 +169,16 @@ impl Open {
         if !self.jury.is_drawn() {
             return None;
         }
+        self.pool.closing =
+            self.ended.is_some_and(|end| net.now.since(end) > licence.stable_age / 2);
+        if self.sealed.is_none() && self.tiebreak.attempt() > self.attempt() {
+            self.tiebreak.look(net, &mut self.pool, &self.salt);
+        }
         let voting = licence.vote && self.jury.slot.is_some();
         // A peer that may only now vote has yet to act on what it heard before.
         self.stirred |= u64::from(voting != std::mem::replace(&mut self.voting, voting));
         if self.sealed.is_none() && (self.stirred != 0 || self.waiting_since.is_some()) {
-            self.tally(net, voting);
+            self.tally(net, Licence { vote: voting, ..licence });
         }
         if let Some(digest) = self.sealed.or(self.favourite).filter(|_| licence.fetch) {
             self.obtain(net, digest);
@@ -201,7 +214,7 @@ impl Open {
         net[id].pulse.votes.iter().find(counts).filter(|_| !net[id].differs)
     }
 
-    fn tally(&mut self, net: &mut Net, voting: bool) {
+    fn tally(&mut self, net: &mut Net, licence: Licence) {
         let (size, stirred) = (self.jury.links.len(), std::mem::take(&mut self.stirred));
         let mut seats = std::mem::take(&mut self.seats);
         seats.resize(size + usize::from(self.jury.seats_self()), Seat::default());
@@ -217,11 +230,11 @@ impl Open {
         }
         if self.jury.seats_self() {
             let ballot = self.said(self.attempt()).unwrap_or_default();
-            seats[size] = Seat { ballot, expected: voting };
+            seats[size] = Seat { ballot, expected: licence.vote };
         }
         self.sealed = self.follow(net, &seats);
         if self.sealed.is_none() {
-            self.consider(net, &seats, voting);
+            self.consider(net, &seats, licence);
         }
         self.seats = seats;
     }
@@ -241,7 +254,8 @@ impl Open {
         witnessed(agree, alive - agree, size, voters).then_some(digest)
     }
 
-    fn consider(&mut self, net: &mut Net, seats: &[Seat], voting: bool) {
+    fn consider(&mut self, net: &mut Net, seats: &[Seat], licence: Licence) {
+        let voting = licence.vote;
         let spoken =
             seats.iter().filter(|seat| seat.ballot.hold.is_some() || seat.ballot.ready.is_some());
         if 8 * spoken.count() <= 3 * seats.len().min(JURY) {
@@ -250,8 +264,11 @@ impl Open {
         }
         let mut holds = Vec::with_capacity(seats.len());
         holds.extend(seats.iter().filter_map(|seat| seat.ballot.hold));
-        let popular = plurality(&holds).filter(|&(backers, _)| 8 * backers > 3 * seats.len());
-        self.favourite = popular.map(|(_, digest)| digest);
+        let (backers, commonest) = plurality(&holds).unzip();
+        let backers = backers.unwrap_or(0);
+        self.favourite = commonest.filter(|_| 8 * backers > 3 * seats.len());
+        // A parcel that is on its way here may be the very one in dispute.
+        let dissent = 8 * (holds.len() - backers) > 3 * seats.len() && !self.pool.is_waiting();
 
         let before = *self.voter.current();
         let mut onlooker = self.voter.clone();
@@ -262,11 +279,13 @@ impl Open {
         if after.sure && !before.sure && self.said.current().ready.is_some() {
             (self.newly_sure, self.stirred) = (true, self.stirred | 1);
         }
+        let failing =
+            dissent || after.commit == Some(Stance::Unsure) || matches!(verdict, Verdict::Retry(_));
+        if voting && failing && after.hold.is_some() {
+            self.expected_attempt = self.voter.attempt() + 1;
+        }
         if (before.ready, before.commit) != (after.ready, after.commit) {
             self.waiting_since = None;
-            if self.attempt() > 0 && after.ready == Some(Stance::Unsure) {
-                self.lists.prepare(net, &self.holds(net, seats));
-            }
         }
         match verdict {
             Verdict::Seal(digest) => self.sealed = Some(digest),
@@ -275,7 +294,7 @@ impl Open {
             }
             Verdict::Retry(lean) if voting => {
                 self.waiting_since.get_or_insert(net.now);
-                self.retry(net, lean, seats);
+                self.retry(net, lean, licence);
             }
             _ => self.waiting_since = None,
         }
@@ -289,15 +308,15 @@ impl Open {
     }
 
     /// Starts the next attempt, once this peer has the set to hold in it.
-    fn retry(&mut self, net: &mut Net, lean: Option<Digest>, seats: &[Seat]) {
+    fn retry(&mut self, net: &mut Net, lean: Option<Digest>, licence: Licence) {
         let next = match lean {
             Some(digest) => self.obtain(net, digest).then_some(digest),
-            // A parcel that was merely late has reached everyone by now.
-            None if self.attempt() == 0 => Some(self.lists.keep(Arc::new(self.pool.snapshot()))),
+            None if self.is_desperate(net) => Some(self.lists.keep(Arc::new(Vec::new().into()))),
+            None if self.tiebreak.attempt() <= self.attempt() => None,
             None => {
-                let (holds, share, impatient) =
-                    (self.holds(net, seats), self.coin(net), self.is_impatient(net));
-                self.lists.common(net, &mut self.pool, &holds, share, impatient)
+                let spread = licence.stable_age.max(net.patience(1, 20));
+                let set = self.tiebreak.choose(net.now, &self.pool, spread, licence.unsettled);
+                set.map(|set| self.lists.keep(set))
             }
         };
         if let Some(digest) = next {
@@ -308,26 +327,54 @@ impl Open {
         }
     }
 
-    /// What each seat holds, and its link unless it is this peer's own. A few doubted links are left
-    /// out, since their lists would be waited for in vain.
-    fn holds(&self, net: &Net, seats: &[Seat]) -> Vec<(Digest, Option<LinkId>)> {
-        let links = self.jury.links.iter().copied().map(Some).chain([None]);
-        let holds =
-            seats.iter().zip(links).filter_map(|(seat, link)| Some((seat.ballot.hold?, link)));
-        trusted(holds.collect(), |&(_, link)| link.is_some_and(|id| net[id].doubt > 0))
-    }
-
-    /// The share of jurors that must hold a parcel for it to be kept. All peers draw the same, and
-    /// a different one in each attempt, so no parcel can stay on the edge.
-    fn coin(&self, net: &Net) -> f64 {
+    /// Whether to throw out all the round's parcels. All peers toss the same coin.
+    fn is_desperate(&self, net: &Net) -> bool {
         let toss = pack(&("coin", self.round, self.attempt()));
-        let [share, desperate] = prefix(blake3::keyed_hash(&self.salt, &toss).as_bytes());
+        let [coin] = prefix(blake3::keyed_hash(&self.salt, &toss).as_bytes());
         let silent = self.jury.links.iter().filter(|&&id| !net[id].alive).count();
         let uncut = self.jury.voters <= EXACT_VOTERS || 8 * silent <= self.jury.links.len();
-        if self.attempt() >= DESPERATE_ATTEMPT && uncut && desperate % 2 == 0 {
-            return 1.0;
+        self.attempt() >= DESPERATE_ATTEMPT && uncut && coin % 2 == 0
+    }
+
+    /// Draws the lot for the next attempt once this one looks like failing. Returns the parcels of
+    /// this peer's own suggestion, if it was drawn.
+    pub fn suggest(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        me: &Identity,
+        licence: Licence,
+    ) -> Vec<Arc<Parcel>> {
+        if self.sealed.is_some() || self.tiebreak.attempt() == self.expected_attempt {
+            return Vec::new();
         }
-        0.3 + 0.4 * f64::from(share) / 255.0
+        self.tiebreak = Tiebreak::new(ledger, self.round, self.expected_attempt);
+        let Some(slot) = self.jury.slot.filter(|&slot| self.tiebreak.has_drawn(slot)) else {
+            return Vec::new();
+        };
+        let set = self.worth_suggesting(net, licence);
+        let digest = self.lists.keep(set.clone());
+        let mut parcels = self.tiebreak.sign(ledger, me, (self.round, slot), (digest, &set));
+        // One from before a restart may have come back.
+        parcels.retain(|parcel| self.pool.versions(parcel.header.name).next().is_none());
+        for parcel in &parcels {
+            self.pool.insert(net, parcel.clone(), None);
+        }
+        parcels
+    }
+
+    fn worth_suggesting(&mut self, net: &mut Net, licence: Licence) -> Arc<Set> {
+        // One that is late seconds another, or voters would differ on whether its own came in time.
+        self.tiebreak.look(net, &mut self.pool, &self.salt);
+        let seconded = self.tiebreak.first_fair(&self.pool, licence.unsettled);
+        let bound = match self.voter.current() {
+            ballot if self.attempt() == self.expected_attempt => ballot.hold,
+            Ballot { ready: Some(Stance::For(digest)), .. } => Some(*digest),
+            // A parcel that was merely late should get in. After that, agreeing matters more.
+            _ => self.favourite.filter(|_| self.attempt() > 0),
+        };
+        let set = seconded.or_else(|| self.lists.get(bound?).cloned());
+        set.unwrap_or_else(|| Arc::new(self.pool.snapshot()))
     }
 
     fn obtain(&mut self, net: &mut Net, digest: Digest) -> bool {

@@ -24,6 +24,8 @@ use crate::{Round, Time};
 /// modem queues about 100 ms.
 const RELAY_BACKLOG: Duration = Duration::from_millis(40);
 pub(crate) const ANSWER_BACKLOG: Duration = Duration::from_millis(70);
+/// A link that asks for unusually much is answered only up to this one.
+pub(crate) const SPARE_BACKLOG: Duration = Duration::from_millis(15);
 /// The most that a quiet world prepares for: 2,000 small events a second.
 const PLANNED_BYTES_PER_S: f64 = 300e3;
 /// The most that a peer pushes for one publisher next to it, as a share of the stream.
@@ -138,12 +140,16 @@ impl Spread {
             && let Some(parcel) = self.own.pop_front()
         {
             self.own_sent_at = self.own_sent_at.max(net.now) + own_time(net, parcel.bytes.len());
-            self.new_bytes += parcel.bytes.len();
-            let reach = plan::balls(voters);
-            self.push(net, Ball { parcel: &parcel, reach, voters }, usize::MAX, &[]);
-            // Those pushed to hear of it too, since nobody else may be there to repair a loss.
-            self.announce(net, &parcel, &[]);
+            self.throw(net, &parcel, voters);
         }
+    }
+
+    /// Starts a parcel of this peer's own on its way.
+    pub fn throw(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
+        self.new_bytes += parcel.bytes.len();
+        self.push(net, Ball { parcel, reach: plan::balls(voters), voters }, usize::MAX, &[]);
+        // Those pushed to hear of it too, since nobody else may be there to repair a loss.
+        self.announce(net, parcel, &[]);
     }
 
     /// Passes on a parcel that is new here. `holders` are known to have it. If it came straight

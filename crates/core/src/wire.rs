@@ -14,6 +14,7 @@ pub use crate::parcel::{Hash, Header, Item, Name, Parcel};
 pub use crate::restart::Resumption;
 pub use crate::roster::{Application, Change, Slot};
 pub use crate::snapshot::Offers;
+pub use crate::tiebreak::SUGGESTION_INDEX;
 use crate::vote::{Ballot, Digest, Stance};
 use crate::{Contact, PeerId, Position, Round};
 

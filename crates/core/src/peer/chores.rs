@@ -57,7 +57,7 @@ impl Peer {
         self.scout.review(net, ledger, self.me, self.catchup.is_busy());
         self.admission.review(net, ledger.head, self.spread.stream_bytes_per_s());
         self.rations.review(net, self.spread.stream_bytes_per_s());
-        self.conduct.review(ledger);
+        self.conduct.review(net, ledger, self.spread.stream_bytes_per_s());
     }
 
     /// Whether more jurors are on another chain than liars could make up.
@@ -138,6 +138,9 @@ impl Peer {
         let mut changes = self.membership.accusations(net, ledger, jury, live);
         if live {
             changes.extend(self.membership.own_change(net, ledger, &self.identity));
+            changes.extend(
+                jury.slot.into_iter().flat_map(|me| self.conduct.complaints(net, ledger, me)),
+            );
         }
         for change in changes {
             self.publisher.change(replica.clock.read(net.now), change);

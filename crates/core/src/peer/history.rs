@@ -116,7 +116,6 @@ impl Peer {
         let block = self.shared.apply(&mut replica.ledger, set);
         self.log.append(net, Record::Block(block.clone()));
         self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
-        self.conduct.sealed(&block);
         self.late += replica.window.slide(net, &replica.ledger, block);
         self.times.progress = net.now;
         if replica.ledger.is_checkpoint() {

@@ -3,16 +3,30 @@
 use std::sync::Arc;
 
 use super::Peer;
+use crate::ledger::Ledger;
 use crate::link::LinkId;
-use crate::parcel::{Header, Name, Parcel};
+use crate::parcel::{Header, Name, PARCEL_OVERHEAD_BYTES, Parcel};
 use crate::pool::Novelty;
-use crate::spread::{ANSWER_BACKLOG, Ball, Spread};
-use crate::vote::{EXACT_VOTERS, JURY};
+use crate::spread::{ANSWER_BACKLOG, Ball, SPARE_BACKLOG, Spread};
+use crate::vote::EXACT_VOTERS;
 use crate::wire::{Frame, Message, Pulse};
-use crate::{PeerId, Round, Time};
+use crate::{PeerId, Round, Time, plan, tiebreak};
 
 /// How many late parcels of one round are checked and reported.
 const MAX_LATE: usize = 256;
+
+/// Whether a parcel of an open round can have this name, when this peer is at this attempt.
+fn may_exist(ledger: &Ledger, (round, attempt): (Round, usize), name: Name) -> bool {
+    match tiebreak::attempt_of(name) {
+        Some(next) => {
+            next <= attempt + 2 && tiebreak::suggesters(ledger, round, next).contains(&name.slot)
+        }
+        None => {
+            name.index < ledger.limits.parcels_per_round
+                && ledger.roster.active(name.slot, round).is_some()
+        }
+    }
+}
 
 impl Peer {
     /// Takes a datagram. The transport has made sure that it is from `from`.
@@ -37,7 +51,7 @@ impl Peer {
                     self.hear_ball(link, reach, parcel, &[])
                 }
                 (Ok(Frame::Have(round, names)), Some(link)) => self.queue_have(link, round, names),
-                (Ok(Frame::Want(round, names)), Some(link)) => self.hear_want(link, round, &names),
+                (Ok(Frame::Want(round, names)), Some(link)) => self.hear_want(link, round, names),
                 (Ok(Frame::Padding(_)), _) | (Ok(_), None) => {}
             }
         }
@@ -110,7 +124,6 @@ impl Peer {
             net.counters.dropped_forged += 1;
             return;
         };
-        self.conduct.weigh(&mut replica.window, ledger, &parcel);
         self.keep(from, reach as usize, &parcel);
         self.times.note_traffic(&self.net);
         self.tick_soon();
@@ -127,17 +140,23 @@ impl Peer {
             return false;
         }
         let (sender, needed) = (net[from].peer, novelty == Novelty::Needed);
-        let barred = !needed && self.conduct.turns_away(header, bytes.len(), sender);
+        let first_hand =
+            ledger.roster.active(name.slot, round).is_some_and(|it| it.contact.id == sender);
+        let barred = !needed
+            && ((first_hand && self.conduct.shuns(ledger, round, name, bytes.len()))
+                || self.conduct.bars(ledger, round, name, bytes.len()));
         if barred {
             open.pool.answered(net, name, None);
         }
-        let excess = novelty == Novelty::NoRoom || name.index >= ledger.limits.parcels_per_round;
+        let excess = novelty == Novelty::NoRoom
+            || !(needed || may_exist(ledger, (round, open.attempt()), name));
         // What its own publisher hands over this late cannot reach all in time for the second
         // attempt, and would divide that one too.
         let divisive = !needed
             && open.jury.voters > EXACT_VOTERS
             && open.ended.is_some_and(|end| net.now.since(end) > self.times.stable_age)
-            && ledger.roster.active(name.slot, round).is_some_and(|it| it.contact.id == sender);
+            && first_hand
+            && tiebreak::attempt_of(name).is_none();
         let dropped = barred || excess || divisive;
         net.counters.dropped_over_limit += u64::from(dropped);
         !dropped
@@ -150,17 +169,28 @@ impl Peer {
         let Some(open) = replica.window.open_mut(round) else { return };
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
-            if self.conduct.convict(&mut replica.window, parcel) {
+            // An honest peer may suggest twice, if it restarts in between.
+            if tiebreak::attempt_of(name).is_none()
+                && self.conduct.convict(&mut replica.window, parcel)
+            {
                 Spread::expose(net, replica.window.parcels(round, name));
             }
-        } else if self.conduct.bars(round, name, parcel.bytes.len()) {
-            open.pool.set_aside(|other, _| other == name);
+        } else if self.conduct.bars(ledger, round, name, parcel.bytes.len()) {
+            open.pool.set_aside_one(name);
         } else {
+            self.conduct.weigh(ledger, parcel);
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.
-            let copies = if first_hand.is_some() { 0 } else { reach.min(JURY) };
-            if copies > 0 && !self.rations.grant(net, sender, copies * parcel.bytes.len()) {
+            let copies =
+                if first_hand.is_some() { 0 } else { plan::priced_reach(reach, open.jury.voters) };
+            if copies > 0
+                && !self.rations.pushes.grant(
+                    net,
+                    sender,
+                    copies.saturating_mul(parcel.bytes.len()),
+                )
+            {
                 reach = 0;
             }
             let ball = Ball { parcel, reach, voters: open.jury.voters };
@@ -195,12 +225,11 @@ impl Peer {
         if self.net[from].doubt > 0 && !self.net[from].source {
             return;
         }
-        let ledger = &replica.ledger;
+        let (ledger, attempt) = (&replica.ledger, open.attempt());
         for &name in names {
             let possible = || {
-                name.index < ledger.limits.parcels_per_round
-                    && ledger.roster.active(name.slot, round).is_some()
-                    && !self.conduct.bars(round, name, 0)
+                may_exist(ledger, (round, attempt), name)
+                    && !self.conduct.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
             };
             open.pool.offered(&mut self.net, name, from, possible);
         }
@@ -208,15 +237,19 @@ impl Peer {
         self.tick_soon();
     }
 
-    fn hear_want(&mut self, from: LinkId, round: Round, names: &[Name]) {
+    fn hear_want(&mut self, from: LinkId, round: Round, mut names: Vec<Name>) {
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
-        let wanted = || names.iter().flat_map(|&name| replica.window.parcels(round, name));
-        let (asker, bytes) = (net[from].peer, wanted().map(|parcel| parcel.bytes.len()).sum());
-        if !self.rations.grant(net, asker, bytes) {
+        let versions = |&name: &Name| replica.window.parcels(round, name);
+        let bytes = names.iter().flat_map(versions).map(|parcel| parcel.bytes.len()).sum();
+        let (asker, rations) = (net[from].peer, &mut self.rations);
+        let urgent = rations.urgent.covers(net.now, asker, bytes);
+        if !rations.requests.grant(net, asker, bytes) {
             return;
         }
-        for parcel in wanted() {
-            if net.backlog() >= ANSWER_BACKLOG {
+        names.sort_unstable();
+        names.dedup();
+        for parcel in names.iter().flat_map(versions) {
+            if net.backlog() >= if urgent { ANSWER_BACKLOG } else { SPARE_BACKLOG } {
                 net.counters.dropped_over_limit += 1;
                 break;
             }

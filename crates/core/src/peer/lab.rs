@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use super::{Peer, Replica};
 use crate::ledger::Ledger;
+use crate::parcel::{Name, Parcel, Set};
 use crate::roster::Slot;
+use crate::tiebreak::{Tiebreak, attempt_of};
 use crate::{Checkpoint, ClockJump, Contact, PeerId, Position, Record, Round, Time, World};
 
 /// Where a peer stands. Whoever modifies a peer knows this much.
@@ -38,6 +40,25 @@ impl Peer {
     /// A member's short name.
     pub fn slot_of(&self, member: PeerId) -> Option<Slot> {
         Some(self.replica.as_ref()?.ledger.roster.find(member)?.0)
+    }
+
+    /// Signs a suggestion in place of this peer's own of that name, of the parcels that `keep` picks.
+    pub fn suggest(
+        &self,
+        round: Round,
+        name: Name,
+        keep: impl Fn(&Parcel) -> bool,
+    ) -> Vec<Arc<Parcel>> {
+        let sign = || {
+            let Replica { ledger, window, .. } = self.replica.as_ref()?;
+            let mut parcels = window.open(round)?.pool.snapshot().parcels().to_vec();
+            parcels.retain(|parcel| keep(parcel));
+            let set = Set::from(parcels);
+            let named = (set.digest(&ledger.terms(round)?.salt), &set);
+            let tiebreak = Tiebreak::new(ledger, round, attempt_of(name)?);
+            Some(tiebreak.sign(ledger, &self.identity, (round, name.slot), named))
+        };
+        sign().unwrap_or_default()
     }
 
     /// Whether it has been live in this run, and is now being taken off the roster against its will.

@@ -41,7 +41,7 @@ use crate::membership::Membership;
 use crate::net::Net;
 use crate::panel::Guides;
 use crate::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
-use crate::publisher::Publisher;
+use crate::publisher::{Publisher, stamped_bytes};
 use crate::ration::Rations;
 use crate::scout::Scout;
 use crate::snapshot::Search;
@@ -148,7 +148,7 @@ impl Peer {
             scout: Scout::new(now),
             admission: Admission::new(&world),
             conduct: Conduct::new(&world),
-            rations: Rations::default(),
+            rations: Rations::new(),
             publisher: Publisher::new(identity.clone(), Keys::new(me, &world)),
             membership: Membership::new(Contact { id: me, addr, relay }),
             catchup: Catchup::new(world.id(), shared.clone()),
@@ -209,7 +209,12 @@ impl Peer {
         };
         let clock = replica.clock.read(self.net.now);
         let queued = self.publisher.queue_bytes();
-        if queued as u64 > replica.ledger.limits.usage() / 4 {
+        let own = |slot| self.conduct.own_allowance(&replica.ledger, clock.0, slot);
+        let allowance = replica.window.next().jury.slot.map_or(usize::MAX, own);
+        if stamped_bytes(payload.len()) > allowance {
+            return Err(Refused::Busy { retry_after: self.net.round * 50 });
+        }
+        if queued as u64 > replica.ledger.limits.usage() / 4 || queued / 8 > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 4 });
         }
         // An event with company pays only its share of a parcel's header and signature.

@@ -51,7 +51,7 @@ impl Peer {
     pub(super) fn hear_request(&mut self, from: PeerId, request: Message) {
         if self.net.backlog() >= ANSWER_BACKLOG {
             self.net.counters.dropped_over_limit += 1;
-        } else if self.rations.grant(&mut self.net, from, price(&request, &self.server)) {
+        } else if self.rations.requests.grant(&mut self.net, from, price(&request, &self.server)) {
             match request {
                 Message::AskSnapshots => {
                     self.net.tell(from, None, Message::Snapshots(self.offers()))
@@ -69,7 +69,7 @@ impl Peer {
         match request {
             Message::AskList(round, digest, salt) => {
                 if let Some(set) = replica.window.set(round, digest)
-                    && self.rations.grant(net, to, LIST_ENTRY_BYTES * set.parcels().len())
+                    && self.rations.requests.grant(net, to, LIST_ENTRY_BYTES * set.parcels().len())
                 {
                     lists::send(net, to, round, digest, salt, set);
                 }

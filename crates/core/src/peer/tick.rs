@@ -147,8 +147,10 @@ impl Peer {
             && let Some(slot) = open.jury.slot
         {
             self.times.stamped = net.now;
-            for parcel in self.publisher.stamp(&replica.ledger, slot, stamp) {
+            let allowance = self.conduct.own_allowance(&replica.ledger, round, slot);
+            for parcel in self.publisher.stamp(net, &replica.ledger, (slot, allowance), stamp) {
                 open.pool.insert(net, parcel.clone(), None);
+                self.conduct.weigh(&replica.ledger, &parcel);
                 self.spread.publish(parcel);
             }
         }
@@ -167,7 +169,7 @@ impl Peer {
     fn vote(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         let (head, current) = (replica.ledger.head, replica.clock.read(net.now).0);
-        self.conduct.watch(&mut replica.window, &replica.ledger);
+        self.conduct.watch(net, &mut replica.window, &replica.ledger, current);
         for open in replica.window.rounds_mut() {
             if open.round < current && open.ended.is_none() {
                 // A clock that jumped says nothing of how long the round has been over.
@@ -181,9 +183,13 @@ impl Peer {
                 vote: self.fence.may_vote(open.round),
                 fetch: open.round <= head + FOLLOW_ROUNDS || !self.catchup.is_busy(),
                 stable_age: self.times.stable_age,
+                unsettled: self.conduct.is_unsettled(head),
             };
             if let Some(note) = open.advance(net, licence) {
                 self.log.append(net, Memo::Ballots(note).into());
+            }
+            for parcel in open.suggest(net, &replica.ledger, &self.identity, licence) {
+                self.spread.throw(net, &parcel, open.jury.voters);
             }
             if open.has_substance() {
                 self.times.note_traffic(net);

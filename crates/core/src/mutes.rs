@@ -1,0 +1,73 @@
+//! Publishers that their own jurors have silenced for flooding.
+//!
+//! A flood can be seen but not proved, so it takes most of a member's jury, as an eviction does.
+//! Their complaints are sealed like events. Every peer therefore drops the same parcels from the
+//! same round on, newcomers included. A muted member still votes, relays and delivers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Round;
+use crate::roster::{Charges, Roster, Slot, WINDOW};
+
+/// Five minutes of 100 ms rounds.
+const MUTE_ROUNDS: u64 = 3000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mutes {
+    complaints: BTreeMap<Slot, Charges>,
+    muted: BTreeMap<Slot, Range<Round>>,
+    /// The last round that had a complaint of a member that was not muted yet.
+    pub last_complaint: Round,
+}
+
+impl Mutes {
+    /// The rounds for which a member is muted, which may have yet to begin.
+    pub fn term(&self, slot: Slot) -> Option<&Range<Round>> {
+        self.muted.get(&slot)
+    }
+
+    pub fn covers(&self, slot: Slot, round: Round) -> bool {
+        self.term(slot).is_some_and(|term| term.contains(&round))
+    }
+
+    /// Counts a complaint that `author` published in `round`, which had this many `voters`.
+    pub fn complain(
+        &mut self,
+        roster: &Roster,
+        (round, voters): (Round, usize),
+        author: Slot,
+        flooder: Slot,
+    ) {
+        if self.muted.contains_key(&flooder) || roster.active(flooder, round).is_none() {
+            return;
+        }
+        let jurors = roster.neighbours(Some(flooder), round, voters);
+        if !jurors.contains(&author) {
+            return;
+        }
+        self.last_complaint = round;
+        if self.complaints.entry(flooder).or_default().add(author, round, &jurors) {
+            self.complaints.remove(&flooder);
+            self.muted.insert(flooder, round + WINDOW..round + WINDOW + MUTE_ROUNDS);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.complaints.is_empty() && self.muted.is_empty()
+    }
+
+    /// Forgets what has run out by `round`.
+    pub fn expire(&mut self, round: Round) {
+        self.complaints.retain(|_, charges| charges.stand(round));
+        self.muted.retain(|_, term| term.end > round);
+    }
+
+    /// A newcomer has taken this slot.
+    pub fn forget(&mut self, slot: Slot) {
+        self.complaints.remove(&slot);
+        self.muted.remove(&slot);
+    }
+}
