@@ -184,7 +184,9 @@ impl Cheater {
                 Frame::Message(message) => self.lie_in_message(message),
                 _ => {}
             }
-            frames.extend(self.mistreat(frame));
+            if !self.suggest_falsely(to, &frame) {
+                frames.extend(self.mistreat(frame));
+            }
         }
         self.send(to, route, &frames);
     }

@@ -25,6 +25,8 @@ const TRICKS: [Cheat; 6] = [
 /// rest. That is 4 Mbit/s of its uplink, and a third of the default limit for one publisher.
 const FLOOD_PARCELS: usize = 16;
 const FLOOD_COPIES: usize = 3;
+/// A quiet flood's payloads in one round, from the whole gang: the default world's capacity.
+const QUIET_FLOOD_BYTES: usize = 100_000;
 /// It backdates by up to this many rounds, well past where that stops working.
 const MOST_BACKDATING: u64 = 16;
 /// A backdated bid's payload, which ends in its number of rounds and names a counter in the report.
@@ -64,6 +66,16 @@ impl Cheater {
             let header = self.pen.header(bearings, slot, bearings.round);
             let some = self.rng.choose_multiple(victims.iter().copied(), FLOOD_COPIES);
             self.publish(Cheat::FloodEvents, header, &[Item::Event(&[0; 1000], None)], &some);
+        }
+        if self.does(Cheat::FloodQuietly) {
+            let header = self.pen.header(bearings, slot, bearings.round);
+            let bytes = (QUIET_FLOOD_BYTES / self.plot.members.len()).clamp(100, 900);
+            self.publish(
+                Cheat::FloodQuietly,
+                header,
+                &[Item::Event(&[0; 900][..bytes], None)],
+                victims,
+            );
         }
         if self.rng.u32(..TRICK_ROUNDS) == 0
             && let Some(way) = self.pick(&TRICKS)
@@ -113,8 +125,9 @@ impl Cheater {
             }
             Cheat::LastMoment => self.publish(way, header, &bid, half),
             Cheat::Accuse => {
-                let accuse = |&slot| Item::Change(Change::Accuse(slot));
-                self.publish(way, header, &Vec::from_iter(slots.iter().map(accuse)), victims);
+                let accuse =
+                    |&slot| [Change::Accuse(slot), Change::Complain(slot)].map(Item::Change);
+                self.publish(way, header, &Vec::from_iter(slots.iter().flat_map(accuse)), victims);
             }
             _ => self.publish(way, header, &bid, victims),
         }

@@ -29,18 +29,10 @@ fn simulate(scenario: &Scenario, cheating: bool) -> Report {
 }
 
 #[test]
-fn a_tenth_that_cheat_in_every_way_split_skip_and_evict_nothing() {
-    let report = simulate(&scenario(clap::ValueEnum::value_variants()), true);
-    let others = report.failures.iter().filter(|failure| !failure.starts_with("latency_ms.p99"));
-    assert_eq!(Vec::from_iter(others), [""; 0]);
-    assert_eq!(report.figures.misses, 0);
-}
-
-#[test]
-#[ignore = "fails: p99 is over 3 s. docs/security.md says why"]
 fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
     let report = simulate(&scenario(clap::ValueEnum::value_variants()), true);
     assert_eq!(report.failures, [""; 0]);
+    assert_eq!(report.figures.misses, 0);
     assert!(report.counters["dropped_forged"] > 0);
 }
 

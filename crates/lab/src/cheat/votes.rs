@@ -1,7 +1,7 @@
-//! What a cheater says in its pulses.
+//! What a cheater says in its pulses and its suggestions.
 
 use murmuration_core::vote::{Ballot, Digest, Stance};
-use murmuration_core::wire::{Pulse, Vote};
+use murmuration_core::wire::{Frame, Header, Parcel, Pulse, SUGGESTION_INDEX, Vote};
 use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
@@ -15,6 +15,29 @@ const EMPTY: Digest = Digest([0; 16]);
 const AMPLE_UPLINK: u8 = 189;
 
 impl Cheater {
+    /// Replaces a parcel of the peer's own suggestion, if that is what `frame` is. Each link gets a
+    /// set without the gang's parcels, or one with them; every third time, one with nothing else.
+    pub(super) fn suggest_falsely(&mut self, to: PeerId, frame: &Frame) -> bool {
+        let Frame::Ball(reach, bytes) = *frame else { return false };
+        let Ok(Header { round, name, .. }) = Header::peek(bytes) else { return false };
+        if name.index < SUGGESTION_INDEX
+            || !self.does(Cheat::LieVotes)
+            || self.peer.slot_of(self.identity.id()) != Some(name.slot)
+        {
+            return false;
+        }
+        let keep = |parcel: &Parcel| {
+            let ours = self.plot.members.contains(&parcel.author);
+            if round.0.is_multiple_of(3) { ours } else { !ours || to.0[0].is_multiple_of(2) }
+        };
+        for parcel in
+            self.peer.suggest(round, name, keep).iter().filter(|it| it.header.name == name)
+        {
+            self.attack(Cheat::LieVotes, &[to], &[Frame::Ball(reach, &parcel.bytes)]);
+        }
+        true
+    }
+
     pub(super) fn lie_in_pulse(&mut self, to: PeerId, pulse: &mut Pulse) {
         let held = pulse.votes.iter().map(|vote| vote.round).max();
         if let Some(round) = held.filter(|&round| round > self.pen.closed.0) {

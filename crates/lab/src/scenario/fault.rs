@@ -217,11 +217,13 @@ pub enum Cheat {
     RelayNothing,
     /// Publish as fast as possible.
     FloodEvents,
+    /// Fill the world together, with one small parcel each in every round.
+    FloodQuietly,
     /// Ask for things as fast as possible.
     FloodRequests,
-    /// Accuse honest peers.
+    /// Accuse honest peers of silence and of flooding.
     Accuse,
-    /// Lie in votes.
+    /// Lie in votes, and in the sets that break their ties.
     LieVotes,
     /// Serve false history and snapshots.
     FalseHistory,
