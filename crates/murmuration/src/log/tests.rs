@@ -200,11 +200,11 @@ fn a_flipped_bit_in_any_synced_byte_is_an_error_and_nothing_is_cut() {
 fn a_missing_segment_and_a_newer_format_are_errors() {
     let (disk, _) = written(&(1..30).map(block).collect::<Vec<_>>());
     let newer = disk.altered(|_, bytes, _| {
-        bytes[8] = 3;
+        bytes[8] = 99;
         let checksum = crc32fast::hash(&bytes[..16]);
         bytes[16..20].copy_from_slice(&checksum.to_le_bytes());
     });
-    assert!(matches!(newer.open(), Err(LogError::Version(3))));
+    assert!(matches!(newer.open(), Err(LogError::Version(99))));
     disk.clone().remove(2).unwrap();
     assert!(matches!(disk.open(), Err(LogError::Damaged { segment: 2, .. })));
 }
