@@ -114,13 +114,10 @@ impl Shared {
         if self.nearby.is_none() {
             return Arc::new(Arc::make_mut(ledger).apply(set));
         }
-        let cell = {
-            let mut applied = lock(&self.applied);
-            let cell = applied.entry((ledger.head, ledger.base, *set.hash())).or_default().clone();
-            if applied.len() > APPLIED_ROUNDS {
-                applied.pop_first();
-            }
-            cell
+        let Some(cell) = self.cell((ledger.head, ledger.base, *set.hash())) else {
+            // A peer far behind works on its own ledger, rather than copy one for each round.
+            let block = Arc::make_mut(ledger).apply(set);
+            return original(&self.blocks, block.chain, Arc::new(block));
         };
         let (next, block) = cell.get_or_init(|| {
             let mut next = Ledger::clone(ledger);
@@ -129,6 +126,16 @@ impl Shared {
         });
         *ledger = next.clone();
         block.clone()
+    }
+
+    /// Where the result of an application goes, unless it is too old to keep.
+    fn cell(&self, application: Application) -> Option<Applied> {
+        let mut applied = lock(&self.applied);
+        applied.entry(application).or_default();
+        if applied.len() > APPLIED_ROUNDS {
+            applied.pop_first();
+        }
+        applied.get(&application).cloned()
     }
 
     /// The ledger of a checkpoint, for the log. A peer that has caught up has a copy of its own.
