@@ -153,8 +153,20 @@ impl Ring {
 
     /// Every slot once, going round from `start`.
     fn walk(&self, start: (u32, Slot)) -> impl DoubleEndedIterator<Item = Slot> {
-        let (before, after) = self.order.split_at(self.order.partition_point(|&e| e < start));
+        let (before, after) = self.order.split_at(self.rank(start));
         after.iter().chain(before).map(|&(_, slot)| slot)
+    }
+
+    /// How many entries come before this one. Places are uniform, so two guesses come close, and
+    /// touch far less memory than a binary search.
+    fn rank(&self, entry: (u32, Slot)) -> usize {
+        let order = &self.order;
+        let share = |place: u32| ((u64::from(place) * order.len() as u64) >> 32) as usize;
+        let first = share(entry.0);
+        let Some(&(found, _)) = order.get(first) else { return 0 };
+        let mut rank = (2 * first).saturating_sub(share(found)).min(order.len());
+        rank -= order[..rank].iter().rev().take_while(|&&other| other >= entry).count();
+        rank + order[rank..].iter().take_while(|&&other| other < entry).count()
     }
 }
 

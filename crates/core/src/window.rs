@@ -156,15 +156,23 @@ impl Window {
     /// The votes that a link needs, going by its last pulse.
     pub fn votes_for(&self, net: &Net, id: LinkId, last_spoken: Round) -> Vec<Vote> {
         let link = &net[id];
-        let their_head = if link.alive { link.pulse.head } else { self.head };
+        let (their_head, heard) = if link.alive {
+            (link.pulse.head, &link.pulse.votes[..])
+        } else {
+            (self.head, &[][..])
+        };
         let mut votes = Vec::with_capacity(8);
         for round in (their_head.0 + 1..=last_spoken.min(their_head + WINDOW).0).map(Round) {
-            let theirs = link.pulse.votes.iter().filter(|vote| vote.round == round && link.alive);
-            if theirs.clone().any(|vote| vote.sealed) {
+            let (mut they_sealed, mut their_first, mut theirs) = (false, None, 0);
+            for vote in heard.iter().filter(|vote| vote.round == round) {
+                they_sealed |= vote.sealed;
+                their_first = their_first.or((vote.attempt == 0).then_some(vote));
+                theirs = theirs.max(usize::from(vote.attempt));
+            }
+            if they_sealed {
                 continue;
             }
-            let their_hold =
-                theirs.clone().find(|vote| vote.attempt == 0).and_then(|vote| vote.ballot.hold);
+            let their_hold = their_first.and_then(|vote| vote.ballot.hold);
             let mut say = |attempt: usize, sealed, mut ballot: Ballot| {
                 if let Some(full) =
                     their_hold.filter(|&d| ballot.hold == Some(d) && d != Set::EMPTY)
@@ -183,21 +191,21 @@ impl Window {
                     continue;
                 }
                 // Their attempt and the next, for their tally; ours, so that they know what we need.
-                let (ours, theirs) = (open.said_attempt(), theirs.map(|vote| vote.attempt).max());
-                let theirs = usize::from(theirs.unwrap_or(0));
-                for attempt in [theirs, theirs + 1].into_iter().filter(|&a| a < ours).chain([ours])
-                {
+                let ours = open.said_attempt();
+                for attempt in (theirs..ours.min(theirs + 2)).chain([ours]) {
                     if let Some(ballot) = open.said(attempt) {
                         say(attempt, false, ballot);
                     }
                 }
             }
         }
-        let mut bytes = 0;
-        votes.retain(|vote| {
-            bytes += vote.size();
-            bytes <= VOTE_BYTES
-        });
+        if votes.len() * Vote::MAX_BYTES > VOTE_BYTES {
+            let mut bytes = 0;
+            votes.retain(|vote| {
+                bytes += vote.size();
+                bytes <= VOTE_BYTES
+            });
+        }
         votes
     }
 }

@@ -106,10 +106,7 @@ pub struct Vote {
 
 /// The form of a digest that costs two bytes.
 pub fn abbreviated(digest: Digest) -> Digest {
-    let mut short = [0; 16];
-    short[..2].copy_from_slice(&digest.0[..2]);
-    short[15] = 1;
-    Digest(short)
+    Digest((u128::from_le_bytes(digest.0) & 0xffff | 1 << 120).to_le_bytes())
 }
 
 /// Something that can be fetched in chunks.
@@ -308,9 +305,10 @@ impl Pulse {
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
         let (mark, head) = (input.array()?, Round(input.number()?));
         let count = input.byte()?;
-        let mut votes = Vec::with_capacity(count.into());
-        for _ in 0..count {
-            votes.push(Vote::read(head, input)?);
+        let blank = Vote { round: head, attempt: 0, sealed: false, ballot: Ballot::default() };
+        let mut votes = vec![blank; count.into()];
+        for vote in &mut votes {
+            vote.read(input)?;
         }
         let (echo, probe) =
             (echoes.then_some(echo), Probing { asks: probe & 15, answers: probe >> 4 });
@@ -321,6 +319,9 @@ impl Pulse {
 const EMPTY: Digest = Set::EMPTY;
 
 impl Vote {
+    /// The largest [`Self::size`].
+    pub(crate) const MAX_BYTES: usize = 5 + 3 * 16;
+
     /// The most bytes that it takes on the wire.
     pub(crate) fn size(&self) -> usize {
         5 + self.codes().into_iter().map(|code| [0, 0, 2, 16][usize::from(code)]).sum::<usize>()
@@ -356,35 +357,44 @@ impl Vote {
         if self.attempt > 0 {
             put_number(out, self.attempt.into());
         }
-        let stances = [self.ballot.hold.map(Stance::For), self.ballot.ready, self.ballot.commit];
-        let lengths =
-            [[0, 0, 2, 16][usize::from(hold)], (ready / 3 * 16).into(), (commit / 3 * 16).into()];
-        for (stance, length) in stances.into_iter().zip(lengths) {
-            if let Some(Stance::For(digest)) = stance {
-                out.extend_from_slice(&digest.0[..length]);
+        // Copies of a fixed length are several times quicker.
+        match (hold, &self.ballot.hold) {
+            (2, Some(digest)) => out.extend_from_slice(&digest.0[..2]),
+            (3, Some(digest)) => out.extend_from_slice(&digest.0),
+            _ => {}
+        }
+        for step in [(ready, &self.ballot.ready), (commit, &self.ballot.commit)] {
+            if let (3, Some(Stance::For(digest))) = step {
+                out.extend_from_slice(&digest.0);
             }
         }
     }
 
-    fn read(head: Round, input: &mut Reader) -> Result<Self, Malformed> {
+    /// Fills in a blank vote on the pulse's head. Moving a whole vote just after writing its parts
+    /// would stall the processor.
+    fn read(&mut self, input: &mut Reader) -> Result<(), Malformed> {
         let [place, codes] = input.array()?;
-        let attempt = if place >= 0x80 { input.number()? } else { 0 };
+        self.round = self.round + u64::from(place & 0x7f) - 64;
+        self.attempt = if place >= 0x80 { input.number()? } else { 0 };
+        (self.sealed, self.ballot.sure) = (codes >= 0x80, codes & 0x40 != 0);
         let hold = match codes & 3 {
             0 => None,
             1 => Some(EMPTY),
             2 => Some(abbreviated(Digest(u128::from(input.short()?).to_le_bytes()))),
             _ => Some(Digest(input.array()?)),
         };
-        let mut stance = |code: u8, before| match code & 3 {
-            0 => Ok(None),
-            1 => Ok(Some(Stance::Unsure)),
-            2 => Ok(before),
-            _ => input.array().map(|digest| Some(Stance::For(Digest(digest)))),
-        };
-        let ready = stance(codes >> 2, hold.map(Stance::For))?;
-        let commit = stance(codes >> 4, ready)?;
-        let ballot = Ballot { hold, ready, sure: codes & 0x40 != 0, commit };
-        let round = head + u64::from(place & 0x7f) - 64;
-        Ok(Self { round, attempt, sealed: codes >= 0x80, ballot })
+        self.ballot.hold = hold;
+        let (mut set, mut unsure) = (hold, false);
+        let Ballot { ready, commit, .. } = &mut self.ballot;
+        for (step, code) in [(ready, codes >> 2), (commit, codes >> 4)] {
+            match code & 3 {
+                0 => (set, unsure) = (None, false),
+                1 => (set, unsure) = (None, true),
+                2 => {}
+                _ => set = Some(Digest(input.array()?)),
+            }
+            *step = set.map(Stance::For).or(unsure.then_some(Stance::Unsure));
+        }
+        Ok(())
     }
 }
