@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::jury::Jury;
-use crate::net::Net;
+use crate::net::{Net, unrouted};
 use crate::seal::plurality;
 use crate::spread::bulk_cost;
 use crate::vote::witnessed;
@@ -44,6 +44,15 @@ pub(crate) enum Trust {
     Guide { guide: PeerId, start: Position },
     /// The members only serve. The owner's restart says that this is the chain at the panel's head.
     Owner(Mark),
+    /// The members followed this peer when it was the only voter, and are past its disk.
+    Followers,
+}
+
+impl Trust {
+    /// Whether it holds for any round, so that one such panel can take over from another.
+    pub fn is_general(self) -> bool {
+        matches!(self, Self::Jury { .. } | Self::Guide { .. })
+    }
 }
 
 impl Panel {
@@ -58,6 +67,15 @@ impl Panel {
         ahead.sort_by_key(|link| bulk_cost(link));
         let members = ahead.iter().filter_map(|link| link.route).collect();
         Some(Self { members, head, trust: Trust::Jury { seats, voters } })
+    }
+
+    /// All the links that are past `head`. They need not be members.
+    pub fn of_followers(net: &Net, head: Round) -> Option<Self> {
+        let links = net.links().map(|(_, link)| link);
+        let ahead = links.filter(|link| link.alive && link.pulse.head > head);
+        let head = ahead.clone().map(|link| link.pulse.head).min()?;
+        let members = ahead.map(|link| link.route.unwrap_or(unrouted(link.peer))).collect();
+        Some(Self { members, head, trust: Trust::Followers })
     }
 }
 
@@ -110,13 +128,13 @@ impl Poll {
             return (self.round == panel.head).then_some(mark);
         }
         let marks = self.marks(panel);
+        // Members that are gone or behind must not hold up a peer with no jury for long.
+        let heard = if self.asked > PATIENT_ASKS { marks.len() } else { panel.members.len() };
         let believed = plurality(&marks).filter(|&(agree, mark)| match panel.trust {
             Trust::Jury { seats, voters } => witnessed(agree, marks.len() - agree, seats, voters),
             Trust::Owner(_) => false,
-            // Advisers that are gone or behind must not hold up a newcomer for long.
+            Trust::Followers => agree == heard,
             Trust::Guide { guide, .. } => {
-                let heard =
-                    if self.asked > PATIENT_ASKS { marks.len() } else { panel.members.len() };
                 2 * agree > heard && self.answers.contains(&(guide, mark))
             }
         });

@@ -22,6 +22,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[5439],
     // Pauses of equal length looked like a slow timer, and every peer sped up eightfold for good.
     &[4835],
+    // The only voter's disk was rolled back, and it asked none of those that had followed it.
+    &[3558, 4057],
 ];
 
 /// Returns how many of the seeds' worlds recovered.

@@ -51,7 +51,7 @@ const REMEMBERED_ROUNDS: u64 = (MAX_MILESTONES as u64 - 64) * MILESTONE_ROUNDS;
 /// What catching up has come to.
 pub(crate) enum Progress {
     /// These sets follow this checkpoint or, if there is none, the head that the stage began at.
-    Sets { skip_to: Option<Arc<Ledger>>, after: Round, sets: Vec<Arc<Set>> },
+    Sets { skip_to: Option<Arc<Ledger>>, after: Round, sets: Vec<Arc<Set>>, trust: Trust },
     /// Nothing came of this panel.
     Failed,
     /// The panel's chain differs from this peer's, at this peer's own head.
@@ -123,9 +123,8 @@ impl Catchup {
         let is_far = |spare: &Panel| own.is_some_and(|own| spare.head > own.head + FOLLOW_ROUNDS);
         match (&mut self.job, panel.or(self.spare.take().filter(is_far))) {
             (Some((old, job)), Some(panel)) => {
-                let is_decreed = |panel: &Panel| matches!(panel.trust, Trust::Owner(_));
                 let falls_short = matches!(job, Job::Stage(stage) if panel.head < stage.poll.round);
-                if !(is_decreed(old) || is_decreed(&panel) || falls_short) {
+                if old.trust.is_general() && panel.trust.is_general() && !falls_short {
                     self.crew.enlist(net, &panel);
                     *old = panel;
                 }
@@ -143,12 +142,17 @@ impl Catchup {
     fn begin(&mut self, net: &mut Net, panel: Panel, own: Option<&Arc<Ledger>>) {
         self.crew.enlist(net, &panel);
         self.checkpoint.take_if(|checkpoint| own.is_some_and(|own| own.head >= checkpoint.head));
+        if matches!(panel.trust, Trust::Followers) {
+            // Anyone can follow, so they never supply a roster.
+            (self.checkpoint, self.refusals) = (None, 0);
+        }
         let base = self.checkpoint.as_ref().or(own).filter(|base| {
             self.refusals < MAX_REFUSALS && panel.head.since(base.head) < REMEMBERED_ROUNDS
         });
         let job = match base.cloned() {
             Some(base) if base.head >= panel.head => return,
             Some(base) => Job::Stage(self.stage(base, &panel)),
+            None if matches!(panel.trust, Trust::Followers) => return,
             None => {
                 let start = match (own, panel.trust) {
                     (None, Trust::Guide { start, .. }) if self.refusals == 0 => start,
@@ -315,9 +319,10 @@ impl Catchup {
         match self.rounds.replay(&self.shared, &stage.base, (end, mark), doubted) {
             Ok(sets) => {
                 self.crew.succeed();
-                self.spare = Some(panel);
+                let (skip_to, trust) = (self.checkpoint.take(), panel.trust);
+                self.spare = Some(panel).filter(|_| trust.is_general());
                 (self.refusals, self.surveys, self.outliner) = (0, 0, None);
-                Some(Progress::Sets { skip_to: self.checkpoint.take(), after, sets })
+                Some(Progress::Sets { skip_to, after, sets, trust })
             }
             Err((round, servers)) => {
                 net.counters.dropped_forged += 1;
@@ -335,9 +340,9 @@ impl Catchup {
             return self.resume(panel, Job::Stage(stage));
         }
         (self.crew, self.rounds) = Default::default();
-        match self.checkpoint.take() {
-            Some(_) => Some(Progress::Failed),
-            None => self.resume(panel, Job::Audit(Poll::new(stage.base.head))),
+        if self.checkpoint.take().is_some() || matches!(panel.trust, Trust::Followers) {
+            return Some(Progress::Failed);
         }
+        self.resume(panel, Job::Audit(Poll::new(stage.base.head)))
     }
 }

@@ -7,11 +7,12 @@ use super::{End, Peer, Replica};
 use crate::catchup::Progress;
 use crate::ledger::Ledger;
 use crate::net::Net;
-use crate::panel::Panel;
+use crate::panel::{Panel, Trust};
+use crate::parcel::Set;
 use crate::roster::WINDOW;
 use crate::vote::JURY;
 use crate::window::FOLLOW_ROUNDS;
-use crate::{Contact, Gap, Position, Round};
+use crate::{Contact, Gap, PeerId, Position, Round};
 
 /// A peer that has been live takes a guide's word only after this long without its jury's.
 const LONG_ABSENCE: Duration = Duration::from_secs(300);
@@ -30,6 +31,24 @@ impl Replica {
         {
             self.head_elsewhere = self.head_elsewhere.max(furthest);
         }
+    }
+
+    /// Who can give the only voter back what its disk has lost, once all have had time to call.
+    fn followers(&self, net: &Net, stalled: Duration) -> Option<Panel> {
+        let is_old_disk = self.window.next().jury.is_alone()
+            && self.head_elsewhere > self.ledger.head
+            && stalled > net.patience(25, 100);
+        Panel::of_followers(net, self.ledger.head).filter(|_| is_old_disk)
+    }
+
+    /// Whether this peer alone decided the next round, and can have decided it so. Were its disk
+    /// right after all, a follower's lie could then change nothing that anyone has delivered.
+    fn could_have_sealed(&self, me: PeerId, set: &Set) -> bool {
+        let (ledger, next) = (&self.ledger, self.window.next());
+        let held = next.first_hold().map(|digest| next.lists.get(digest).map(|held| held.hash()));
+        ledger.voters() == 1
+            && ledger.roster.find(me).is_some_and(|(_, me)| me.is_active(next.round))
+            && held.is_none_or(|hash| hash == Some(set.hash()))
     }
 }
 
@@ -88,7 +107,8 @@ impl Peer {
             || (self.guides.latest.is_some() && !jury.has_quorum(true, |id| net[id].alive));
         if lag == 0 && may_trust && adrift {
             let others = if stalled < LEAST_ABSENCE { Vec::new() } else { jurors_ahead(net, head) };
-            return self.guides.panel(net, &others, replaying);
+            let guided = self.guides.panel(net, &others, replaying).filter(|it| it.head > head);
+            return guided.or_else(|| replica.followers(net, stalled).filter(|_| !replaying));
         }
         // A peer whose head is moving may yet close a wider gap by itself.
         let within_reach = if stalled > net.round * 4 { FOLLOW_ROUNDS } else { 2 * FOLLOW_ROUNDS };
@@ -105,7 +125,7 @@ impl Peer {
         }
         let own = self.replica.as_ref().map(|replica| &replica.ledger);
         match self.catchup.advance(&mut self.net, own) {
-            Some(Progress::Sets { skip_to, after, sets }) => {
+            Some(Progress::Sets { skip_to, after, sets, trust }) => {
                 if let Some(ledger) = skip_to {
                     self.skip_to(ledger);
                 }
@@ -113,6 +133,12 @@ impl Peer {
                 let done =
                     self.replica.as_ref().map_or(0, |replica| replica.ledger.head.since(after));
                 for set in sets.into_iter().skip(done as usize) {
+                    let is_own = |own: &Replica| own.could_have_sealed(self.me, &set);
+                    if matches!(trust, Trust::Followers)
+                        && !self.replica.as_ref().is_some_and(is_own)
+                    {
+                        break;
+                    }
                     self.deliver(set);
                 }
                 self.replayed =

@@ -118,6 +118,10 @@ impl Peer {
         self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
         self.late += replica.window.slide(net, &replica.ledger, block);
         self.times.progress = net.now;
+        if replica.ledger.restart.as_ref().is_some_and(|it| it.after() + 1 == replica.ledger.head) {
+            // The owner has given up whatever was sealed beyond here.
+            replica.head_elsewhere = replica.ledger.head;
+        }
         if replica.ledger.is_checkpoint() {
             self.write_checkpoint(None);
         }

@@ -46,7 +46,7 @@ impl Peer {
             {
                 (
                     Phase::Holding,
-                    "the world is ahead of its disk, which must be an old copy; start it with --join",
+                    "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner restart the world",
                 )
             }
             None if replica.head_elsewhere > ledger.head + WINDOW => {

@@ -4,8 +4,8 @@ mod owner;
 mod snapshots;
 mod village;
 
-use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Refused, Round};
-use village::Village;
+use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
+use village::{House, Village};
 
 fn assert_one_story(village: &Village, expected: &[&str]) {
     for index in 0..village.houses.len() {
@@ -178,12 +178,64 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
     village.houses[0].disk = old_disk;
     village.start(0, 0);
     village.publish(1, "the one world").unwrap();
+    // It hears that the others are ahead, and loses them before it has any of their history.
+    village.run(1.5);
+    village.isolate(&[0]);
     village.run(30.0);
     assert_eq!(village.publish(0, "another"), Err(Refused::NotLive(Phase::Holding)));
+    village.cut.clear();
     village.cut_power(0);
     village.start(0, 1);
     village.settle();
     assert_one_story(&village, &["the one world"]);
+}
+
+/// A founder that is down, its disk from before it had company, and a second member that holds.
+fn bereft_of_its_founder() -> (Village, Vec<Record>) {
+    let mut village = Village::of(1);
+    let old_disk = village.houses[0].disk.clone();
+    village.run(20.0);
+    village.add(0);
+    village.settle();
+    village.publish(1, "the one world").unwrap();
+    village.run(2.0);
+    village.cut_power(0);
+    (village, old_disk)
+}
+
+#[test]
+fn the_only_voter_gets_back_from_its_followers_what_its_disk_lost() {
+    let (mut village, old_disk) = bereft_of_its_founder();
+    (village.houses[0].disk, village.houses[0].events) = (old_disk, Vec::new());
+    village.start(0, 0);
+    village.settle();
+    assert_one_story(&village, &["the one world"]);
+}
+
+#[test]
+fn no_follower_talks_the_only_voter_out_of_a_ballot() {
+    let (mut village, old_disk) = bereft_of_its_founder();
+    // Unseen by the other, it votes for an event, and loses power as soon as that is synced.
+    village.isolate(&[0]);
+    village.houses[0].disk = old_disk;
+    village.start(0, 0);
+    village.run(10.0);
+    village.publish(0, "my own").unwrap();
+    village.run(1.0);
+    village.cut_power(0);
+    let House { disk, events, .. } = &mut village.houses[0];
+    let is_ballot = |record: &Record| {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        bytes.windows(6).any(|part| part == b"my own")
+    };
+    disk.truncate(disk.iter().position(is_ballot).unwrap() + 1);
+    events.clear();
+
+    village.cut.clear();
+    village.start(0, 0);
+    village.run(30.0);
+    assert!(!village.story(0).contains(&"the one world".to_owned()));
 }
 
 #[test]

@@ -199,3 +199,19 @@ fn a_restart_from_a_history_that_nobody_has_does_no_harm() {
     restart(&mut village, 1);
     assert_eq!([village.phase(0), village.phase(1)], [Phase::Live; 2]);
 }
+
+#[test]
+fn a_founder_that_knows_its_disk_is_old_waits_for_the_owner_if_the_rest_is_lost() {
+    let mut village = Village::of(1);
+    let old_disk = village.houses[0].disk.clone();
+    village.add(0);
+    village.run(20.0);
+    village.cut_power(0);
+    village.houses[0].disk = old_disk;
+    village.start(0, 0);
+    village.run(1.5);
+    village.cut_power(1);
+    village.run(30.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    restart(&mut village, 0);
+}
