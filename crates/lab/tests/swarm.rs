@@ -123,7 +123,9 @@ fn nothing_outlives_a_harness_that_is_interrupted_or_killed() {
 fn two_machines_share_a_run_and_one_resumes_after_its_harness_is_killed() {
     let folder = folder_with(CALM);
     let folder = folder.path();
-    let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    // Like the harnesses, this reads the wall clock once, since it may leap.
+    let (wall, began) = (SystemTime::UNIX_EPOCH.elapsed().unwrap(), Instant::now());
+    let now_s = || (wall + began.elapsed()).as_secs();
     let [first, second] =
         [1, 2].map(|n| Ipv4Addr::from_bits(127 << 24 | n << 22 | std::process::id()));
     let start = now_s() + 20;

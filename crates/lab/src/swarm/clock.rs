@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use tokio::net::UdpSocket;
@@ -19,18 +20,25 @@ pub fn unix_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
 }
 
-/// Counts from the run's time zero. It reads the wall clock once, and is monotonic from there.
+/// The wall clock as this process first read it, run on by the monotonic one. A wall clock leaps
+/// when it is set or its virtual machine is thawed, and a run's time must not.
+pub fn steady_us() -> u64 {
+    static FIRST: LazyLock<(Instant, u64)> = LazyLock::new(|| (Instant::now(), unix_us()));
+    FIRST.1 + FIRST.0.elapsed().as_micros() as u64
+}
+
+/// Counts from the run's time zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     zero: Instant,
 }
 
 impl Clock {
-    /// The clock that reads zero when this machine's wall clock reads `zero_unix_us`.
+    /// The clock that reads zero when [`steady_us`] reads `zero_unix_us`.
     pub fn new(zero_unix_us: u64) -> Self {
-        let (now, unix_us) = (Instant::now(), unix_us());
-        let distance = Duration::from_micros(zero_unix_us.abs_diff(unix_us));
-        Self { zero: if zero_unix_us > unix_us { now + distance } else { now - distance } }
+        let (now, now_us) = (Instant::now(), steady_us());
+        let distance = Duration::from_micros(zero_unix_us.abs_diff(now_us));
+        Self { zero: if zero_unix_us > now_us { now + distance } else { now - distance } }
     }
 
     /// The time, which stands at zero until the run begins.
@@ -55,7 +63,7 @@ pub async fn tell_time(socket: UdpSocket) {
     loop {
         if let Ok((8, asker)) = socket.recv_from(&mut probe).await {
             // A lost answer is only a lost probe.
-            let _ = socket.send_to(&[probe, unix_us().to_le_bytes()].concat(), asker).await;
+            let _ = socket.send_to(&[probe, steady_us().to_le_bytes()].concat(), asker).await;
         }
     }
 }
@@ -76,13 +84,13 @@ pub async fn probe(teller: SocketAddr) -> io::Result<Option<Offset>> {
     any.set_port(0);
     any.set_ip(if teller.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() });
     let socket = UdpSocket::bind(any).await?;
-    socket.send_to(&unix_us().to_le_bytes(), teller).await?;
+    socket.send_to(&steady_us().to_le_bytes(), teller).await?;
     let mut answer = [[0; 8]; 2];
     let Ok(Ok(16)) = timeout(PROBE_TIMEOUT, socket.recv(answer.as_flattened_mut())).await else {
         return Ok(None);
     };
     let [asked_us, told_us] = answer.map(u64::from_le_bytes);
-    let error_us = unix_us().saturating_sub(asked_us).div_ceil(2);
+    let error_us = steady_us().saturating_sub(asked_us).div_ceil(2);
     let ahead_us = (asked_us + error_us).wrapping_sub(told_us) as i64;
     Ok(Some(Offset { ahead_us, error_us }))
 }
@@ -99,7 +107,7 @@ mod tests {
         tokio::spawn(async move {
             let mut probe = [0; 8];
             while let Ok((_, asker)) = socket.recv_from(&mut probe).await {
-                let answer = [probe, (unix_us() + HOUR_US).to_le_bytes()].concat();
+                let answer = [probe, (steady_us() + HOUR_US).to_le_bytes()].concat();
                 socket.send_to(&answer, asker).await.unwrap();
             }
         });

@@ -31,7 +31,7 @@ use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
-use self::clock::{Clock, measure_offset, probe, tell_time, unix_us};
+use self::clock::{Clock, measure_offset, probe, steady_us, tell_time};
 use self::conductor::Conductor;
 use self::folders::{Folders, Share};
 use self::layout::Layout;
@@ -46,6 +46,8 @@ use crate::schedule::{Action, SECOND, Schedule, micros};
 /// The harness has a thread for this many cores, and two at least. That reads all that the peers
 /// on the other cores can deliver.
 const CORES_PER_THREAD: usize = 4;
+/// After a power cut the first machine may be down too, and then the wall clock must do.
+const RESUMING_PATIENCE: Duration = Duration::from_millis(500);
 /// How often the real round trip is measured. It shares no factor with a round or a tick.
 const PROBE_PAUSE: Duration = Duration::from_millis(331);
 /// How long a machine waits for the first one to start.
@@ -176,13 +178,20 @@ async fn take_share(stage: &Arc<Stage>, layout: &Layout, start_unix_us: u64) -> 
     if let Some(earlier) = stage.folders.recall()? {
         share.offset = earlier.offset;
         ensure!(share == earlier, "--dir belongs to another run; give each run an empty one");
+        // The wall clock may have leapt since, while the other machines counted steadily on.
+        if machine > 0
+            && let Some(now) = measure_offset(teller, RESUMING_PATIENCE).await?
+            && now.ahead_us.abs_diff(share.offset.ahead_us) > now.error_us + share.offset.error_us
+        {
+            share.offset = now;
+        }
     } else {
         if machine > 0 {
             let offset = measure_offset(teller, FIRST_MACHINE_PATIENCE).await?;
             share.offset =
                 offset.with_context(|| format!("the first machine, {teller}, is silent"))?;
         }
-        let early = start_unix_us.saturating_add_signed(share.offset.ahead_us) > unix_us();
+        let early = start_unix_us.saturating_add_signed(share.offset.ahead_us) > steady_us();
         ensure!(early, "--start-at has passed; leave time for the world to form");
         stage.folders.prepare(&stage.schedule.scenario)?;
         stage.folders.remember(&share)?;
@@ -218,7 +227,7 @@ async fn conduct(
         eprintln!("swarm: this machine's peers took {:.1?} to join", began.elapsed());
         0
     };
-    let clock = stage.begin(unix_us());
+    let clock = stage.begin(steady_us());
     let progress = Progress::new("swarm", stage.schedule.end);
     let show = async {
         loop {
