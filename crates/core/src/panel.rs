@@ -49,6 +49,10 @@ pub(crate) enum Trust {
 }
 
 impl Trust {
+    pub fn guide(self) -> Option<PeerId> {
+        if let Self::Guide { guide, .. } = self { Some(guide) } else { None }
+    }
+
     /// Whether it holds for any round, so that one such panel can take over from another.
     pub fn is_general(self) -> bool {
         matches!(self, Self::Jury { .. } | Self::Guide { .. })
@@ -114,7 +118,7 @@ impl Poll {
 
     /// Whether it has gone unanswered for too long, or most of a guide's advisers contradict it.
     pub fn is_hopeless(&self, panel: &Panel) -> bool {
-        let Trust::Guide { guide, .. } = panel.trust else { return self.asked > MAX_ASKS };
+        let Some(guide) = panel.trust.guide() else { return self.asked > MAX_ASKS };
         let is_outvoted = plurality(&self.marks(panel)).is_some_and(|(agree, mark)| {
             let dissents = |&(peer, its): &(PeerId, Mark)| peer == guide && its != mark;
             2 * agree > panel.members.len() && self.answers.iter().any(dissents)
@@ -157,8 +161,8 @@ pub(crate) struct Guides {
     unanswered: u32,
     ask_at: Time,
     answer: Option<(Time, Panel)>,
-    /// The last guide that nothing came of. Others are asked first.
-    failed: Option<PeerId>,
+    /// Contacts whose guidance came to nothing. The others have their turn first.
+    failed: Vec<Contact>,
     /// The last one that answered.
     pub latest: Option<Contact>,
 }
@@ -173,7 +177,7 @@ impl Guides {
             unanswered: 0,
             ask_at: Time(0),
             answer: None,
-            failed: None,
+            failed: Vec::new(),
             latest: None,
         }
     }
@@ -231,8 +235,8 @@ impl Guides {
         let silent = self.unanswered > FEW_REQUESTS || self.contacts.is_empty();
         let spare = if silent { [&self.advisers[..], others].concat() } else { Vec::new() };
         let mut all = [&self.contacts[..], &spare].concat();
-        if all.len() > 1 && self.unanswered < FEW_REQUESTS {
-            all.retain(|contact| Some(contact.id) != self.failed);
+        if self.unanswered < FEW_REQUESTS {
+            all.retain(|contact| !self.failed.contains(contact));
         }
         net.rng.choose_multiple(all, if self.unanswered == 0 { 1 } else { 3 })
     }
@@ -240,7 +244,10 @@ impl Guides {
     /// Nothing came of the last panel, so the next is to be another's.
     pub fn dismiss(&mut self) {
         if self.answer.take().is_some() {
-            self.failed = self.latest.map(|guide| guide.id);
+            self.failed.extend(self.latest.filter(|guide| self.contacts.contains(guide)));
+            if self.failed.len() >= self.contacts.len() {
+                self.failed.clear();
+            }
             (self.unanswered, self.asked) = (0, Vec::new());
         }
     }

@@ -27,6 +27,12 @@ struct Outline {
     hashes: Vec<[u8; 16]>,
 }
 
+impl Outline {
+    fn is_sound(&self) -> bool {
+        (1..=MAX_PIECES).contains(&self.hashes.len()) && self.head < Round(1 << 40)
+    }
+}
+
 fn hash(piece: &[u8]) -> [u8; 16] {
     prefix(blake3::hash(piece).as_bytes())
 }
@@ -64,8 +70,7 @@ impl Assembly {
     /// Takes the outline, which is part 0, or a piece. Returns whether it fits.
     pub fn take(&mut self, server: PeerId, part: u16, bytes: Bytes) -> bool {
         let Some(index) = usize::from(part).checked_sub(1) else {
-            let outline = unpack::<Outline>(&bytes).ok();
-            self.outline = outline.filter(|it| (1..=MAX_PIECES).contains(&it.hashes.len()));
+            self.outline = unpack::<Outline>(&bytes).ok().filter(Outline::is_sound);
             self.pieces = vec![None; self.outline.as_ref().map_or(0, |it| it.hashes.len())];
             self.author = Some(server);
             self.misfits += u8::from(self.outline.is_none());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::net::Net;
-use crate::panel::{Panel, Trust};
+use crate::panel::Panel;
 use crate::transfer::{Download, Fate};
 use crate::wire::{Message, Object};
 use crate::{Contact, PeerId};
@@ -93,7 +93,7 @@ impl Crew {
         }
         for &member in members {
             let heard = net.find(member.id).is_some_and(|id| net[id].alive)
-                || matches!(panel.trust, Trust::Guide { guide, .. } if guide == member.id);
+                || panel.trust.guide() == Some(member.id);
             if !heard && !self.conduct.contains_key(&member.id) {
                 net.ask(member, Message::AskMark(panel.head));
             }

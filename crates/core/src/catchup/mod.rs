@@ -86,6 +86,21 @@ enum Job {
     Audit(Poll),
 }
 
+impl Job {
+    /// Whether a later panel can take it over.
+    fn can_pass(&self, from: &Panel, to: &Panel) -> bool {
+        let falls_short = matches!(self, Self::Stage(stage) if to.head < stage.poll.round);
+        from.trust.is_general() && to.trust.is_general() && !falls_short
+    }
+
+    fn poll(&mut self) -> Option<&mut Poll> {
+        match self {
+            Self::Stage(Stage { poll, .. }) | Self::Audit(poll) => Some(poll),
+            Self::Checkpoint(..) => None,
+        }
+    }
+}
+
 struct Stage {
     base: Arc<Ledger>,
     poll: Poll,
@@ -122,15 +137,18 @@ impl Catchup {
     pub fn pursue(&mut self, net: &mut Net, panel: Option<Panel>, own: Option<&Arc<Ledger>>) {
         let is_far = |spare: &Panel| own.is_some_and(|own| spare.head > own.head + FOLLOW_ROUNDS);
         match (&mut self.job, panel.or(self.spare.take().filter(is_far))) {
-            (Some((old, job)), Some(panel)) => {
-                let falls_short = matches!(job, Job::Stage(stage) if panel.head < stage.poll.round);
-                if old.trust.is_general() && panel.trust.is_general() && !falls_short {
-                    self.crew.enlist(net, &panel);
-                    *old = panel;
+            (Some((old, job)), Some(panel)) if job.can_pass(old, &panel) => {
+                if let Some(poll) = job.poll()
+                    && panel.trust.guide().is_some_and(|guide| old.trust.guide() != Some(guide))
+                {
+                    // A new guide's advisers must have their time to contradict it.
+                    *poll = Poll::new(poll.round);
                 }
+                self.crew.enlist(net, &panel);
+                *old = panel;
             }
             (None, Some(panel)) => self.begin(net, panel, own),
-            (_, None) => {}
+            _ => {}
         }
         if self.job.is_none()
             && self.busy_at.take_if(|at| net.now.since(*at) > KEEP_AHEAD).is_some()
@@ -185,7 +203,7 @@ impl Catchup {
     }
 
     fn stage_rounds(&self) -> u64 {
-        (STAGE_BYTES / self.rounds.round_bytes).clamp(MILESTONE_ROUNDS, MAX_STAGE_ROUNDS)
+        (STAGE_BYTES / self.rounds.likely_bytes()).clamp(MILESTONE_ROUNDS, MAX_STAGE_ROUNDS)
     }
 
     pub fn hear(&mut self, net: &mut Net, from: PeerId, message: &Message) {

@@ -70,7 +70,7 @@ pub(super) struct Rounds {
     told: BTreeMap<Round, (PeerId, Telling)>,
     pub held_bytes: u64,
     /// The size of the rounds that came last.
-    pub round_bytes: u64,
+    round_bytes: u64,
 }
 
 impl Default for Rounds {
@@ -98,6 +98,11 @@ impl Rounds {
     pub fn forget(&mut self, goes: impl Fn(Round, PeerId) -> bool) {
         self.told.retain(|&round, &mut (server, _)| !goes(round, server));
         self.held_bytes = self.told.values().map(|(_, telling)| telling.bytes()).sum();
+    }
+
+    /// What a round is likely to hold. One small piece does not make that little.
+    pub fn likely_bytes(&self) -> u64 {
+        self.round_bytes.max(self.held_bytes.checked_div(self.told.len() as u64).unwrap_or(0))
     }
 
     pub fn has_all(&self, after: Round, through: Round) -> bool {

@@ -129,26 +129,26 @@ impl Peer {
                 if let Some(ledger) = skip_to {
                     self.skip_to(ledger);
                 }
-                // The head may have moved by itself meanwhile.
-                let done =
-                    self.replica.as_ref().map_or(0, |replica| replica.ledger.head.since(after));
-                for set in sets.into_iter().skip(done as usize) {
-                    let is_own = |own: &Replica| own.could_have_sealed(self.me, &set);
-                    if matches!(trust, Trust::Followers)
-                        && !self.replica.as_ref().is_some_and(is_own)
-                    {
-                        break;
-                    }
-                    self.deliver(set);
-                }
-                self.replayed =
-                    self.replica.as_ref().map(|it| it.ledger.head).filter(|_| done == 0);
+                self.deliver_stage(after, sets, trust);
                 self.times.hurry(self.net.now);
             }
             Some(Progress::Diverged) => self.stop(End::Diverged),
             Some(Progress::Failed) => self.guides.dismiss(),
             None => {}
         }
+    }
+
+    fn deliver_stage(&mut self, after: Round, sets: Vec<Arc<Set>>, trust: Trust) {
+        // The head may have moved by itself meanwhile.
+        let done = self.replica.as_ref().map_or(0, |replica| replica.ledger.head.since(after));
+        for set in sets.into_iter().skip(done as usize) {
+            let is_own = |own: &Replica| own.could_have_sealed(self.me, &set);
+            if matches!(trust, Trust::Followers) && !self.replica.as_ref().is_some_and(is_own) {
+                break;
+            }
+            self.deliver(set);
+        }
+        self.replayed = self.replica.as_ref().map(|it| it.ledger.head).filter(|_| done == 0);
     }
 
     /// Gives up the history before a checkpoint, and says so.
