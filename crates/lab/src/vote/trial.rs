@@ -21,6 +21,7 @@ const PATIENCE_TICKS: u32 = 8;
 const STUCK_TICKS: u32 = 20;
 /// As in the core.
 const DESPERATE_ATTEMPT: usize = 6;
+const SUGGESTERS: usize = 4;
 /// The first cut moves by this tick at the latest, and the second lasts this long.
 const CUT_TICKS: u32 = 150;
 /// A vote that is open after this long, about a minute, counts as unfinished.
@@ -89,8 +90,8 @@ struct Trial {
     honest: Vec<Honest>,
     liars_end: usize,
     patience: u32,
-    /// For each attempt: the share of jurors that keeps a parcel, and whether to drop them all.
-    coins: Vec<(f32, bool)>,
+    /// For each attempt: who suggests a set for the next, and whether to drop all parcels.
+    coins: Vec<([usize; SUGGESTERS], bool)>,
     first_seal: Option<Digest>,
     /// The two sets that most honest voters hold.
     leaders: [Digest; 2],
@@ -160,7 +161,9 @@ impl Trial {
             honest,
             liars_end,
             patience: rng.u32(1..=PATIENCE_TICKS),
-            coins: (0..LAST_TICK).map(|_| (0.3 + 0.4 * rng.f32(), rng.bool())).collect(),
+            coins: (0..LAST_TICK)
+                .map(|_| ([(); SUGGESTERS].map(|()| rng.usize(..setting.voters)), rng.bool()))
+                .collect(),
             first_seal: None,
             leaders: [digest(0); 2],
             rng,
@@ -304,14 +307,31 @@ impl Trial {
                 self.first_seal.get_or_insert(set);
             }
             Verdict::Retry(bound) => {
-                let free = || peer.free_choice(self.coins[peer.voter.attempt()]);
-                peer.voter.retry(bound.unwrap_or_else(free));
+                let next = bound.unwrap_or_else(|| self.free_choice(index));
+                let peer = &mut self.honest[index];
+                peer.voter.retry(next);
                 peer.seats.fill(Seat::default());
                 peer.moved_at = tick;
             }
             _ if *peer.voter.current() != before => peer.moved_at = tick,
             Verdict::Wait | Verdict::Divided => {}
         }
+    }
+
+    /// The first suggestion that reaches a voter who is not bound. It takes a liar's, however unfair.
+    fn free_choice(&self, index: usize) -> Digest {
+        let peer = &self.honest[index];
+        let attempt = peer.voter.attempt();
+        let (suggesters, desperate) = self.coins[attempt];
+        let silent = peer.seats.iter().filter(|seat| !seat.expected).count();
+        if desperate && attempt >= DESPERATE_ATTEMPT && 8 * silent <= peer.seats.len() {
+            return digest(0);
+        }
+        let suggestion = |voter: usize| match self.honest.get(voter) {
+            Some(other) => other.suggestion(attempt).filter(|_| other.cut_off == peer.cut_off),
+            None => self.lie_to(index).0.hold.filter(|_| voter < self.liars_end),
+        };
+        suggesters.into_iter().find_map(suggestion).unwrap_or_else(|| peer.everything())
     }
 }
 
@@ -329,16 +349,19 @@ impl Honest {
         (ballot.unwrap_or_default(), self.sealed)
     }
 
-    /// After the first attempt, every parcel heard of; later, those that over `coin` of jurors hold.
-    fn free_choice(&self, (coin, desperate): (f32, bool)) -> Digest {
-        let silent = self.seats.iter().filter(|seat| !seat.expected).count();
-        if desperate && self.voter.attempt() >= DESPERATE_ATTEMPT && 8 * silent <= self.seats.len()
-        {
-            return digest(0);
-        }
-        let held = || self.seats.iter().filter_map(|seat| seat.ballot.hold).map(|set| set.0[0]);
-        let bar = if self.voter.attempt() == 0 { 0.0 } else { coin * held().count() as f32 };
-        let kept = |bit: &u8| held().filter(|parcels| parcels & bit != 0).count() as f32 > bar;
-        digest((0..8).map(|parcel| 1 << parcel).filter(kept).sum())
+    /// Every parcel that it has heard of.
+    fn everything(&self) -> Digest {
+        let held = self.seats.iter().filter_map(|seat| seat.ballot.hold);
+        digest(held.fold(0, |parcels, set| parcels | set.0[0]))
+    }
+
+    /// What it suggests for the attempt after `failed`, once it has got that far.
+    fn suggestion(&self, failed: usize) -> Option<Digest> {
+        let ready = match self.voter.ballot(failed)?.ready? {
+            Stance::For(set) => set,
+            Stance::Unsure => self.everything(),
+        };
+        let next = self.voter.ballot(failed + 1).and_then(|ballot| ballot.hold);
+        Some(next.unwrap_or(ready))
     }
 }
