@@ -173,8 +173,12 @@ impl Cheater {
         }
     }
 
-    /// Passes on what the peer inside sends to an honest one, as the plot would have it.
+    /// Passes on what the peer inside sends, as the plot would have it.
     fn tamper(&mut self, to: PeerId, route: Option<Contact>, datagram: &[u8]) {
+        if self.plot.members.contains(&to) {
+            let frames = Frame::parse(datagram).flatten().filter(|frame| !self.gives_away(frame));
+            return self.send(to, route, &Vec::from_iter(frames));
+        }
         let mut datagram = datagram.to_vec();
         self.alter_parcels(&mut datagram);
         let mut frames = Vec::new();
@@ -184,7 +188,7 @@ impl Cheater {
                 Frame::Message(message) => self.lie_in_message(message),
                 _ => {}
             }
-            if !self.suggest_falsely(to, &frame) {
+            if !self.gives_away(&frame) && !self.suggest_falsely(to, &frame) {
                 frames.extend(self.mistreat(frame));
             }
         }
@@ -253,9 +257,7 @@ impl Node for Cheater {
     fn poll_output(&mut self) -> Option<Output> {
         while self.outputs.is_empty() {
             match self.peer.poll_output()? {
-                Output::Send { to, route, datagram }
-                    if self.at_work && !self.plot.members.contains(&to) =>
-                {
+                Output::Send { to, route, datagram } if self.at_work => {
                     self.tamper(to, route, &datagram);
                 }
                 Output::ReadSnapshot(ticket, ..) if self.does(Cheat::FalseHistory) => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use murmuration_core::plan::balls;
 use murmuration_core::vote::JURY;
-use murmuration_core::wire::{Change, Frame, Header, Item, Name, Parcel, Slot};
+use murmuration_core::wire::{Change, Frame, Header, Item, Name, Parcel, SUGGESTION_INDEX, Slot};
 use murmuration_core::{Bearings, Block, PeerId, Round};
 
 use super::Cheater;
@@ -131,6 +131,18 @@ impl Cheater {
             }
             _ => self.publish(way, header, &bid, victims),
         }
+    }
+
+    /// Whether a frame has a flooder's own honest parcel. That shares its name with one of the
+    /// flood's, and the two together would have it barred.
+    pub(super) fn gives_away(&self, frame: &Frame) -> bool {
+        let Frame::Ball(_, bytes) = frame else { return false };
+        let is_own = |Header { name, .. }| {
+            name.index < SUGGESTION_INDEX
+                && self.peer.slot_of(self.identity.id()) == Some(name.slot)
+        };
+        (self.does(Cheat::FloodEvents) || self.does(Cheat::FloodQuietly))
+            && Header::peek(bytes).is_ok_and(is_own)
     }
 
     /// Hands an accomplice's late parcel to every link.
