@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use crate::ledger::{Limits, USAGE_ROUNDS, Usage};
 use crate::net::{Net, quantile};
-use crate::spread::least_copies;
+use crate::parcel::ITEM_ROOM;
+use crate::spread::{Stream, least_copies};
 use crate::uplink::unpack_rate;
 use crate::{Refused, Round, World};
 
@@ -21,12 +22,17 @@ const LEAST_CAPACITY_BYTES_PER_S: f64 = 50e3;
 const CROWDED: f64 = 0.7;
 const FULL: f64 = 1.0;
 const SMALL_EVENT_BYTES: f64 = 200.0;
+/// Up to about one small event a round, a publisher does not give way to heavy ones, who may be
+/// cheaters that will never give way themselves.
+const LIGHT_USAGE: f64 = 4000.0;
 
 pub(crate) struct Admission {
     limits: Limits,
     world_bytes_per_s: f64,
     /// The stream over what the world can carry.
     load: f64,
+    /// The same if nobody sent more than a parcel a round.
+    light_load: f64,
     /// The usage that this peer's own uplink can bear.
     own_limit: f64,
     usage: Usage,
@@ -42,10 +48,17 @@ pub(crate) fn fair_usage(limits: Limits, load: f64) -> f64 {
 impl Admission {
     pub fn new(world: &World) -> Self {
         let (limits, world_bytes_per_s) = (Limits::of(world), world.capacity_bytes_per_s.into());
-        Self { limits, world_bytes_per_s, load: 0.0, own_limit: f64::MAX, usage: Usage::default() }
+        Self {
+            limits,
+            world_bytes_per_s,
+            load: 0.0,
+            light_load: 0.0,
+            own_limit: f64::MAX,
+            usage: Usage::default(),
+        }
     }
 
-    pub fn review(&mut self, net: &Net, head: Round, stream_bytes_per_s: f64) {
+    pub fn review(&mut self, net: &Net, head: Round, bytes_per_s: Stream) {
         // Those that do not vote yet may not have measured their uplinks.
         let voting = net.links().filter(|(_, link)| link.alive && link.pulse.flags.voting);
         let jurors = voting.filter(|(_, link)| link.juror_through > head);
@@ -56,20 +69,25 @@ impl Admission {
         });
         let carried =
             (usual.unwrap_or(f64::MAX) / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
-        self.load = stream_bytes_per_s / carried.min(self.world_bytes_per_s);
         // Processors can be what is full.
-        if net.strain.pressure() > 0.0 {
-            self.load = self.load.max(CROWDED + (FULL - CROWDED) * net.strain.pressure());
-        }
+        let pressure = net.strain.pressure();
+        let least = if pressure > 0.0 { CROWDED + (FULL - CROWDED) * pressure } else { 0.0 };
+        [self.load, self.light_load] = [bytes_per_s.all, bytes_per_s.firsts]
+            .map(|stream| (stream / carried.min(self.world_bytes_per_s)).max(least));
         let span = (net.round * USAGE_ROUNDS as u32).as_secs_f64();
         let copies = least_copies(net);
         self.own_limit = net.uplink.bytes_per_s() * span / (3 * copies) as f64;
     }
 
+    fn allowed_usage(&self, bytes: usize) -> f64 {
+        let light = fair_usage(self.limits, self.light_load).min(LIGHT_USAGE);
+        let light = if bytes <= ITEM_ROOM { light } else { 0.0 };
+        fair_usage(self.limits, self.load).max(light).min(self.own_limit)
+    }
+
     /// Counts an event that will take `bytes`, unless this publisher is over its share.
     pub fn admit(&mut self, net: &mut Net, round: Round, bytes: usize) -> Result<(), Refused> {
-        let (used, allowed) =
-            (self.usage.at(round) as f64, fair_usage(self.limits, self.load).min(self.own_limit));
+        let (used, allowed) = (self.usage.at(round) as f64, self.allowed_usage(bytes));
         // In a crowded world a large event needs room for itself, too.
         let needed = used + if self.load > CROWDED { bytes as f64 / 2.0 } else { 0.0 };
         if needed > allowed {

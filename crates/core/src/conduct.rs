@@ -34,9 +34,9 @@ const MOST_HALVINGS: u32 = 2;
 /// honest burst overshoots by about half of that before admission bites.
 const LEAST_SWAMP_BYTES: u64 = 1 << 20;
 /// A publisher is greedy if it goes on at this many times the fair usage, which allows for its
-/// seeing a tenth less load than others do, and at no less than about one small event a round.
+/// seeing a tenth less load than others do, and at well over what a light publisher may use.
 const GREED: f64 = 32.0;
-const LEAST_GREEDY_USAGE: u64 = 4000;
+const LEAST_GREEDY_USAGE: u64 = 5000;
 /// What a round of defying a siege counts against a publisher. A round of greed
 /// counts one, and any other takes one off.
 const DEFIANCE: u64 = 4;

@@ -50,6 +50,22 @@ pub(crate) struct Ball<'a> {
     pub voters: usize,
 }
 
+/// An amount of what the world publishes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stream {
+    pub all: f64,
+    /// The part that is in each publisher's first parcel of a round.
+    pub firsts: f64,
+}
+
+impl Stream {
+    fn add(&mut self, parcel: &Parcel) {
+        let bytes = parcel.bytes.len() as f64;
+        self.all += bytes;
+        self.firsts += if parcel.header.name.index == 0 { bytes } else { 0.0 };
+    }
+}
+
 pub(crate) struct Spread {
     /// Live links that can relay, nearest first.
     relays: Vec<LinkId>,
@@ -60,9 +76,9 @@ pub(crate) struct Spread {
     /// When those sent before will have left it. Nothing else can hold them up.
     own_sent_at: Time,
     /// The bytes of new parcels since `measured`, and their smoothed rate before it.
-    new_bytes: usize,
+    new_bytes: Stream,
     measured: Time,
-    stream_bytes_per_s: f64,
+    bytes_per_s: Stream,
     /// The rate that roles are chosen for. It is never far below what most uplinks could carry, so
     /// that a burst does not find weak peers in strong roles.
     planned_bytes_per_s: f64,
@@ -98,16 +114,16 @@ impl Spread {
             max_listeners: 0,
             own: VecDeque::new(),
             own_sent_at: now,
-            new_bytes: 0,
+            new_bytes: Stream::default(),
             measured: now,
-            stream_bytes_per_s: 0.0,
+            bytes_per_s: Stream::default(),
             planned_bytes_per_s: 0.0,
         }
     }
 
     /// The rate at which the whole world publishes, as seen from here.
-    pub fn stream_bytes_per_s(&self) -> f64 {
-        self.stream_bytes_per_s
+    pub fn bytes_per_s(&self) -> Stream {
+        self.bytes_per_s
     }
 
     pub fn relays(&self) -> &[LinkId] {
@@ -146,7 +162,7 @@ impl Spread {
 
     /// Starts a parcel of this peer's own on its way.
     pub fn throw(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
-        self.new_bytes += parcel.bytes.len();
+        self.new_bytes.add(parcel);
         self.push(net, Ball { parcel, reach: plan::balls(voters), voters }, usize::MAX, &[]);
         // Those pushed to hear of it too, since nobody else may be there to repair a loss.
         self.announce(net, parcel, &[]);
@@ -161,7 +177,7 @@ impl Spread {
         first_hand: Option<u64>,
         holders: &[LinkId],
     ) {
-        self.new_bytes += ball.parcel.bytes.len();
+        self.new_bytes.add(ball.parcel);
         if ball.reach == 0 || (ball.reach <= plan::LAST_REACH && net.backlog() >= RELAY_BACKLOG) {
             return self.announce(net, ball.parcel, holders);
         }
@@ -226,8 +242,10 @@ impl Spread {
     /// Chooses relays, sources and listeners afresh. Call this once a round, after closing links.
     pub fn review(&mut self, net: &mut Net, head: Round) {
         let span = net.now.since(std::mem::replace(&mut self.measured, net.now)).max(net.round / 2);
-        let rate = std::mem::take(&mut self.new_bytes) as f64 / span.as_secs_f64();
-        self.stream_bytes_per_s += (rate - self.stream_bytes_per_s) / 4.0;
+        let (new, rates) = (std::mem::take(&mut self.new_bytes), &mut self.bytes_per_s);
+        for (rate, bytes) in [(&mut rates.all, new.all), (&mut rates.firsts, new.firsts)] {
+            *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
+        }
 
         let level = |link: &Link| link.alive && link.pulse.head + WINDOW / 2 > head;
         let mut near: Vec<_> = net
@@ -241,7 +259,7 @@ impl Spread {
         let uplink = |id| unpack_rate(net[id].pulse.uplink);
         let usual = quantile(chosen.clone().map(uplink), 0.5).unwrap_or(0.0);
         self.planned_bytes_per_s =
-            self.stream_bytes_per_s.max((usual / 16.0).min(PLANNED_BYTES_PER_S));
+            self.bytes_per_s.all.max((usual / 16.0).min(PLANNED_BYTES_PER_S));
         let enough = (plan::RELAY_STREAMS * self.planned_bytes_per_s).min(usual / 2.0);
         self.relays = chosen.filter(|&id| uplink(id) >= enough).collect();
 

@@ -55,9 +55,9 @@ impl Peer {
         self.whereabouts.review(net, &ledger.roster, self.membership.contact, stalled);
         self.spread.review(net, ledger.head);
         self.scout.review(net, ledger, self.me, self.catchup.is_busy());
-        self.admission.review(net, ledger.head, self.spread.stream_bytes_per_s());
-        self.rations.review(net, self.spread.stream_bytes_per_s());
-        self.conduct.review(net, ledger, self.spread.stream_bytes_per_s());
+        self.admission.review(net, ledger.head, self.spread.bytes_per_s());
+        self.rations.review(net, self.spread.bytes_per_s().all);
+        self.conduct.review(net, ledger, self.spread.bytes_per_s().all);
     }
 
     /// Whether more jurors are on another chain than liars could make up.
