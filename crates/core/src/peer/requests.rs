@@ -12,6 +12,7 @@ use crate::roll::RollCall;
 use crate::roster::Change;
 use crate::spread::ANSWER_BACKLOG;
 use crate::transfer::Server;
+use crate::window::FOLLOW_ROUNDS;
 use crate::wire::{Directions, Message, Object};
 use crate::{Output, PeerId, Position, Read, Record, Round, Ticket, lists, scout};
 
@@ -45,6 +46,17 @@ fn directions(net: &Net, asker: PeerId, ledger: &Ledger, relays: &[LinkId]) -> D
     let strong: Vec<_> = relays.iter().filter_map(|link| link.route).take(2 * ADVISERS).collect();
     let mut dice = fastrand::Rng::with_seed(u64::from_le_bytes(prefix(&asker.0)));
     Directions { head: ledger.head, start, advisers: dice.choose_multiple(strong, ADVISERS) }
+}
+
+/// Whether a link that votes asks for history that, by its own pulses, it has or will soon have.
+/// To get any it must own up to being behind, and is then trusted with no relaying.
+fn says_it_has(net: &Net, asker: PeerId, ledger: &Ledger, object: Object) -> bool {
+    let link = net.find(asker).map(|id| &net[id]);
+    link.filter(|link| link.alive && link.pulse.flags.voting).is_some_and(|link| match object {
+        Object::Sets(from, _) => link.pulse.head.since(from) >= FOLLOW_ROUNDS,
+        Object::Checkpoint(..) => ledger.head.since(link.pulse.head) <= FOLLOW_ROUNDS,
+        _ => false,
+    })
 }
 
 impl Peer {
@@ -93,7 +105,7 @@ impl Peer {
                 net.tell(to, None, Message::Directions(directions));
             }
             Message::AskMark(round) => self.answer_mark(to, ticket, round),
-            Message::Fetch(object, first, mask) => {
+            Message::Fetch(object, first, mask) if !says_it_has(net, to, ledger, object) => {
                 self.server.order(net, ticket, to, object, first, mask)
             }
             _ => {}
