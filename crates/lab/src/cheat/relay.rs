@@ -96,7 +96,11 @@ impl Cheater {
         }
         if self.does(Cheat::FloodRequests) {
             let requests = self.requests(bearings);
-            self.attack(Cheat::FloodRequests, victims, &requests);
+            // It spares its own sources. Were they to cut it off too, it would fall behind the
+            // world, and all its other ways would come to nothing.
+            let mut others = victims.to_vec();
+            others.retain(|victim| !self.pulses[victim].flags.announcing);
+            self.attack(Cheat::FloodRequests, &others, &requests);
         }
     }
 

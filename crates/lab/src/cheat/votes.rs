@@ -9,6 +9,8 @@ use crate::scenario::Cheat;
 
 /// How many of a listener's open rounds it lies about. Most have not even ended.
 const ROUNDS_AHEAD: u64 = 20;
+/// How far it lets itself fall behind a listener.
+const MOST_LAG_ROUNDS: u64 = 4;
 /// The digest of the empty set, which any peer can deliver without fetching anything.
 const EMPTY: Digest = Digest([0; 16]);
 /// 100 Mbit/s, as a pulse writes it.
@@ -56,6 +58,10 @@ impl Cheater {
             pulse.sent = pulse.sent.wrapping_mul(2);
             pulse.echo = pulse.echo.map(|echo| echo.wrapping_sub(self.rng.u16(..2000)));
             self.count(Cheat::LieClock);
+        }
+        // It owns up to being behind, or it would never be told enough to go on cheating.
+        if self.pulses.get(&to).is_some_and(|theirs| theirs.head > pulse.head + MOST_LAG_ROUNDS) {
+            return;
         }
         if self.does(Cheat::FalseHistory) && (pulse.head.0 / 32).is_multiple_of(2) {
             // It claims a history that is longer than the listener's, or another.
