@@ -57,5 +57,6 @@ fn redrawing_juries_lets_both_sides_of_an_even_cut_seal() {
 #[test]
 fn a_quorum_of_a_bare_majority_is_caught() {
     let setting = Setting { start: Start::EvenCut, thresholds: Some([17, 24, 6]), ..HOSTILE };
-    assert!(setting.trial(0).split);
+    let split = (0..40).find(|&seed| setting.trial(seed).split).expect("one in 40 splits");
+    assert!(!Setting { thresholds: None, ..setting }.trial(split).split);
 }
