@@ -218,9 +218,8 @@ impl Open {
         let (size, stirred) = (self.jury.links.len(), std::mem::take(&mut self.stirred));
         let mut seats = std::mem::take(&mut self.seats);
         seats.resize(size + usize::from(self.jury.seats_self()), Seat::default());
-        for (place, &id) in
-            self.jury.links.iter().enumerate().filter(|(place, _)| stirred >> place & 1 == 1)
-        {
+        for place in bits(stirred).take_while(|&place| place < size) {
+            let id = self.jury.links[place];
             let (vote, link) = (self.vote_of(net, id), &net[id]);
             let ballot = vote.map(|vote| vote.ballot).unwrap_or_default();
             let claim = u64::from(vote.is_some_and(|vote| vote.sealed));
@@ -257,7 +256,7 @@ impl Open {
     fn consider(&mut self, net: &mut Net, seats: &[Seat], licence: Licence) {
         let voting = licence.vote;
         let spoken =
-            seats.iter().filter(|seat| seat.ballot.hold.is_some() || seat.ballot.ready.is_some());
+            seats.iter().filter(|seat| seat.ballot.hold.is_some() | seat.ballot.ready.is_some());
         if 8 * spoken.count() <= 3 * seats.len().min(JURY) {
             (self.favourite, self.waiting_since) = (None, None);
             return;
@@ -435,6 +434,12 @@ fn trusted<T>(mut all: Vec<T>, doubted: impl Fn(&T) -> bool) -> Vec<T> {
         all.retain(|it| !doubted(it));
     }
     all
+}
+
+/// The places of the bits that are set, lowest first.
+fn bits(mask: u64) -> impl Iterator<Item = usize> {
+    let rests = std::iter::successors(Some(mask), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
 /// The commonest value, and how often it occurs.

@@ -19,6 +19,10 @@ use crate::schedule::{Action, Call, Disk, PeerIx, Schedule, Step};
 const SHARDS_PER_THREAD: usize = 4;
 /// With fewer peers than this, a shard's window is shorter than handing it to a thread.
 const LEAST_PEERS_PER_SHARD: usize = 16;
+/// A large world gets more shards, so that threads wait less for a window's last one. Bags grow
+/// with the square of their number.
+const ENOUGH_SHARDS: usize = 64;
+const AMPLE_PEERS_PER_SHARD: usize = 128;
 /// The first peers start at different moments within this time, so that their timers are not in step.
 const STAGGER_US: Micros = 100_000;
 
@@ -40,8 +44,9 @@ impl<'a> Simulation<'a> {
         let threads = options.threads.min(schedule.peers.len() / LEAST_PEERS_PER_SHARD);
         let (count, pool) = if threads > 1 {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
-            let count =
-                (threads * SHARDS_PER_THREAD).min(schedule.peers.len() / LEAST_PEERS_PER_SHARD);
+            let count = (threads * SHARDS_PER_THREAD)
+                .max(ENOUGH_SHARDS.min(schedule.peers.len() / AMPLE_PEERS_PER_SHARD))
+                .min(schedule.peers.len() / LEAST_PEERS_PER_SHARD);
             (count, Some(pool.expect("the system can start threads")))
         } else {
             (1, None)
