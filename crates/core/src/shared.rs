@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 
-use crate::codec::pack;
 use crate::ledger::Ledger;
 use crate::parcel::{Hash, Parcel, Set};
 use crate::{Block, PeerId, Round};
@@ -15,8 +14,8 @@ use crate::{Block, PeerId, Round};
 const GENERATION: usize = 1 << 14;
 /// How many applied rounds it holds. Each may keep a roster alive.
 const APPLIED_ROUNDS: usize = 128;
-/// How many packed checkpoints it holds.
-const PACKED_LEDGERS: usize = 64;
+/// How many served objects it holds. In a flood of requests every peer has a dozen of them loaded.
+const PACKED_OBJECTS: usize = 2048;
 
 /// A memo of pure results. It never changes what a peer does, only how fast.
 ///
@@ -143,18 +142,17 @@ impl Shared {
         if self.remembers() { original(&self.ledgers, ledger.base, ledger) } else { ledger }
     }
 
-    /// The ledger of a checkpoint, as it is served.
-    pub(crate) fn pack(&self, ledger: &Ledger) -> Bytes {
+    /// An object as it is served. `name` is a hash of all that `pack` depends on.
+    pub(crate) fn packed(&self, name: Hash, pack: impl FnOnce() -> Vec<u8>) -> Bytes {
         if !self.remembers() {
-            return pack(ledger).into();
+            return pack().into();
         }
-        let mut packed = lock(&self.packed);
-        if let Some((_, bytes)) = packed.iter().find(|(hash, _)| *hash == ledger.base) {
+        if let Some((_, bytes)) = lock(&self.packed).iter().find(|(known, _)| *known == name) {
             return bytes.clone();
         }
-        let bytes = Bytes::from(pack(ledger));
-        packed.push_front((ledger.base, bytes.clone()));
-        packed.truncate(PACKED_LEDGERS);
+        let (bytes, mut packed) = (Bytes::from(pack().into_boxed_slice()), lock(&self.packed));
+        packed.push_front((name, bytes.clone()));
+        packed.truncate(PACKED_OBJECTS);
         bytes
     }
 }

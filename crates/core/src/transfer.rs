@@ -292,7 +292,7 @@ impl Server {
             (Object::Checkpoint(asked, _), [Record::Checkpoint(checkpoint)]) => {
                 checkpoint_parts(shared, &checkpoint.ledger, asked)
             }
-            (Object::Sets(from, _), _) => Vec::from_iter(pack_sets(from, records)),
+            (Object::Sets(from, _), _) => Vec::from_iter(pack_sets(shared, from, records)),
             _ => Vec::new(),
         };
         self.stock(ticket, parts);

@@ -39,7 +39,7 @@ fn hash(piece: &[u8]) -> [u8; 16] {
 
 /// What a server has to offer: the outline and then, if it is at the position `asked` for, the pieces.
 pub(crate) fn checkpoint_parts(shared: &Shared, ledger: &Ledger, asked: Position) -> Vec<Bytes> {
-    let whole = shared.pack(ledger);
+    let whole = shared.packed(ledger.base, || pack(ledger));
     let pieces = whole.chunks(PIECE_BYTES);
     let hashes = pieces.clone().map(hash).collect();
     let outline = Outline { head: ledger.head, position: ledger.position, hashes };

@@ -16,7 +16,7 @@ use crate::net::Net;
 use crate::parcel::{Header, Parcel, Set};
 use crate::roster::WINDOW;
 use crate::wire::Object;
-use crate::{PeerId, Record, Round, Shared};
+use crate::{Block, PeerId, Record, Round, Shared};
 
 /// About how much is asked of a server at a time. It sends fewer rounds when they pass twice that.
 const PIECE_BYTES: u64 = 128 << 10;
@@ -32,9 +32,17 @@ struct Telling {
 }
 
 impl Telling {
+    fn of(block: &Block) -> Self {
+        let parcels = block.set.parcels().iter().map(|parcel| parcel.bytes.clone()).collect();
+        Self { chain: prefix(&block.chain), parcels }
+    }
+
+    fn size<'a>(parcels: impl Iterator<Item = &'a Bytes>) -> u64 {
+        (parcels.map(Bytes::len).sum::<usize>() + size_of::<Self>()) as u64
+    }
+
     fn bytes(&self) -> u64 {
-        self.parcels.iter().map(|parcel| parcel.len() as u64).sum::<u64>()
-            + size_of::<Self>() as u64
+        Self::size(self.parcels.iter())
     }
 
     /// Unless it is `doubted`, the chain will cover its signatures.
@@ -51,19 +59,19 @@ impl Telling {
 }
 
 /// What a server sends for consecutive blocks from `from`; nothing if there are none.
-pub(crate) fn pack_sets(from: Round, records: &[Record]) -> Option<Bytes> {
-    let (mut tellings, mut bytes) = (Vec::new(), 0);
+pub(crate) fn pack_sets(shared: &Shared, from: Round, records: &[Record]) -> Option<Bytes> {
+    let (mut blocks, mut bytes, mut name) = (Vec::new(), 0, blake3::Hasher::new());
     for record in records {
         let Record::Block(block) = record else { break };
-        if bytes >= 2 * PIECE_BYTES || block.round() != from + tellings.len() as u64 {
+        if bytes >= 2 * PIECE_BYTES || block.round() != from + blocks.len() as u64 {
             break;
         }
-        let parcels = block.set.parcels().iter().map(|parcel| parcel.bytes.clone()).collect();
-        let telling = Telling { chain: prefix(&block.chain), parcels };
-        bytes += telling.bytes();
-        tellings.push(telling);
+        bytes += Telling::size(block.set.parcels().iter().map(|parcel| &parcel.bytes));
+        name.update(&block.chain).update(block.set.hash());
+        blocks.push(block);
     }
-    (!tellings.is_empty()).then(|| pack(&tellings).into())
+    let pack = || pack(&Vec::from_iter(blocks.iter().map(|block| Telling::of(block))));
+    (!blocks.is_empty()).then(|| shared.packed(name.finalize().into(), pack))
 }
 
 pub(super) struct Rounds {

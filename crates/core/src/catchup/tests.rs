@@ -165,7 +165,8 @@ fn history_after_a_quiet_spell_is_fetched_from_every_server_at_once() {
     let (mut net, mut crew) = (Net::new(Time(0), world().round(), 0), Crew::default());
     crew.enlist(&mut net, &Panel { members, head: Round(1000), trust });
     let mut after_quiet = Rounds::default();
-    let quiet = pack_sets(Round(2), &History::new(1, 1..=1, 0).blocks[1..]).unwrap();
+    let quiet =
+        pack_sets(&Shared::new(), Round(2), &History::new(1, 1..=1, 0).blocks[1..]).unwrap();
     assert!(after_quiet.take(contact(0).id, Round(2001), 200, &quiet));
     after_quiet.order(&mut net, &mut crew, Round(0), Round(1000));
     assert_eq!(crew.objects().count(), crew::MAX_SERVERS);
