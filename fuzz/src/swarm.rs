@@ -9,7 +9,7 @@ use arbitrary::Arbitrary;
 use murmuration_core::wire::{Frame, Header, Name, Parcel, Slot};
 use murmuration_core::*;
 
-use crate::cheat::Cheat;
+use crate::cheat::{Cheat, can_sign};
 use crate::edit::{Blob, Edit, steps};
 
 const MEMBERS: u8 = 3;
@@ -99,6 +99,9 @@ pub fn from_edited_records(input: &[u8]) {
     let log = &mut swarm.hosts[1].log;
     for (which, edit) in steps::<(u8, Edit)>(input, 4) {
         let (which, mut bytes) = (usize::from(which) % log.len(), Vec::new());
+        if let Record::Block(block) = &log[which] {
+            restore_edited(block, edit);
+        }
         log[which].encode(&mut bytes);
         edit.apply(&mut bytes);
         log[which] = Record::decode(&bytes).unwrap_or(log[which].clone());
@@ -106,6 +109,15 @@ pub fn from_edited_records(input: &[u8]) {
     if swarm.restart(1).is_ok() {
         (0..3).for_each(|_| swarm.take(Step::WaitTicks(50)));
     }
+}
+
+/// The log abridges a block whose parcels a note holds.
+fn restore_edited(block: &Block, edit: Edit) {
+    let (note, mut bytes) = (Note::holding(block), Vec::new());
+    block.abridge(&note, &mut bytes);
+    Block::restore(&bytes, &note).expect("what was written can be read");
+    edit.apply(&mut bytes);
+    let _ = Block::restore(&bytes, &note);
 }
 
 fn owner() -> Identity {
@@ -125,7 +137,8 @@ impl<'a> Swarm<'a> {
         let logs = Peer::genesis(&world, &contacts[..MEMBERS.into()], [0; 32]);
         let hosts = logs.into_iter().chain([Vec::new()]).map(|log| Host { log, ..Host::default() });
         let (hosts, shared) = (hosts.collect(), Shared::new());
-        let (now, snapshot, cheat, in_flight) = Default::default();
+        let (now, snapshot, in_flight) = Default::default();
+        let cheat = Cheat::new(world.id(), identities[0].clone());
         let mut swarm =
             Self { now, world, shared, identities, contacts, hosts, snapshot, cheat, in_flight };
         (0..MEMBERS).for_each(|member| swarm.take(Step::Restart(member)));
@@ -165,9 +178,7 @@ impl<'a> Swarm<'a> {
                 let round = Round(head.saturating_add_signed((rounds_ahead / 4).into()));
                 let name = Name { slot: Slot((slot % PEERS).into()), index };
                 let header = Header { round, name, sequence, tick: index };
-                // Signing insists on well-formed items, as does every receiver before it verifies.
-                let unsigned = [&[0; 6], items.0, &[0; 64]].concat();
-                if Parcel::parse(self.contacts[0].id, unsigned.into()).is_ok() {
+                if can_sign(items.0) {
                     let parcel =
                         Parcel::sign(&self.world.id(), &self.identities[0], header, items.0);
                     let mut datagram = Vec::new();
