@@ -23,8 +23,8 @@ state is in the cache. Threads meet 71 times a simulated second.
   the order (time, sender, sender's count). Nothing depends on which shard a peer is in, so the number
   of shards can follow the number of threads. A test compares whole histories on 1, 2 and 3 threads.
   It also shows that the memo which peers share does not change what they do.
-- **No thread frees another's datagram.** Bytes are copied into a buffer for the receiving shard, and
-  from there into one for the window of arrival. Buffers are reused.
+- **No thread frees another's datagram.** Bytes are copied into pages for the receiving shard, and
+  from there into pages for the window of arrival. [Reusing those was a mistake](57-simulator-memory.md).
 - **Four shards a thread**, so that a thread which loses its core does not hold up the rest.
 
 ## Speed

@@ -30,6 +30,15 @@ Now the cheater can also send 32 garbled copies ahead of each true message, most
 start. Three runs of three found the bug in `transfer.rs`, in 9, 22 and 62 s. They stop at the first
 failure, so the one in `lists.rs` is not known to be found.
 
+**Again, after catch-up, the tiebreak and the log's format had changed** (`7a4abeb`, load average 30 to 55).
+Edits had never got past a chunk's hash or a parcel's signature, so the cheater now makes both good again,
+and `records` edits abridged blocks. Probes showed that the renewed corpus brings false outlines, false
+pieces of history and false suggestions to their decoders. Nothing was found, in these many inputs:
+
+| `frames` | `swarm` | `records` | `transport` | `log` | `files` | `api` | `text` | `skyreach` |
+|---|---|---|---|---|---|---|---|---|
+| 13,823,333 | 27,067 | 31,923 | 20,281 | 2,220,989 | 79,659 | 235,593 | 1,251,865 | 295,923 |
+
 **Not covered.** `swarm` has four peers, so it never samples a jury, and its world needs no
 certificates. It looks for panics, hangs and memory, not for splits: the `cheaters` scenario does
 that. `transport` cannot edit what is inside a TLS handshake. `cursors.json` is read by `serde_json`
