@@ -277,7 +277,7 @@ def trial_ran(record):
 
 EXPECTATIONS = (
     *("recovers", "holds", "leaves", "damage", "retention"),
-    *("complete", "revokes", "walls", "bounds", "cursors"),
+    *("complete", "revokes", "walls", "bounds", "cursors", "admits"),
 )
 CHECKS = {
     check.__name__: check

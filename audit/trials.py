@@ -8,6 +8,8 @@ from asyncio import sleep
 
 import client
 import walls
+from pressure import narrow, overload, rush, starved
+from tear import tear
 
 
 async def crashes(world):
@@ -157,6 +159,22 @@ async def fill_disk(world, peer, spare):
     await world.restart([peer], "a full disk")
 
 
+async def blackouts(world):
+    """Everyone loses power, ten times over: each log keeps only what it says that it had synced."""
+    world.large = 0.2
+    await world.form(5)
+    for _ in range(10):
+        everyone = world.some(5)
+        await world.kill(everyone, "blackout", at_acceptance=True)
+        for peer in everyone:
+            world.note("torn", peer=peer.index, bytes=tear(last_segment(peer), world.dice))
+        for peer in everyone[2:]:
+            await peer.start()
+        await world.recover(everyone[2:], "a blackout")
+        await world.restart(everyone[:2], "a blackout")
+        await sleep(world.dice.uniform(0, 2))
+
+
 async def retention(world):
     """Large payloads outrun a small log. Games cross the gaps by snapshots, and one forges them."""
     world.flags = ["--retention-mib", "4"]
@@ -276,4 +294,10 @@ async def crowd(world):
     await sleep(8)
 
 
-TRIALS = {t.__name__: t for t in (crowd, storm, cuts, churn, retention, crashes, disks, owner)}
+TRIALS = {
+    trial.__name__: trial
+    for trial in (
+        *(crowd, storm, cuts, churn, retention, crashes, disks, owner),
+        *(blackouts, starved, overload, narrow, rush),
+    )
+}

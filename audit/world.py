@@ -107,7 +107,7 @@ class World:
         self.peers, self.made, self.events, self.top = [], 0, 0, 0
         self.tasks, self.calls = set(), set()
         self.loaded = True
-        self.flags = []
+        self.flags, self.settings = [], []  # for `run`, and for `world new`
         self.certified = False
         self.rate = 12  # calls a second at each peer
         self.large = 0.05  # the share of payloads that are several packets long
@@ -148,7 +148,7 @@ class World:
 
     async def form(self, count, round_ms=100):
         settings = ["--round-ms", str(round_ms)] + ["--certified"] * self.certified
-        await self.command("world", "new", "--out", self.file, *settings)
+        await self.command("world", "new", "--out", self.file, *settings, *self.settings)
         self.note("world", round_ms=round_ms)
         founder = self.newcomer()
         await founder.start("--found")
