@@ -28,7 +28,7 @@ pub const HEADER_BYTES: usize = 20;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
-/// The first format is the same without abridged blocks.
+/// Earlier formats have the same frames, but checkpoints that this version cannot read.
 const FORMAT: u32 = 3;
 const ABRIDGED: u8 = 4;
 
@@ -45,7 +45,7 @@ pub fn salt(segment: &[u8]) -> Result<Option<u32>, LogError> {
         return Ok(None);
     }
     match word(header, 8) {
-        1..=FORMAT => Ok(Some(word(header, 12))),
+        FORMAT => Ok(Some(word(header, 12))),
         other => Err(LogError::Version(other)),
     }
 }
