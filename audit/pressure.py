@@ -13,18 +13,18 @@ CALM_S = 5
 
 async def overload(world):
     """Nine of twelve honest peers are offered four times the default capacity."""
-    await overrun(world, await world.form(12))
+    await overrun(world)
 
 
 async def narrow(world):
     """The same in a world with an eighth of the capacity, which one round's calls overfill."""
-    world.large = 0
     world.settings = ["--capacity-bytes-per-s", "131072"]
-    await overrun(world, await world.form(12))
+    await overrun(world, pause_s=0.3)  # without it, the last probes would overfill the world again
 
 
-async def overrun(world, peers):
-    world.large, world.rate = 0, 1
+async def overrun(world, pause_s=0):
+    world.large, world.rate = 0, 1  # from the start, so that the light publishers have always been
+    await world.form(12)
     heavy = world.some(9)
     watching = world.spawn(publish_lightly(world, world.others(heavy)))
     # Bursts come first, since a world that was idle a moment ago admits the most.
@@ -38,7 +38,7 @@ async def overrun(world, peers):
     await world.arrive(2)
     await pressing
     watching.cancel()
-    await nobody_is_shut_out(world, peers)
+    await nobody_is_shut_out(world, heavy + world.others(heavy), pause_s)
 
 
 async def press(world, peer, seconds):
@@ -58,14 +58,15 @@ async def publish_lightly(world, peers):
             client.launch(world, one(peer))
 
 
-async def nobody_is_shut_out(world, peers):
+async def nobody_is_shut_out(world, peers, pause_s=0):
     """One at a time, every peer has a largest event accepted, at the first call and in 40 rounds."""
-    await sleep(CALM_S)
+    await sleep(CALM_S - pause_s * (len(peers) - 1))  # pauses give no peer more time
     for peer in peers:
         began = time.monotonic()
         answer = await client.post(peer, client.fresh_payload(world, world.dice, LARGE))
         outcome = answer.status if time.monotonic() - began < 4 else "slow"
         world.expect("admits", f"a large call at peer {peer.index} afterwards", outcome, 200)
+        await sleep(pause_s)
 
 
 async def starved(world):
