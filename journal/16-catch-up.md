@@ -48,3 +48,5 @@ happens once in 125 with three contacts. No peer can mend that, and the lab coun
 
 Replay runs at about 130 rounds a second at that load. A peer that was away for ten minutes needs most of
 a minute, and says `catching_up` meanwhile.
+
+All of this was later [rebuilt](20-joining.md).
