@@ -42,7 +42,7 @@ impl Peer {
             Some(end) => end.phase(),
             None if jury.is_alone()
                 && replica.head_elsewhere > ledger.head
-                && self.guides.latest.is_none() =>
+                && !self.catchup.is_busy() =>
             {
                 (
                     Phase::Holding,
