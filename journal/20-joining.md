@@ -41,6 +41,19 @@ The 9.4 s had four servers within reach, so a guide now names 12 and not 8.
 We did not build a smaller roster for the wire, since over half of a member is its key. Nor did we serve a
 ledger fresher than the last checkpoint: the chain would have to cover one every 64 rounds.
 
+At full size, with the same seeds as the runs that had failed:
+
+| Run | Before | After | Slowest first delivery |
+|---|---|---|---|
+| `stale-views-20`, 10,000 peers, 30 s, seed 7706 (`c1e2c41`) | 84,469 misses | None; the slowest delivery took 3.3 s | 4.9 s |
+| `skyreach`, 50,000 peers, 100 events/s, 10 s, seed 7715 (`882500b`) | Five never joined | All joined | 2.4 s |
+
+The first also has the change to contacts, below. The second has little history to replay. With a ledger padded to that size and
+90 s of history, the slowest newcomer was level in 3.4 s. The simulator charges nothing for checking signatures.
+
+Among 1,000 peers with every kind of cheater, the slowest newcomer's first delivery took 3.3 s. A lying guide costs
+about 1.5 s: in a smaller run, one newcomer that met two in a row took 6.6 s.
+
 ## Handshakes on a narrow uplink
 
 What was left were peers with 1 Mbit/s. A jury's 32 handshakes at once overflow that modem, each lost one
@@ -75,4 +88,4 @@ diverged. It takes only rounds in which it was the only voter, only parcels that
 differs from a ballot on its disk. So if its disk was right after all, a liar changes nothing that was delivered.
 
 If the followers have gone too, it still holds, since to go on would fork the world knowingly. The owner's
-restart ends that.
+restart ends that. Seed 10352 is such a case, in which every later copy was rolled back too. The fuzzer still reports it.

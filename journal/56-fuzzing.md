@@ -59,4 +59,5 @@ the failures broke a promise of order or delivery. They are still open:
 
 - **10352 and 11436.** A founder's disk is rolled back to when it was alone. It hears of later rounds,
   rightly refuses to seal others in their place, and has no juror to fetch them from. It holds for ever.
+  [It now fetches from its followers](20-joining.md), if they still have those rounds.
 - **2821.** A flooder's own backlog had not drained after 60 s of calm, so its next call still waited.
