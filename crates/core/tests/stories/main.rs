@@ -190,6 +190,25 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
     assert_one_story(&village, &["the one world"]);
 }
 
+#[test]
+fn a_rolled_back_founder_in_good_company_accepts_events_only_into_the_one_world() {
+    let mut village = Village::of(1);
+    let old_disk = village.houses[0].disk.clone();
+    (1..3).for_each(|_| _ = village.add(0));
+    village.settle();
+    village.cut_power(0);
+    (village.houses[0].disk, village.houses[0].events) = (old_disk, Vec::new());
+    village.start(0, 0);
+    village.publish(1, "the one world").unwrap();
+    let mut story = vec!["the one world"];
+    for _ in 0..60 {
+        village.run(0.5);
+        story.extend(village.publish(0, "another").ok().map(|_| "another"));
+    }
+    village.settle();
+    assert_one_story(&village, &story);
+}
+
 /// A founder that is down, its disk from before it had company, and a second member that holds.
 fn bereft_of_its_founder() -> (Village, Vec<Record>) {
     let mut village = Village::of(1);
