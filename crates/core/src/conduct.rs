@@ -27,8 +27,10 @@ const SIEGE_ROUNDS: (u64, u64) = (WINDOW + 8, 300);
 /// What any publisher may stamp for one round of a siege, besides a multiple of its usual rate.
 const LIGHT_BYTES: u64 = 1000;
 /// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
-const GROWTH: (u64, u64) = (5, 10);
-/// Each time that the world is swamped again all allowances halve, down to one small event.
+const GROWTH: (f64, f64) = (5.0, 10.0);
+/// A publisher takes less of that as the world fills, and only its usual rate at this load.
+const AIMED_LOAD: f64 = 0.7;
+/// Each time that the world is swamped again the light allowance halves, down to one small event.
 const MOST_HALVINGS: u32 = 2;
 /// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
 /// honest burst overshoots by about half of that before admission bites.
@@ -37,9 +39,11 @@ const LEAST_SWAMP_BYTES: u64 = 1 << 20;
 /// seeing a tenth less load than others do, and at well over what a light publisher may use.
 const GREED: f64 = 32.0;
 const LEAST_GREEDY_USAGE: u64 = 5000;
-/// What a round of defying a siege counts against a publisher. A round of greed
-/// counts one, and any other takes one off.
+/// What a round of defying a siege counts against a publisher. A round of greed counts one, and any
+/// other takes one off.
 const DEFIANCE: u64 = 4;
+/// What a peer counts against itself for a round of greed, so that it stops well before others mind.
+const OWN_GREED: u64 = 3;
 /// The counts at which its parcels are no longer taken from it, and at which a juror complains.
 const SHUNNED: u64 = 3 * DEFIANCE;
 const GUILTY: u64 = 6 * DEFIANCE;
@@ -48,6 +52,8 @@ const COMPLAINTS_PER_ROUND: usize = 128;
 
 pub(crate) struct Conduct {
     capacity_per_round: u64,
+    /// The round under way. Offences count by this, since an offender picks its parcels' rounds.
+    now: Round,
     /// The authors of two versions, and until when they are barred.
     two_faced: BTreeMap<Slot, (PeerId, Round)>,
     /// The latest round in which it has found one.
@@ -55,8 +61,9 @@ pub(crate) struct Conduct {
     /// How far the rounds up to this one were over capacity, since the last swamping.
     excess: (Round, u64),
     siege: Option<Siege>,
-    /// The usage that is greedy, while the world is so full that any is.
-    greedy_usage: Option<u64>,
+    /// The stream over the world's capacity, and the usage that is greedy at that.
+    load: f64,
+    greedy_usage: u64,
     suspects: BTreeMap<Slot, Suspect>,
 }
 
@@ -98,29 +105,38 @@ impl Conduct {
         let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
         Self {
             capacity_per_round: capacity,
+            now: Round(0),
             two_faced: BTreeMap::new(),
             last_proof: None,
             excess: (Round(0), 0),
             siege: None,
-            greedy_usage: None,
+            load: 0.0,
+            greedy_usage: u64::MAX,
             suspects: BTreeMap::new(),
         }
     }
 
     /// What a publisher may stamp for a round if it is granted this many times its usual rate.
-    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: f64) -> u64 {
         if ledger.mutes.covers(slot, round) {
             return 0;
         }
         let Some(siege) = &self.siege else { return u64::MAX };
         let earned = siege.earned.get(&slot).copied().unwrap_or_default();
         let usual = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
-        (LIGHT_BYTES + times * usual / USAGE_ROUNDS) >> siege.halvings
+        (LIGHT_BYTES >> siege.halvings) + (times * (usual / USAGE_ROUNDS) as f64) as u64
     }
 
     /// What this peer stamps for a round at most.
     pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
-        self.allowance(ledger, round, slot, GROWTH.0).try_into().unwrap_or(usize::MAX)
+        let times = (AIMED_LOAD / self.load).powi(2).min(GROWTH.0);
+        self.allowance(ledger, round, slot, times).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Whether this peer should let a round pass. Events that it took before the world filled up
+    /// still wait, and it must not look greedy for sending them.
+    pub fn should_rest(&self, me: Slot) -> bool {
+        self.suspects.get(&me).is_some_and(|own| own.count_at(self.now) >= GUILTY / 2)
     }
 
     /// Whether a parcel of this name is barred if it has this many bytes.
@@ -140,28 +156,32 @@ impl Conduct {
         if tiebreak::attempt_of(name).is_some() {
             return false;
         }
-        if self.siege.is_some()
-            && !ledger.mutes.covers(name.slot, round)
+        if !ledger.mutes.covers(name.slot, round)
             && name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1)
             && let Some(siege) = &mut self.siege
         {
             siege.defied = ledger.head;
-            self.suspects.entry(name.slot).or_default().strike(round, DEFIANCE);
+            self.suspects.entry(name.slot).or_default().strike(self.now, DEFIANCE);
         }
         let bar = if self.siege.is_some() { SHUNNED } else { GUILTY };
-        self.suspects.get(&name.slot).is_some_and(|suspect| suspect.count_at(round) >= bar)
+        self.suspects.get(&name.slot).is_some_and(|suspect| suspect.count_at(self.now) >= bar)
     }
 
-    /// Takes note of an authentic parcel that is not barred.
-    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel) {
-        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
+    /// Takes note of an authentic parcel that is not barred, and that may be this peer's `own`.
+    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel, own: bool) {
+        let slot = parcel.header.name.slot;
         if let Some(siege) = self.siege.as_mut().filter(|siege| siege.halvings == 0)
             && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
         {
             siege.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
         }
-        if self.greedy_usage.is_some_and(|most| ledger.account(slot).usage.at(ledger.head) > most) {
-            self.suspects.entry(slot).or_default().strike(round, 1);
+        if self.greedy_usage < ledger.limits.usage()
+            && ledger.account(slot).usage.at(ledger.head) > self.greedy_usage
+        {
+            self.suspects
+                .entry(slot)
+                .or_default()
+                .strike(self.now, if own { OWN_GREED } else { 1 });
         }
     }
 
@@ -181,6 +201,7 @@ impl Conduct {
 
     /// Notices a swamped world. Call this in every tick: a flood fills a round in a moment.
     pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
+        self.now = now;
         let (counted, mut excess) = self.excess;
         let mut most = 0;
         for open in window.rounds().filter(|open| open.round > counted) {
@@ -212,14 +233,14 @@ impl Conduct {
     /// Forgets what has run out, and slots that have changed hands. Call this once a round.
     pub fn review(&mut self, net: &Net, ledger: &Ledger, stream_bytes_per_s: f64) {
         let (head, bytes) = (ledger.head, stream_bytes_per_s * net.round.as_secs_f64());
-        let most = GREED * fair_usage(ledger.limits, bytes / self.capacity_per_round.max(1) as f64);
-        self.greedy_usage = Some((most as u64).max(LEAST_GREEDY_USAGE))
-            .filter(|&most| most < ledger.limits.usage());
+        self.load = bytes / self.capacity_per_round.max(1) as f64;
+        let most = GREED * fair_usage(ledger.limits, self.load);
+        self.greedy_usage = (most as u64).max(LEAST_GREEDY_USAGE);
         self.siege.take_if(|siege| {
             head > siege.defied.max(ledger.mutes.last_complaint) + SIEGE_ROUNDS.0
                 || head > siege.swamped + SIEGE_ROUNDS.1
         });
-        self.suspects.retain(|_, suspect| suspect.count_at(head) > 0);
+        self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
         if head.0.is_multiple_of(SIEGE_ROUNDS.0) {
             self.two_faced.retain(|&slot, &mut (author, until)| {
                 until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)

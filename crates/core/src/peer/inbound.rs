@@ -178,7 +178,7 @@ impl Peer {
         } else if self.conduct.bars(ledger, round, name, parcel.bytes.len()) {
             open.pool.set_aside_one(name);
         } else {
-            self.conduct.weigh(ledger, parcel);
+            self.conduct.weigh(ledger, parcel, false);
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.

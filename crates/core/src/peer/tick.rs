@@ -145,12 +145,13 @@ impl Peer {
             && round <= self.times.open_elsewhere
             && let Some(open) = replica.window.open_mut(round)
             && let Some(slot) = open.jury.slot
+            && !self.conduct.should_rest(slot)
         {
             self.times.stamped = net.now;
             let allowance = self.conduct.own_allowance(&replica.ledger, round, slot);
             for parcel in self.publisher.stamp(net, &replica.ledger, (slot, allowance), stamp) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.conduct.weigh(&replica.ledger, &parcel);
+                self.conduct.weigh(&replica.ledger, &parcel, true);
                 self.spread.publish(parcel);
             }
         }
