@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 
 use crate::admission::fair_usage;
+use crate::jury::Jury;
 use crate::ledger::{Ledger, USAGE_ROUNDS, Usage};
 use crate::net::Net;
 use crate::parcel::{Name, Parcel};
@@ -35,6 +36,8 @@ const MOST_HALVINGS: u32 = 2;
 /// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
 /// honest burst overshoots by about half of that before admission bites.
 const LEAST_SWAMP_BYTES: u64 = 1 << 20;
+/// How long a peer that saw it warns its links.
+const WARNING_ROUNDS: u64 = 8;
 /// A publisher is greedy if it goes on at this many times the fair usage, which allows for its
 /// seeing a tenth less load than others do, and at well over what a light publisher may use.
 const GREED: f64 = 32.0;
@@ -60,6 +63,8 @@ pub(crate) struct Conduct {
     last_proof: Option<Round>,
     /// How far the rounds up to this one were over capacity, since the last swamping.
     excess: (Round, u64),
+    /// The round in which this peer itself last saw the world swamped.
+    swamped: Option<Round>,
     siege: Option<Siege>,
     /// The stream over the world's capacity, and the usage that is greedy at that.
     load: f64,
@@ -68,9 +73,10 @@ pub(crate) struct Conduct {
 }
 
 struct Siege {
-    /// The heads at which the world was last swamped, and at which the siege was last defied.
+    /// The heads at which the world was last swamped, and at which the siege was last defied
+    /// or the world full.
     swamped: Round,
-    defied: Round,
+    needed: Round,
     halvings: u32,
     /// What the busier publishers have stamped within their allowances. Going by sealed rounds
     /// alone, one that had only just become busy would take seconds to be allowed its rate.
@@ -82,6 +88,8 @@ struct Suspect {
     /// The last round that counted against it, and the count then.
     last: Round,
     count: u64,
+    /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
+    stamped: Round,
     /// The head from which this peer may complain of it again.
     next_complaint: Round,
 }
@@ -93,11 +101,18 @@ impl Suspect {
         self.count.saturating_sub(round.since(self.last).saturating_sub(kept))
     }
 
-    fn strike(&mut self, round: Round, weight: u64) {
-        if round > self.last {
+    fn strike(&mut self, round: Round, stamped: Round, weight: u64) {
+        if round > self.last && stamped != std::mem::replace(&mut self.stamped, stamped) {
             (self.count, self.last) = ((self.count_at(round) + weight).min(GUILTY), round);
         }
     }
+}
+
+/// Whether many jurors have just seen the world swamped. They stop the flood, so a peer may never
+/// see all of it, and would then be taken for a flooder if it published as before.
+fn is_warned(net: &Net, jury: &Jury) -> bool {
+    let warnings = jury.links.iter().filter(|&&id| net[id].alive && net[id].pulse.flags.swamped);
+    3 * warnings.count() > jury.links.len()
 }
 
 impl Conduct {
@@ -109,6 +124,7 @@ impl Conduct {
             two_faced: BTreeMap::new(),
             last_proof: None,
             excess: (Round(0), 0),
+            swamped: None,
             siege: None,
             load: 0.0,
             greedy_usage: u64::MAX,
@@ -160,8 +176,8 @@ impl Conduct {
             && name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1)
             && let Some(siege) = &mut self.siege
         {
-            siege.defied = ledger.head;
-            self.suspects.entry(name.slot).or_default().strike(self.now, DEFIANCE);
+            siege.needed = ledger.head;
+            self.suspects.entry(name.slot).or_default().strike(self.now, round, DEFIANCE);
         }
         let bar = if self.siege.is_some() { SHUNNED } else { GUILTY };
         self.suspects.get(&name.slot).is_some_and(|suspect| suspect.count_at(self.now) >= bar)
@@ -178,10 +194,11 @@ impl Conduct {
         if self.greedy_usage < ledger.limits.usage()
             && ledger.account(slot).usage.at(ledger.head) > self.greedy_usage
         {
-            self.suspects
-                .entry(slot)
-                .or_default()
-                .strike(self.now, if own { OWN_GREED } else { 1 });
+            self.suspects.entry(slot).or_default().strike(
+                self.now,
+                parcel.header.round,
+                if own { OWN_GREED } else { 1 },
+            );
         }
     }
 
@@ -212,13 +229,15 @@ impl Conduct {
                 self.excess = (open.round, excess);
             }
         }
-        if most <= LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
+        if most > LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
+            self.swamped = Some(now);
+        } else if self.siege.is_some() || !is_warned(net, &window.next().jury) {
             return;
         }
         let halvings = self.siege.as_ref().map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
         self.siege = Some(Siege {
             swamped: ledger.head,
-            defied: ledger.head,
+            needed: ledger.head,
             halvings,
             earned: BTreeMap::new(),
         });
@@ -230,14 +249,21 @@ impl Conduct {
         }
     }
 
+    pub fn was_just_swamped(&self) -> bool {
+        self.swamped.is_some_and(|then| self.now < then + WARNING_ROUNDS)
+    }
+
     /// Forgets what has run out, and slots that have changed hands. Call this once a round.
     pub fn review(&mut self, net: &Net, ledger: &Ledger, stream_bytes_per_s: f64) {
         let (head, bytes) = (ledger.head, stream_bytes_per_s * net.round.as_secs_f64());
         self.load = bytes / self.capacity_per_round.max(1) as f64;
         let most = GREED * fair_usage(ledger.limits, self.load);
         self.greedy_usage = (most as u64).max(LEAST_GREEDY_USAGE);
+        if let Some(siege) = self.siege.as_mut().filter(|_| self.load > AIMED_LOAD) {
+            siege.needed = head;
+        }
         self.siege.take_if(|siege| {
-            head > siege.defied.max(ledger.mutes.last_complaint) + SIEGE_ROUNDS.0
+            head > siege.needed.max(ledger.mutes.last_complaint) + SIEGE_ROUNDS.0
                 || head > siege.swamped + SIEGE_ROUNDS.1
         });
         self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);

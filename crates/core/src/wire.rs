@@ -80,6 +80,8 @@ pub struct Flags {
     pub announcing: bool,
     /// It takes no more listeners.
     pub full: bool,
+    /// It has just seen the world swamped with events.
+    pub swamped: bool,
 }
 
 /// A pulse's part in measuring an uplink.
@@ -280,7 +282,8 @@ fn read_names(input: &mut Reader) -> Result<Vec<Name>, Malformed> {
 
 impl Pulse {
     fn write(&self, out: &mut Vec<u8>) {
-        let Flags { needs_you, voting, on_time, busy, listening, announcing, full } = self.flags;
+        let Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped } =
+            self.flags;
         let bits = [needs_you, voting, on_time, busy, listening, announcing, full];
         let flags =
             bits.iter().fold(u8::from(self.echo.is_some()), |all, &b| all << 1 | u8::from(b));
@@ -291,7 +294,7 @@ impl Pulse {
         }
         out.extend(self.mark);
         put_number(out, self.head.0);
-        out.push(self.votes.len() as u8);
+        out.push(self.votes.len() as u8 | u8::from(swamped) << 7);
         for vote in &self.votes {
             vote.write(self.head, out);
         }
@@ -301,10 +304,12 @@ impl Pulse {
         let [bits, probe, number, missed, uplink] = input.array()?;
         let [echoes, needs_you, voting, on_time, busy, listening, announcing, full] =
             std::array::from_fn(|index| bits << index >= 0x80);
-        let flags = Flags { needs_you, voting, on_time, busy, listening, announcing, full };
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
         let (mark, head) = (input.array()?, Round(input.number()?));
         let count = input.byte()?;
+        let (swamped, count) = (count >= 0x80, count & 0x7f);
+        let flags =
+            Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped };
         let blank = Vote { round: head, attempt: 0, sealed: false, ballot: Ballot::default() };
         let mut votes = vec![blank; count.into()];
         for vote in &mut votes {

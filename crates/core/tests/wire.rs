@@ -38,11 +38,11 @@ fn vote(rng: &mut Rng, head: Round) -> Vote {
 }
 
 fn pulse(rng: &mut Rng) -> Pulse {
-    let [needs_you, voting, on_time, busy, listening, announcing, full] =
-        [(); 7].map(|()| rng.bool());
+    let [needs_you, voting, on_time, busy, listening, announcing, full, swamped] =
+        [(); 8].map(|()| rng.bool());
     let head = Round(number(rng, 56));
     Pulse {
-        flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full },
+        flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped },
         probe: Probing { asks: rng.u8(..16), answers: rng.u8(..16) },
         number: rng.u8(..),
         missed: rng.u8(..),

@@ -96,6 +96,7 @@ impl Peer {
             voting: self.fence.may_vote(ledger.head + 1) && window.next().jury.slot.is_some(),
             on_time: clock.round_elsewhere(now).is_none_or(|round| round <= current + WINDOW / 4),
             busy: self.is_busy(),
+            swamped: self.conduct.was_just_swamped(),
             full: self.spread.is_full(),
             ..Flags::default()
         };
