@@ -24,7 +24,7 @@ const FULL: f64 = 1.0;
 const SMALL_EVENT_BYTES: f64 = 200.0;
 /// Up to about one small event a round, a publisher does not give way to heavy ones, who may be
 /// cheaters that will never give way themselves.
-const LIGHT_USAGE: f64 = 4000.0;
+pub(crate) const LIGHT_USAGE: f64 = 4000.0;
 
 pub(crate) struct Admission {
     limits: Limits,

@@ -11,26 +11,36 @@
 
 use std::collections::BTreeMap;
 
-use crate::admission::fair_usage;
+use crate::admission::{LIGHT_USAGE, fair_usage};
 use crate::jury::Jury;
 use crate::ledger::{Ledger, USAGE_ROUNDS, Usage};
 use crate::net::Net;
 use crate::parcel::{Name, Parcel};
+use crate::publisher::stamped_bytes;
 use crate::roster::{ACCUSATION_ROUNDS, Change, Slot, WINDOW};
+use crate::spread::Stream;
 use crate::window::Window;
-use crate::{PeerId, Round, World, tiebreak};
+use crate::{MAX_PAYLOAD_BYTES, PeerId, Round, World, tiebreak};
 
 /// How long a proof of two versions bars their author: ten minutes of 100 ms rounds.
 const TWO_FACED_ROUNDS: u64 = 6000;
-/// A siege lasts this long after the last sign that it is defied, which is long enough for a mute to
-/// begin. It lasts no more than the second after the last swamping.
-const SIEGE_ROUNDS: (u64, u64) = (WINDOW + 8, 300);
+/// A siege is enforced this long after the world was swamped, or after the last sealed complaint,
+/// which is time for a mute to begin. So all peers lift it together.
+const SIEGE_ROUNDS: u64 = WINDOW + 8;
+pub(crate) const LONGEST_SIEGE_ROUNDS: u64 = 300;
+/// More than peers differ by in that. Defiance counts until so long before the siege could first be
+/// lifted, and a publisher keeps to its allowance until so long after it has been.
+const SIEGE_MARGIN_ROUNDS: u64 = 8;
+/// It then goes on pacing itself while the world is full, with a large event once in this many rounds.
+const LARGE_EVENT_ROUNDS: u64 = 8;
 /// What any publisher may stamp for one round of a siege, besides a multiple of its usual rate.
 const LIGHT_BYTES: u64 = 1000;
 /// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
 const GROWTH: (f64, f64) = (5.0, 10.0);
 /// A publisher takes less of that as the world fills, and only its usual rate at this load.
 const AIMED_LOAD: f64 = 0.7;
+/// It stops pacing itself below this one, when the queues are empty.
+const CALM_LOAD: f64 = 0.5;
 /// Each time that the world is swamped again the light allowance halves, down to one small event.
 const MOST_HALVINGS: u32 = 2;
 /// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
@@ -38,10 +48,10 @@ const MOST_HALVINGS: u32 = 2;
 const LEAST_SWAMP_BYTES: u64 = 1 << 20;
 /// How long a peer that saw it warns its links.
 const WARNING_ROUNDS: u64 = 8;
-/// A publisher is greedy if it goes on at this many times the fair usage, which allows for its
-/// seeing a tenth less load than others do, and at well over what a light publisher may use.
-const GREED: f64 = 32.0;
-const LEAST_GREEDY_USAGE: u64 = 5000;
+/// A publisher is greedy if it goes on at the second of these times the fair usage, and at more than
+/// a few small events in all. It holds itself to the first, in case it sees less load than others.
+const GREED: [f64; 2] = [2.0, 8.0];
+const LEAST_GREEDY_USAGE: [f64; 2] = [600.0, 1000.0];
 /// What a round of defying a siege counts against a publisher. A round of greed counts one, and any
 /// other takes one off.
 const DEFIANCE: u64 = 4;
@@ -68,19 +78,27 @@ pub(crate) struct Conduct {
     siege: Option<Siege>,
     /// The stream over the world's capacity, and the usage that is greedy at that.
     load: f64,
-    greedy_usage: u64,
+    greedy_usage: [u64; 2],
     suspects: BTreeMap<Slot, Suspect>,
 }
 
 struct Siege {
-    /// The heads at which the world was last swamped, and at which the siege was last defied
-    /// or the world full.
+    /// The head at which the world was last swamped, and the last at which the siege is enforced.
     swamped: Round,
-    needed: Round,
+    end: Round,
     halvings: u32,
     /// What the busier publishers have stamped within their allowances. Going by sealed rounds
     /// alone, one that had only just become busy would take seconds to be allowed its rate.
     earned: BTreeMap<Slot, Usage>,
+}
+
+impl Siege {
+    /// What a publisher may stamp for a round if it is granted this many times its usual rate.
+    fn allowance(&self, ledger: &Ledger, slot: Slot, times: f64) -> u64 {
+        let earned = self.earned.get(&slot).copied().unwrap_or_default();
+        let usage = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
+        (LIGHT_BYTES >> self.halvings) + (times * (usage / USAGE_ROUNDS) as f64) as u64
+    }
 }
 
 #[derive(Default)]
@@ -127,26 +145,39 @@ impl Conduct {
             swamped: None,
             siege: None,
             load: 0.0,
-            greedy_usage: u64::MAX,
+            greedy_usage: [u64::MAX; 2],
             suspects: BTreeMap::new(),
         }
     }
 
-    /// What a publisher may stamp for a round if it is granted this many times its usual rate.
-    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: f64) -> u64 {
-        if ledger.mutes.covers(slot, round) {
-            return 0;
-        }
-        let Some(siege) = &self.siege else { return u64::MAX };
-        let earned = siege.earned.get(&slot).copied().unwrap_or_default();
-        let usual = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
-        (LIGHT_BYTES >> siege.halvings) + (times * (usual / USAGE_ROUNDS) as f64) as u64
+    /// The siege, if it is enforced or was within `margin` rounds.
+    fn siege(&self, ledger: &Ledger, margin: u64) -> Option<&Siege> {
+        self.siege.as_ref().filter(|siege| ledger.head <= siege.end + margin)
+    }
+
+    /// What others let a publisher stamp for a round.
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> u64 {
+        let most = self.siege(ledger, 0).map(|siege| siege.allowance(ledger, slot, GROWTH.1));
+        if ledger.mutes.covers(slot, round) { 0 } else { most.unwrap_or(u64::MAX) }
     }
 
     /// What this peer stamps for a round at most.
     pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
+        if ledger.mutes.covers(slot, round) {
+            return 0;
+        }
+        let Some(siege) = &self.siege else { return usize::MAX };
         let times = (AIMED_LOAD / self.load).powi(2).min(GROWTH.0);
-        self.allowance(ledger, round, slot, times).try_into().unwrap_or(usize::MAX)
+        let may_burst = self.siege(ledger, SIEGE_MARGIN_ROUNDS).is_none()
+            && (round + slot.0.into()).0.is_multiple_of(LARGE_EVENT_ROUNDS);
+        let burst = if may_burst { stamped_bytes(MAX_PAYLOAD_BYTES) } else { 0 };
+        (siege.allowance(ledger, slot, times) as usize).max(burst)
+    }
+
+    /// The most that it will stamp for one of the next few rounds.
+    pub fn best_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
+        let rounds = (0..LARGE_EVENT_ROUNDS).map(|ahead| round + ahead);
+        rounds.map(|round| self.own_allowance(ledger, round, slot)).fold(0, usize::max)
     }
 
     /// Whether this peer should let a round pass. Events that it took before the world filled up
@@ -159,12 +190,13 @@ impl Conduct {
     pub fn bars(&self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
         tiebreak::attempt_of(name).is_none()
             && (self.two_faced.get(&name.slot).is_some_and(|&(_, until)| round < until)
-                || name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1))
+                || name.claim(bytes) > self.allowance(ledger, round, name.slot))
     }
 
     /// Whether others may have barred a publisher that this peer has not.
-    pub fn is_unsettled(&self, head: Round) -> bool {
-        self.siege.is_some() || self.last_proof.is_some_and(|round| head < round + WINDOW)
+    pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
+        self.siege(ledger, 0).is_some()
+            || self.last_proof.is_some_and(|round| ledger.head < round + WINDOW)
     }
 
     /// Whether to drop, unchecked, a parcel that a link hands over as its own.
@@ -172,11 +204,12 @@ impl Conduct {
         if tiebreak::attempt_of(name).is_some() {
             return false;
         }
-        if !ledger.mutes.covers(name.slot, round)
-            && name.claim(bytes) > self.allowance(ledger, round, name.slot, GROWTH.1)
-            && let Some(siege) = &mut self.siege
+        let testing =
+            |siege: &Siege| ledger.head + SIEGE_MARGIN_ROUNDS < siege.swamped + SIEGE_ROUNDS;
+        if self.siege.as_ref().is_some_and(testing)
+            && !ledger.mutes.covers(name.slot, round)
+            && name.claim(bytes) > self.allowance(ledger, round, name.slot)
         {
-            siege.needed = ledger.head;
             self.suspects.entry(name.slot).or_default().strike(self.now, round, DEFIANCE);
         }
         let bar = if self.siege.is_some() { SHUNNED } else { GUILTY };
@@ -191,14 +224,10 @@ impl Conduct {
         {
             siege.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
         }
-        if self.greedy_usage < ledger.limits.usage()
-            && ledger.account(slot).usage.at(ledger.head) > self.greedy_usage
-        {
-            self.suspects.entry(slot).or_default().strike(
-                self.now,
-                parcel.header.round,
-                if own { OWN_GREED } else { 1 },
-            );
+        let (most, weight) =
+            if own { (self.greedy_usage[0], OWN_GREED) } else { (self.greedy_usage[1], 1) };
+        if most < ledger.limits.usage() && ledger.account(slot).usage.at(ledger.head) > most {
+            self.suspects.entry(slot).or_default().strike(self.now, parcel.header.round, weight);
         }
     }
 
@@ -231,13 +260,13 @@ impl Conduct {
         }
         if most > LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
             self.swamped = Some(now);
-        } else if self.siege.is_some() || !is_warned(net, &window.next().jury) {
+        } else if self.siege(ledger, 0).is_some() || !is_warned(net, &window.next().jury) {
             return;
         }
-        let halvings = self.siege.as_ref().map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
+        let halvings = self.siege(ledger, 0).map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
         self.siege = Some(Siege {
             swamped: ledger.head,
-            needed: ledger.head,
+            end: ledger.head + SIEGE_ROUNDS,
             halvings,
             earned: BTreeMap::new(),
         });
@@ -254,20 +283,26 @@ impl Conduct {
     }
 
     /// Forgets what has run out, and slots that have changed hands. Call this once a round.
-    pub fn review(&mut self, net: &Net, ledger: &Ledger, stream_bytes_per_s: f64) {
-        let (head, bytes) = (ledger.head, stream_bytes_per_s * net.round.as_secs_f64());
-        self.load = bytes / self.capacity_per_round.max(1) as f64;
-        let most = GREED * fair_usage(ledger.limits, self.load);
-        self.greedy_usage = (most as u64).max(LEAST_GREEDY_USAGE);
-        if let Some(siege) = self.siege.as_mut().filter(|_| self.load > AIMED_LOAD) {
-            siege.needed = head;
-        }
-        self.siege.take_if(|siege| {
-            head > siege.needed.max(ledger.mutes.last_complaint) + SIEGE_ROUNDS.0
-                || head > siege.swamped + SIEGE_ROUNDS.1
+    pub fn review(&mut self, net: &Net, ledger: &Ledger, bytes_per_s: Stream) {
+        let capacity = self.capacity_per_round.max(1) as f64 / net.round.as_secs_f64();
+        let (head, light_load) = (ledger.head, bytes_per_s.firsts / capacity);
+        self.load = bytes_per_s.all / capacity;
+        let [fair, light] = [self.load, light_load].map(|load| fair_usage(ledger.limits, load));
+        self.greedy_usage = [0, 1].map(|by| {
+            let light = (GREED[by] * light)
+                .clamp(LEAST_GREEDY_USAGE[by], LIGHT_USAGE + LEAST_GREEDY_USAGE[by]);
+            light.max(GREED[by] * fair) as u64
         });
+        if let Some(siege) = self.siege.as_mut().filter(|it| ledger.mutes.last_complaint <= it.end)
+        {
+            let prolonged = siege.end.max(ledger.mutes.last_complaint + SIEGE_ROUNDS);
+            siege.end = prolonged.min(siege.swamped + LONGEST_SIEGE_ROUNDS);
+        }
+        let pacing =
+            if self.load < CALM_LOAD { SIEGE_MARGIN_ROUNDS } else { LONGEST_SIEGE_ROUNDS / 2 };
+        self.siege.take_if(|siege| head > siege.end + pacing);
         self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
-        if head.0.is_multiple_of(SIEGE_ROUNDS.0) {
+        if head.0.is_multiple_of(WINDOW) {
             self.two_faced.retain(|&slot, &mut (author, until)| {
                 until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)
             });

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::codec::pack;
+use crate::conduct::LONGEST_SIEGE_ROUNDS;
 use crate::durable::Log;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::net::Net;
 use crate::parcel::{Hash, Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Name, Parcel};
-use crate::roster::{Change, Slot};
+use crate::roster::{Change, Slot, WINDOW};
 use crate::{Block, Identity, Output, Receipt, Refused, Round, Ticket};
 
 /// A publisher that has been silent this long sends its next event at once, since it is unlikely to
@@ -24,8 +25,8 @@ const QUIET_ROUNDS: u64 = 3;
 /// A miss halves the parcels that go in one round, down to this many, which hold the largest event.
 /// A long backlog that went again all at once would lose a parcel again, and void the rest.
 const LEAST_PACE: usize = 18;
-/// An event that is larger than the allowance waits this long for that to be lifted.
-const BLOCKED_ROUNDS: u64 = 100;
+/// An event that is larger than the allowance waits this long, which outlasts any one siege.
+const BLOCKED_ROUNDS: u64 = LONGEST_SIEGE_ROUNDS + 2 * WINDOW;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
 const GRACE_TICKS: u8 = 64;
 /// How many changes to the roster may wait, and how many parcels they may take from events at a time.

@@ -57,7 +57,7 @@ impl Peer {
         self.scout.review(net, ledger, self.me, self.catchup.is_busy());
         self.admission.review(net, ledger.head, self.spread.bytes_per_s());
         self.rations.review(net, self.spread.bytes_per_s().all);
-        self.conduct.review(net, ledger, self.spread.bytes_per_s().all);
+        self.conduct.review(net, ledger, self.spread.bytes_per_s());
     }
 
     /// Whether more jurors are on another chain than liars could make up.

@@ -209,7 +209,7 @@ impl Peer {
         };
         let clock = replica.clock.read(self.net.now);
         let queued = self.publisher.queue_bytes();
-        let own = |slot| self.conduct.own_allowance(&replica.ledger, clock.0, slot);
+        let own = |slot| self.conduct.best_allowance(&replica.ledger, clock.0, slot);
         let allowance = replica.window.next().jury.slot.map_or(usize::MAX, own);
         if stamped_bytes(payload.len()) > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 50 });

@@ -184,7 +184,7 @@ impl Peer {
                 vote: self.fence.may_vote(open.round),
                 fetch: open.round <= head + FOLLOW_ROUNDS || !self.catchup.is_busy(),
                 stable_age: self.times.stable_age,
-                unsettled: self.conduct.is_unsettled(head),
+                unsettled: self.conduct.is_unsettled(&replica.ledger),
             };
             if let Some(note) = open.advance(net, licence) {
                 self.log.append(net, Memo::Ballots(note).into());
