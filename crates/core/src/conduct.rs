@@ -260,7 +260,11 @@ impl Conduct {
         }
         if most > LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
             self.swamped = Some(now);
-        } else if self.siege(ledger, 0).is_some() || !is_warned(net, &window.next().jury) {
+        } else if !is_warned(net, &window.next().jury) {
+            return;
+        } else if let Some(siege) = self.siege.as_mut().filter(|siege| ledger.head <= siege.end) {
+            siege.end = siege.end.max(ledger.head + SIEGE_ROUNDS);
+            siege.swamped = ledger.head;
             return;
         }
         let halvings = self.siege(ledger, 0).map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));

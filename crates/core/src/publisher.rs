@@ -23,8 +23,11 @@ use crate::{Block, Identity, Output, Receipt, Refused, Round, Ticket};
 /// have company under the signature. That leaves fewer parcels to race the round's end.
 const QUIET_ROUNDS: u64 = 3;
 /// A miss halves the parcels that go in one round, down to this many, which hold the largest event.
-/// A long backlog that went again all at once would lose a parcel again, and void the rest.
+/// A long backlog that went again all at once would lose a parcel again, and void the rest. A quiet
+/// publisher starts from there too, so that a few bursts together do not swamp the world.
 const LEAST_PACE: usize = 18;
+/// How much faster it goes after each busy round that is sealed whole.
+const PACE_STEP: usize = 4;
 /// An event that is larger than the allowance waits this long, which outlasts any one siege.
 const BLOCKED_ROUNDS: u64 = LONGEST_SIEGE_ROUNDS + 2 * WINDOW;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
@@ -95,7 +98,7 @@ impl Publisher {
             flights: VecDeque::new(),
             sequence: 0,
             floor: Round(0),
-            pace: u8::MAX.into(),
+            pace: LEAST_PACE,
             blocked: None,
         }
     }
@@ -309,11 +312,14 @@ impl Publisher {
                 log.then(net, Output::Accepted(ticket, receipt));
             }
         }
-        if parcels.len() >= LEAST_PACE / 2 {
-            let pace =
-                if counted.len() < parcels.len() { parcels.len() / 2 } else { self.pace + 1 };
-            self.pace = pace.clamp(LEAST_PACE, u8::MAX.into());
-        }
+        let pace = if parcels.len() < self.pace / 3 {
+            self.pace - 1
+        } else if counted.len() < parcels.len() {
+            parcels.len() / 2
+        } else {
+            self.pace + PACE_STEP * usize::from(parcels.len() >= LEAST_PACE * 3 / 4)
+        };
+        self.pace = pace.clamp(LEAST_PACE, u8::MAX.into());
         if counted.len() < parcels.len() {
             self.restamp(net, block.round(), calls);
         }

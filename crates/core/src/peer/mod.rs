@@ -54,6 +54,10 @@ use crate::{
     Record, RecoverError, Refused, Round, Shared, Ticket, Time, World,
 };
 
+/// The world must clear this many publishers' full queues in a second. Admission cannot see a burst
+/// that begins at many peers at once, and what they have taken cannot be shed.
+const QUEUES_PER_SECOND: u64 = 8;
+
 /// One peer of a world.
 ///
 /// **The one rule:** after each call of [`broadcast`](Self::broadcast), [`leave`](Self::leave),
@@ -214,7 +218,8 @@ impl Peer {
         if stamped_bytes(payload.len()) > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 50 });
         }
-        if queued as u64 > replica.ledger.limits.usage() / 4 || queued / 8 > allowance {
+        let most = u64::from(self.world.capacity_bytes_per_s) / QUEUES_PER_SECOND;
+        if queued as u64 > most.min(replica.ledger.limits.usage() / 4) || queued / 8 > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 4 });
         }
         // An event with company pays only its share of a parcel's header and signature.
