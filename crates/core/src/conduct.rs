@@ -108,6 +108,8 @@ struct Suspect {
     count: u64,
     /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
     stamped: Round,
+    /// It has defied a siege. Mere greed is not shunned early, or it would stop showing.
+    defiant: bool,
     /// The head from which this peer may complain of it again.
     next_complaint: Round,
 }
@@ -155,6 +157,10 @@ impl Conduct {
         self.siege.as_ref().filter(|siege| ledger.head <= siege.end + margin)
     }
 
+    pub fn is_besieged(&self, ledger: &Ledger) -> bool {
+        self.siege(ledger, 0).is_some()
+    }
+
     /// What others let a publisher stamp for a round.
     fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> u64 {
         let most = self.siege(ledger, 0).map(|siege| siege.allowance(ledger, slot, GROWTH.1));
@@ -195,7 +201,7 @@ impl Conduct {
 
     /// Whether others may have barred a publisher that this peer has not.
     pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
-        self.siege(ledger, 0).is_some()
+        self.is_besieged(ledger)
             || self.last_proof.is_some_and(|round| ledger.head < round + WINDOW)
     }
 
@@ -210,10 +216,13 @@ impl Conduct {
             && !ledger.mutes.covers(name.slot, round)
             && name.claim(bytes) > self.allowance(ledger, round, name.slot)
         {
-            self.suspects.entry(name.slot).or_default().strike(self.now, round, DEFIANCE);
+            let suspect = self.suspects.entry(name.slot).or_default();
+            suspect.strike(self.now, round, DEFIANCE);
+            suspect.defiant = true;
         }
-        let bar = if self.siege.is_some() { SHUNNED } else { GUILTY };
-        self.suspects.get(&name.slot).is_some_and(|suspect| suspect.count_at(self.now) >= bar)
+        self.suspects.get(&name.slot).is_some_and(|suspect| {
+            suspect.count_at(self.now) >= if suspect.defiant { SHUNNED } else { GUILTY }
+        })
     }
 
     /// Takes note of an authentic parcel that is not barred, and that may be this peer's `own`.
