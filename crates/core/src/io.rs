@@ -138,6 +138,8 @@ pub struct Counters {
     pub contested_rounds: u64,
     /// How often a flood made it limit every publisher for a while.
     pub sieges: u64,
+    /// Rounds in which it could not publish, because its jurors had it muted for flooding.
+    pub muted_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
 }

@@ -71,3 +71,55 @@ impl Mutes {
         self.muted.remove(&slot);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roster::ACCUSATION_ROUNDS;
+    use crate::{Contact, PeerId};
+
+    const VOTERS: u8 = 200;
+    const FLOODER: Slot = Slot(0);
+
+    fn roster() -> (Roster, Vec<Slot>) {
+        let contact = |number| Contact {
+            id: PeerId([number; 32]),
+            addr: ([127, 0, 0, 1], 1).into(),
+            relay: None,
+        };
+        let roster = Roster::founded(&Vec::from_iter((0..VOTERS).map(contact)), &[0; 32]);
+        let jurors = roster.neighbours(Some(FLOODER), Round(1), VOTERS.into());
+        (roster, jurors)
+    }
+
+    fn complain(mutes: &mut Mutes, roster: &Roster, round: Round, authors: &[Slot]) {
+        for &author in authors {
+            mutes.complain(roster, (round, VOTERS.into()), author, FLOODER);
+        }
+    }
+
+    #[test]
+    fn it_takes_most_of_the_jury_and_lasts_a_term_that_no_open_round_is_in() {
+        let ((roster, jurors), mut mutes) = (roster(), Mutes::default());
+        let (half, rest) = jurors.split_at(jurors.len() / 2);
+        let others = (0..VOTERS.into()).map(Slot).filter(|slot| !rest.contains(slot));
+        complain(&mut mutes, &roster, Round(1), &Vec::from_iter(others));
+        complain(&mut mutes, &roster, Round(2), half);
+        assert_eq!(mutes.term(FLOODER), None);
+
+        complain(&mut mutes, &roster, Round(3), &rest[..1]);
+        let (start, end) = (Round(3 + WINDOW), Round(3 + WINDOW + MUTE_ROUNDS));
+        assert_eq!(mutes.term(FLOODER), Some(&(start..end)));
+        mutes.expire(end);
+        assert!(mutes.is_empty());
+    }
+
+    #[test]
+    fn old_complaints_do_not_add_up_with_new_ones() {
+        let ((roster, jurors), mut mutes) = (roster(), Mutes::default());
+        let (half, rest) = jurors.split_at(jurors.len() / 2);
+        complain(&mut mutes, &roster, Round(1), half);
+        complain(&mut mutes, &roster, Round(1 + ACCUSATION_ROUNDS), &rest[..half.len()]);
+        assert_eq!(mutes.term(FLOODER), None);
+    }
+}

@@ -223,3 +223,96 @@ fn read(pool: &Pool, author: Slot, attempt: usize) -> Option<(Digest, Vec<(Name,
     }
     entries.iter().all(|&(name, _)| attempt_of(name).is_none()).then_some((digest, entries))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Contact, World};
+
+    const ROUND: Round = Round(1);
+    const SPREAD: Duration = Duration::from_millis(300);
+
+    /// A voter that has one parcel from each of 12 members, of which the last came late.
+    struct Voter {
+        net: Net,
+        ledger: Ledger,
+        pool: Pool,
+        tiebreak: Tiebreak,
+    }
+
+    fn identity(slot: Slot) -> Identity {
+        Identity::from_secret([slot.0 as u8; 32])
+    }
+
+    impl Voter {
+        fn new() -> Self {
+            let (addr, slots) = (([127, 0, 0, 1], 1).into(), (0..12).map(Slot));
+            let contact = |slot| Contact { id: identity(slot).id(), addr, relay: None };
+            let founders = Vec::from_iter(slots.clone().map(contact));
+            let ledger = Ledger::founded(&World::new(founders[0].id), &founders, &[0; 32]);
+            let (mut net, mut pool) = (Net::new(Time(0), SPREAD, 0), Pool::new(ROUND, 1 << 20, 0));
+            for slot in slots {
+                let header =
+                    Header { round: ROUND, name: Name { slot, index: 0 }, sequence: 0, tick: 0 };
+                pool.closing = slot.0 == 11;
+                pool.insert(
+                    &mut net,
+                    Parcel::sign(&ledger.world, &identity(slot), header, &[]).into(),
+                    None,
+                );
+            }
+            Self { tiebreak: Tiebreak::new(&ledger, ROUND, 1), net, ledger, pool }
+        }
+
+        /// Hears the one drawn in this `place` suggest the first `count` parcels.
+        fn hear(&mut self, place: usize, count: usize, false_digest: Option<Digest>) {
+            let salt = self.ledger.terms(ROUND).unwrap().salt;
+            let set = Set::from(self.pool.snapshot().parcels()[..count].to_vec());
+            let slot = self.tiebreak.suggestions[place].author;
+            let named = (false_digest.unwrap_or(set.digest(&salt)), &set);
+            for parcel in self.tiebreak.sign(&self.ledger, &identity(slot), (ROUND, slot), named) {
+                self.pool.insert(&mut self.net, parcel, None);
+            }
+            self.tiebreak.look(&mut self.net, &mut self.pool, &salt);
+        }
+
+        /// The size of the set that it would hold after this many spreads.
+        fn choice(&mut self, spreads: u32, unsettled: bool) -> Option<usize> {
+            let set =
+                self.tiebreak.choose(Time(0) + SPREAD * spreads, &self.pool, SPREAD, unsettled);
+            set.map(|set| set.parcels().len())
+        }
+    }
+
+    #[test]
+    fn a_voter_waits_a_while_for_the_first_by_lot() {
+        let mut voter = Voter::new();
+        voter.hear(1, 11, None);
+        assert_eq!([0, 1].map(|spreads| voter.choice(spreads, false)), [None, Some(11)]);
+        voter.hear(0, 12, None);
+        assert_eq!(voter.choice(1, false), Some(12));
+    }
+
+    #[test]
+    fn with_no_suggestion_it_holds_what_it_has_in_the_end() {
+        let mut voter = Voter::new();
+        assert_eq!([0, 2, 3].map(|spreads| voter.choice(spreads, false)), [None, None, Some(12)]);
+    }
+
+    #[test]
+    fn a_censor_and_a_false_digest_are_passed_over() {
+        let mut voter = Voter::new();
+        voter.hear(0, 10, None);
+        voter.hear(1, 12, Some(Digest([7; 16])));
+        voter.hear(2, 11, None);
+        assert_eq!(voter.choice(0, false), Some(11));
+    }
+
+    #[test]
+    fn while_bars_spread_a_few_may_be_left_out_but_not_many() {
+        let mut voter = Voter::new();
+        voter.hear(0, 7, None);
+        voter.hear(1, 10, None);
+        assert_eq!(voter.choice(0, true), Some(10));
+    }
+}

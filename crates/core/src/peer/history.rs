@@ -113,6 +113,9 @@ impl Peer {
 
     pub(super) fn deliver(&mut self, set: Arc<Set>) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
+        let (slot, round) = (replica.window.next().jury.slot, replica.ledger.head + 1);
+        net.counters.muted_rounds +=
+            u64::from(slot.is_some_and(|me| replica.ledger.mutes.covers(me, round)));
         let block = self.shared.apply(&mut replica.ledger, set);
         self.log.append(net, Record::Block(block.clone()));
         self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);

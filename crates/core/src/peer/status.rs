@@ -65,6 +65,13 @@ impl Peer {
             None if !self.fence.may_publish(ledger.head) => {
                 (Phase::CatchingUp, "sitting out the rounds that were open before it started")
             }
+            None if jury.slot.is_some_and(|slot| ledger.mutes.covers(slot, current)) => (
+                Phase::Live,
+                "delivering, but its jurors have muted it for flooding; it can publish again within 3,000 rounds",
+            ),
+            None if self.conduct.is_besieged(ledger) => {
+                (Phase::Live, "delivering, and publishing little while the world is flooded")
+            }
             None => (Phase::Live, "publishing and delivering"),
         }
     }

@@ -278,7 +278,10 @@ impl Node for Cheater {
     }
 
     fn status(&self, now: Time) -> Status {
-        self.peer.status(now)
+        // The report's `muted_rounds` are then the honest peers' alone.
+        let mut status = self.peer.status(now);
+        status.counters.muted_rounds = 0;
+        status
     }
 
     fn peer(&self) -> Option<&Peer> {
@@ -291,6 +294,7 @@ impl Node for Cheater {
 
     fn deeds(&self) -> BTreeMap<String, u64> {
         let deeds = self.deeds.iter().map(|(&way, &count)| (counter(way), count));
-        deeds.chain(self.pen.backdated.clone()).collect()
+        let muted = self.peer.status(self.now).counters.muted_rounds.min(1);
+        deeds.chain(self.pen.backdated.clone()).chain([("cheaters_muted".into(), muted)]).collect()
     }
 }

@@ -44,6 +44,25 @@ fn two_faced_publishers_are_barred_before_they_divide_many_rounds() {
 }
 
 #[test]
+fn flooders_are_muted_and_nobody_else_is() {
+    let mut scenario = scenario(&[Cheat::FloodEvents]);
+    scenario.world.capacity_bytes_per_s = Some(200_000);
+    let report = simulate(&scenario, true);
+    assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
+    assert!(report.counters["sieges"] > 0 && report.counters["cheaters_muted"] == 6);
+    assert_eq!(report.counters["muted_rounds"], 0);
+}
+
+#[test]
+fn honest_publishers_that_swamp_the_world_are_not_muted() {
+    let text = include_str!("../../../../scenarios/stampede.toml");
+    let report = simulate(&Scenario::parse(text).unwrap(), false);
+    assert_eq!(report.failures, [""; 0]);
+    assert!(report.counters["sieges"] > 0);
+    assert_eq!(report.counters["muted_rounds"], 0);
+}
+
+#[test]
 fn a_run_with_idle_cheaters_fails() {
     let report = simulate(&Scenario { peers: 10, ..scenario(&[Cheat::Replay]) }, false);
     assert!(!report.passed);
