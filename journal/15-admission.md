@@ -17,7 +17,7 @@ or the world is. The ledger only enforces the world's fixed limit for each publi
 
 ## The defence against floods turned an honest burst into a collapse
 
-Peers [bar publishers](35-cheaters.md) that stay heavy while the world is swamped. "Swamped" meant 256 KiB
+Peers then [barred publishers](35-cheaters.md) that stayed heavy while the world was swamped ([no longer](18-floods.md)). "Swamped" meant 256 KiB
 over capacity. But admission needs four or five rounds to see a burst, and by then an honest one is past
 that. Peers then barred different honest publishers, so every round was contested, the barred stamped
 everything again, and that kept the world swamped long after the burst had ended.

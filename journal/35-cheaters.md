@@ -1,5 +1,8 @@
 # Cheaters
 
+This is the first attempt. [Suggestions](17-tiebreak.md) and [mutes](18-floods.md) have since replaced its bars on heavy
+publishers, and met the target.
+
 **The problem.** The vote had been tested against liars, and nothing else had. We built fourteen
 attacks as a wrapper round the shipped peer (b9eb492), before any defence, and learnt first that the
 simulator never reported an eviction, so that `evictions = 0` could not fail. It does now.
