@@ -22,10 +22,16 @@ async def narrow(world):
     await overrun(world, pause_s=0.3)  # without it, the last probes would overfill the world again
 
 
-async def overrun(world, pause_s=0):
+async def stampede(world):
+    """The same at 27 peers of 30, whose first bursts swamp the world however short their queues."""
+    world.poll_s = 1
+    await overrun(world, count=30)
+
+
+async def overrun(world, count=12, pause_s=0):
     world.large, world.rate = 0, 1  # from the start, so that the light publishers have always been
-    await world.form(12)
-    heavy = world.some(9)
+    await world.form(count)
+    heavy = world.some(count - 3)
     watching = world.spawn(publish_lightly(world, world.others(heavy)))
     # Bursts come first, since a world that was idle a moment ago admits the most.
     for _ in range(6):
@@ -33,7 +39,7 @@ async def overrun(world, pause_s=0):
             payloads = [client.fresh_payload(world, world.dice, LARGE) for _ in range(60)]
             client.launch(world, client.post_batch(peer, payloads))
         await sleep(3)
-    pressing = gather(*(press(world, peer, 25) for peer in heavy))
+    pressing = gather(*(press(world, peer, 25, 270 // len(heavy)) for peer in heavy))
     await sleep(8)
     await world.arrive(2)
     await pressing
@@ -41,11 +47,11 @@ async def overrun(world, pause_s=0):
     await nobody_is_shut_out(world, heavy + world.others(heavy), pause_s)
 
 
-async def press(world, peer, seconds):
-    """Offers 490 kB/s, just within one publisher's limit, and ignores Retry-After."""
-    for _ in range(seconds * 30):
+async def press(world, peer, seconds, per_second):
+    """Offers large events, within one publisher's limit, and ignores Retry-After."""
+    for _ in range(seconds * per_second):
         client.launch(world, client.post(peer, client.fresh_payload(world, world.dice, LARGE)))
-        await sleep(1 / 30)
+        await sleep(1 / per_second)
 
 
 async def publish_lightly(world, peers):

@@ -8,7 +8,7 @@ from asyncio import sleep
 
 import client
 import walls
-from pressure import narrow, overload, rush, starved
+from pressure import narrow, overload, rush, stampede, starved
 from tear import tear
 
 
@@ -298,6 +298,6 @@ TRIALS = {
     trial.__name__: trial
     for trial in (
         *(crowd, storm, cuts, churn, retention, crashes, disks, owner),
-        *(blackouts, starved, overload, narrow, rush),
+        *(blackouts, starved, overload, narrow, stampede, rush),
     )
 }
