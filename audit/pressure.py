@@ -66,7 +66,7 @@ async def publish_lightly(world, peers):
 
 async def nobody_is_shut_out(world, peers, pause_s=0):
     """One at a time, every peer has a largest event accepted, at the first call and in 40 rounds."""
-    await sleep(CALM_S - pause_s * (len(peers) - 1))  # pauses give no peer more time
+    await sleep(CALM_S)
     for peer in peers:
         began = time.monotonic()
         answer = await client.post(peer, client.fresh_payload(world, world.dice, LARGE))
