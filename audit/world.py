@@ -165,7 +165,7 @@ class World:
         return self.peers[-1]
 
     def contact(self):
-        live = [peer for peer in self.peers if peer.status.get("state") == "live"]
+        live = [peer for peer in self.peers if peer.running() and peer.status.get("state") == "live"]
         if not live:
             raise GaveUp("no peer is live")
         return "--join", self.dice.choice(live).status["contact"]
