@@ -41,3 +41,5 @@ by 0.8 s, once each way. A newer curve library with AVX-512 would save only a te
 **Reading the socket on a timer** (dfa169f) lost. Waking for each of 1,500 packets a second looked like
 15% of the profile, so a busy socket was read every 2.5 ms instead. Side by side, that took a peer
 from 13.4% of a core to 13.0%, which is not worth a millisecond on every hop.
+
+Later: [waking once a tick](44-waking-less.md) overturned that, and [the log](48-parcels-once.md) now writes a parcel once.
