@@ -27,7 +27,7 @@ const TWO_FACED_ROUNDS: u64 = 6000;
 /// A siege is enforced this long after the world was swamped, or after the last sealed complaint,
 /// which is time for a mute to begin. So all peers lift it together.
 const SIEGE_ROUNDS: u64 = WINDOW + 8;
-pub(crate) const LONGEST_SIEGE_ROUNDS: u64 = 300;
+const LONGEST_SIEGE_ROUNDS: u64 = 300;
 /// More than peers differ by in that. Defiance counts until so long before the siege could first be
 /// lifted, and a publisher keeps to its allowance until so long after it has been.
 const SIEGE_MARGIN_ROUNDS: u64 = 8;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::{
-    Block, Contact, Gap, Offer, PeerId, Position, Receipt, Record, Round, Snapshot, Ticket,
+    Block, Contact, Gap, Offer, PeerId, Position, Receipt, Record, Refused, Round, Snapshot, Ticket,
 };
 
 /// One request from a peer to its driver.
@@ -31,6 +31,8 @@ pub enum Output {
     Gap(Gap),
     /// The broadcast with this ticket was accepted.
     Accepted(Ticket, Receipt),
+    /// The broadcast with this ticket found no room after all, and will never be delivered.
+    Refused(Ticket, Refused),
     /// The peer can no longer find out whether the broadcast with this ticket is delivered.
     Unknown(Ticket),
     /// Read these bytes of an offered snapshot, then call `handle_snapshot_read` with this ticket.

@@ -10,13 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::codec::pack;
-use crate::conduct::LONGEST_SIEGE_ROUNDS;
 use crate::durable::Log;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::net::Net;
 use crate::parcel::{Hash, Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Name, Parcel};
-use crate::roster::{Change, Slot, WINDOW};
+use crate::roster::{Change, Slot};
 use crate::{Block, Identity, Output, Receipt, Refused, Round, Ticket};
 
 /// A publisher that has been silent this long sends its next event at once, since it is unlikely to
@@ -28,8 +27,9 @@ const QUIET_ROUNDS: u64 = 3;
 const LEAST_PACE: usize = 18;
 /// How much faster it goes after each busy round that is sealed whole.
 const PACE_STEP: usize = 4;
-/// An event that is larger than the allowance waits this long, which outlasts any one siege.
-const BLOCKED_ROUNDS: u64 = LONGEST_SIEGE_ROUNDS + 2 * WINDOW;
+/// How long a call may wait while its publisher is held to an allowance. It outlasts a short siege,
+/// and leaves time to answer before the API's 10 s.
+const LONGEST_WAIT_ROUNDS: u64 = 60;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
 const GRACE_TICKS: u8 = 64;
 /// How many changes to the roster may wait, and how many parcels they may take from events at a time.
@@ -68,11 +68,11 @@ pub(crate) struct Publisher {
     floor: Round,
     /// How many parcels may go in one round.
     pace: usize,
-    /// Since when the first call in the queue has been larger than the allowance.
-    blocked: Option<Round>,
 }
 
 struct Call {
+    /// When it was made.
+    round: Round,
     tickets: Vec<Ticket>,
     payload: Bytes,
     key: Option<u64>,
@@ -99,7 +99,6 @@ impl Publisher {
             sequence: 0,
             floor: Round(0),
             pace: LEAST_PACE,
-            blocked: None,
         }
     }
 
@@ -137,7 +136,7 @@ impl Publisher {
     /// Takes a call. `clock` is the logical time.
     pub fn call(&mut self, clock: (Round, u8), ticket: Ticket, payload: Bytes, key: Option<u64>) {
         self.queue_bytes += payload.len() + ITEM_OVERHEAD;
-        self.unnoted.push_back(Call { tickets: vec![ticket], payload, key });
+        self.unnoted.push_back(Call { round: clock.0, tickets: vec![ticket], payload, key });
         self.release(clock, None);
     }
 
@@ -187,7 +186,9 @@ impl Publisher {
         (slot, allowance): (Slot, usize),
         (round, tick): (Round, u8),
     ) -> Vec<Arc<Parcel>> {
-        self.unblock(net, round, allowance);
+        if allowance < usize::MAX {
+            self.turn_away(net, round);
+        }
         if self.flights.is_empty() {
             self.sequence = ledger.account(slot).sequence;
         }
@@ -214,16 +215,16 @@ impl Publisher {
         parcels
     }
 
-    /// Gives up the calls that have too long been larger than the allowance, and hold up the rest.
-    fn unblock(&mut self, net: &mut Net, round: Round, allowance: usize) {
-        let too_large = |call: &Call| stamped_bytes(call.payload.len()) > allowance;
-        let since = self.blocked.unwrap_or(round);
-        self.blocked = self.queue.front().is_some_and(too_large).then_some(since);
-        while round > since + BLOCKED_ROUNDS
-            && let Some(call) = self.queue.pop_front_if(|call| too_large(call))
-        {
-            self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
-            net.outputs.extend(call.tickets.into_iter().map(Output::Unknown));
+    /// Refuses all that waits, if the first of it has waited too long for room in a flooded world.
+    /// No parcel that could still count has any of it.
+    fn turn_away(&mut self, net: &mut Net, round: Round) {
+        if self.queue.front().is_some_and(|call| round > call.round + LONGEST_WAIT_ROUNDS) {
+            for call in self.queue.drain(..).chain(self.unnoted.drain(..)) {
+                self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
+                let busy = Refused::Busy { retry_after: net.round * LONGEST_WAIT_ROUNDS as u32 };
+                net.outputs
+                    .extend(call.tickets.into_iter().map(|ticket| Output::Refused(ticket, busy)));
+            }
         }
     }
 

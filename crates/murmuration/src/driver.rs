@@ -68,7 +68,8 @@ pub(crate) struct Driver {
     /// How often the core ticks when it is busy.
     tick: Duration,
     publish_timeout: Duration,
-    open_calls: HashMap<Ticket, Reply>,
+    /// Each with its batch's [`Call::halted`].
+    open_calls: HashMap<Ticket, (Reply, Arc<AtomicBool>)>,
     /// When each call times out, soonest first.
     expiries: VecDeque<(Instant, Ticket)>,
     /// The contacts to join through that have not turned us down. Empty once anyone has answered.
@@ -225,7 +226,7 @@ impl Driver {
             }
             match peer.broadcast(self.now(), call.payload, call.key.as_deref()) {
                 Ok(ticket) => {
-                    self.open_calls.insert(ticket, call.reply);
+                    self.open_calls.insert(ticket, (call.reply, call.halted));
                     let expiry = Instant::now().checked_add(self.publish_timeout);
                     self.expiries.extend(expiry.map(|expiry| (expiry, ticket)));
                 }
@@ -286,6 +287,7 @@ impl Driver {
                 Output::Deliver(block) => self.deliver(Record::Block(block)),
                 Output::Gap(gap) => self.deliver(Record::Gap(gap)),
                 Output::Accepted(ticket, receipt) => self.answer(ticket, Ok(receipt)),
+                Output::Refused(ticket, why) => self.answer(ticket, Err(why.into())),
                 Output::Unknown(ticket) => self.answer(ticket, Err(PublishError::Unknown)),
                 Output::ReadSnapshot(ticket, offer, range) => {
                     let state = self.state.clone();
@@ -309,7 +311,8 @@ impl Driver {
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Result<Receipt, PublishError>) {
-        if let Some(reply) = self.open_calls.remove(&ticket) {
+        if let Some((reply, halted)) = self.open_calls.remove(&ticket) {
+            halted.fetch_or(matches!(answer, Err(PublishError::Refused(_))), Ordering::Relaxed);
             let _ = reply.send(answer);
         }
     }

@@ -224,7 +224,8 @@ impl Node {
     }
 
     /// Broadcasts events, each a payload and perhaps an idempotency key, in order. Once one is
-    /// refused the rest end as [`PublishError::Skipped`], so sending them again keeps their order.
+    /// refused so are the rest, mostly as [`PublishError::Skipped`], and sending them again keeps
+    /// their order.
     pub fn publish_all(
         &self,
         events: impl IntoIterator<Item = (Bytes, Option<Vec<u8>>)>,

@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
 use murmuration::{Bytes, MAX_PAYLOAD_BYTES, Pending, PublishError, Receipt, Refused};
 
@@ -37,7 +37,13 @@ pub(super) async fn batch(State(api): Shared, body: Body) -> Result<Json<Results
 
     let events = events.into_iter().map(|e| (e.payload.0, e.idempotency_key.map(Vec::from)));
     let answers = api.node.publish_all(events).into_iter().map(|pending| api.answer(pending));
-    Ok(Json(Results { results: join_all(answers).await.into_iter().map(outcome).collect() }))
+    let mut answers = join_all(answers).await;
+    // A peer that finds no room after all refuses every call that waits.
+    let is_busy = |error: &ApiError| error.status == StatusCode::TOO_MANY_REQUESTS;
+    let busy =
+        answers.iter_mut().filter_map(|answer| answer.as_mut().err().filter(|it| is_busy(it)));
+    busy.skip(1).for_each(|error| *error = PublishError::Skipped.into());
+    Ok(Json(Results { results: answers.into_iter().map(outcome).collect() }))
 }
 
 impl Api {

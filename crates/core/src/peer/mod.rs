@@ -184,7 +184,7 @@ impl Peer {
     }
 
     /// Publishes an event. The ticket comes back in [`Output::Accepted`] once the event is sealed,
-    /// or in [`Output::Unknown`].
+    /// or else in [`Output::Refused`] or [`Output::Unknown`].
     ///
     /// A second call with the same `idempotency_key` gets the first one's answer, for ten minutes
     /// or 131,072 keys, across restarts too.

@@ -224,6 +224,7 @@ impl Village {
                 Output::Accepted(ticket, receipt) => {
                     _ = house.answers.insert(ticket, Some(receipt))
                 }
+                Output::Refused(..) => panic!("no story floods its world"),
                 Output::Unknown(ticket) => _ = house.answers.insert(ticket, None),
                 Output::ReadSnapshot(ticket, _, range) => {
                     let bytes = house.snapshot.slice(range);

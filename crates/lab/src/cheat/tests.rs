@@ -45,12 +45,15 @@ fn two_faced_publishers_are_barred_before_they_divide_many_rounds() {
 
 #[test]
 fn flooders_are_muted_and_nobody_else_is() {
-    let mut scenario = scenario(&[Cheat::FloodEvents]);
-    scenario.world.capacity_bytes_per_s = Some(200_000);
-    let report = simulate(&scenario, true);
-    assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
-    assert!(report.counters["sieges"] > 0 && report.counters["cheaters_muted"] == 6);
-    assert_eq!(report.counters["muted_rounds"], 0);
+    for (way, capacity) in [(Cheat::FloodEvents, 200_000), (Cheat::FloodQuietly, 60_000)] {
+        let mut scenario = scenario(&[]);
+        scenario.cheaters.behaviours.push(way);
+        scenario.world.capacity_bytes_per_s = Some(capacity);
+        let report = simulate(&scenario, true);
+        assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
+        assert_eq!(report.counters["sieges"] > 0, way == Cheat::FloodEvents);
+        assert_eq!((report.counters["cheaters_muted"], report.counters["muted_rounds"]), (6, 0));
+    }
 }
 
 #[test]

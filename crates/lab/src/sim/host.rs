@@ -220,6 +220,7 @@ impl Host {
                 Output::Accepted(ticket, receipt) => {
                     self.answer(now, ticket, Answer::Accepted(receipt), outside)
                 }
+                Output::Refused(ticket, _) => self.answer(now, ticket, Answer::Refused, outside),
                 Output::Unknown(ticket) => self.answer(now, ticket, Answer::Unknown, outside),
                 Output::ReadSnapshot(ticket, offer, range) => {
                     let bytes = outside.stage.states.at(offer.position).0.bytes.slice(range);
