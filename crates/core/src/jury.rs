@@ -75,17 +75,33 @@ impl Clerk {
     }
 
     /// Widens juries for a while if the next round's is short of voters, or if many of them have
-    /// moved past `head` and yet too few to follow: the rest may be liars who hang back.
-    pub fn review(&mut self, net: &Net, next: &Jury, head: Round, stalled: Duration) {
+    /// moved past `head` and yet too few to follow: the rest may be liars, who hang back or only
+    /// claim to be ahead. A peer that is `unaided` has been live, and knows of no seal for that round.
+    pub fn review(
+        &mut self,
+        net: &Net,
+        next: &Jury,
+        head: Round,
+        stalled: Duration,
+        unaided: bool,
+    ) {
         let young = net.patience(15, 100);
         let present = |&&id: &&LinkId| {
             let link = &net[id];
-            (link.alive && link.pulse.flags.voting) || net.now.since(link.opened) < young
+            (link.alive && link.pulse.flags.voting && !link.differs)
+                || net.now.since(link.opened) < young
         };
         let least = if stalled > net.patience(10, 50) { JURY - 3 } else { LEAST_PRESENT };
-        let ahead = next.links.iter().filter(|&&id| net[id].pulse.head > head);
-        let left_behind =
-            stalled > net.patience(20, 50) && (JURY / 4..LEAST_PRESENT).contains(&ahead.count());
+        let ahead = next.links.iter().filter(|&&id| net[id].pulse.head > head).count();
+        // One that is replaying stands still for a while too, and has enough to do.
+        let rounds = if unaided {
+            10
+        } else if ahead < LEAST_PRESENT {
+            20
+        } else {
+            100
+        };
+        let left_behind = ahead >= JURY / 4 && stalled > net.patience(rounds, 50);
         if next.voters > EXACT_VOTERS
             && (left_behind || next.links.iter().take(JURY).filter(present).count() < least)
         {

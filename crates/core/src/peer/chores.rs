@@ -30,7 +30,9 @@ impl Peer {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         let (now, ledger) = (net.now, &replica.ledger);
         let stalled = now.since(self.times.progress);
-        self.clerk.review(net, &replica.window.next().jury, ledger.head, stalled);
+        let next = replica.window.next();
+        let unaided = self.has_been_live && next.sealed.is_none();
+        self.clerk.review(net, &next.jury, ledger.head, stalled, unaided);
         for open in replica.window.rounds_mut() {
             // Who is alive, or on another chain, may be about to change too.
             if self.clerk.draw(net, ledger, open.round, &mut open.jury) || open.ended.is_some() {
