@@ -25,9 +25,24 @@ A sampling allocator gave the live bytes by call site. No core `Peer` leaked.
 Memory is not quite flat: blocks and the history grow by about 2 MB a simulated second whatever the
 number of peers, and each peer's disk and stream by a few hundred bytes.
 
+## At full size
+
+These ran side by side on one 32-core machine, at `d1bbe6d`, with 10 to 14 threads each. The protocol had
+changed too, and the earlier runs had 8 cores to themselves, so the times do not compare closely.
+
+| 10,000 peers | Memory before | Peak now | Core-hours now | Minutes now | Minutes before |
+|---|---|---|---|---|---|
+| `skyreach`, 150 s | 31 GiB | 11.2 GiB | 4.6 | 38 | 42 |
+| `bloat` | Over 32 GB | 15.4 GiB | 2.5 | 19 | |
+| `stale-views` | | 15.0 GiB | 2.6 | 21 | 27 |
+| `cheaters` | Over 90 GB | 19.2 GiB | 4.3 | 25 | |
+
+The aim was under 16 GiB, which `cheaters` misses. So does `--cheat flood_quietly`, which passed 28 GB after
+4 s. At 500 peers that one stays at 0.5 GiB, and we have not profiled it at full size.
+
 ## Speed
 
-The aim was twice the speed, and we missed it: these multiply to about 1.3 times. Each pair ran side by side,
+The aim was twice the speed, and we missed it: the changes that were kept multiply to about 1.25 times. Each pair ran side by side,
 once, at a load average of 25 to 100, with 1,000 to 3,000 peers. Differences under 3% are noise.
 
 | Change | Processor time | Kept |

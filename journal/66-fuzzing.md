@@ -39,6 +39,9 @@ pieces of history and false suggestions to their decoders. Nothing was found, in
 |---|---|---|---|---|---|---|---|---|
 | 13,823,333 | 27,067 | 31,923 | 20,281 | 2,220,989 | 79,659 | 235,593 | 1,251,865 | 295,923 |
 
+Pulses then gained a flag, so the four targets that take datagrams ran for 10 more minutes at `61eb164`, and
+found nothing: `frames` 18,875,935 inputs, `swarm` 36,433, `records` 46,452 and `transport` 23,851.
+
 **Not covered.** `swarm` has four peers, so it never samples a jury, and its world needs no
 certificates. It looks for panics, hangs and memory, not for splits: the `cheaters` scenario does
 that. `transport` cannot edit what is inside a TLS handshake. `cursors.json` is read by `serde_json`
