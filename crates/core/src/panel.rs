@@ -116,14 +116,18 @@ impl Poll {
         self.answers.iter().filter(|&&(peer, _)| sits(peer)).map(|&(_, mark)| mark).collect()
     }
 
-    /// Whether it has gone unanswered for too long, or most of a guide's advisers contradict it.
+    /// Whether it has gone unanswered for too long, or the guide is outvoted.
     pub fn is_hopeless(&self, panel: &Panel) -> bool {
-        let Some(guide) = panel.trust.guide() else { return self.asked > MAX_ASKS };
-        let is_outvoted = plurality(&self.marks(panel)).is_some_and(|(agree, mark)| {
-            let dissents = |&(peer, its): &(PeerId, Mark)| peer == guide && its != mark;
+        self.asked > MAX_ASKS || self.outvotes_guide(panel)
+    }
+
+    /// Whether most of a guide's own advisers contradict it.
+    pub fn outvotes_guide(&self, panel: &Panel) -> bool {
+        plurality(&self.marks(panel)).is_some_and(|(agree, mark)| {
+            let dissents =
+                |&(peer, its): &(PeerId, Mark)| Some(peer) == panel.trust.guide() && its != mark;
             2 * agree > panel.members.len() && self.answers.iter().any(dissents)
-        });
-        is_outvoted || self.asked > MAX_ASKS
+        })
     }
 
     /// The mark to believe. Until there is one, it keeps asking.
@@ -241,6 +245,14 @@ impl Guides {
         net.rng.choose_multiple(all, if self.unanswered == 0 { 1 } else { 3 })
     }
 
+    /// A guide was outvoted, and is not asked again. If no contact is left, its advisers will have
+    /// to do: a liar chose them, but then this peer had nobody better to trust.
+    pub fn disown(&mut self, guide: PeerId) {
+        self.contacts.retain(|contact| contact.id != guide);
+        self.failed.retain(|contact| contact.id != guide);
+        self.dismiss();
+    }
+
     /// Nothing came of the last panel, so the next is to be another's.
     pub fn dismiss(&mut self) {
         if self.answer.take().is_some() {
@@ -250,5 +262,40 @@ impl Guides {
             }
             (self.unanswered, self.asked) = (0, Vec::new());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+
+    fn contact(number: u8) -> Contact {
+        Contact { id: PeerId([number; 32]), addr: ([127, 0, 0, 1], 1).into(), relay: None }
+    }
+
+    /// Whom it asks for directions next.
+    fn next_asked(guides: &mut Guides, net: &mut Net) -> u8 {
+        net.now = net.now + ASK_AGAIN;
+        assert!(guides.panel(net, &[], false).is_none());
+        let Some(Output::Send { to, .. }) = net.outputs.pop_front() else { panic!("it asks") };
+        to.0[0]
+    }
+
+    #[test]
+    fn advisers_guide_only_once_every_contact_has_been_outvoted() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        let mut guides = Guides::new(vec![contact(1), contact(2)]);
+        let directions =
+            Directions { head: Round(9), start: Position(0), advisers: vec![contact(7)] };
+        let mut asked = Vec::new();
+        for _ in 0..2 {
+            let guide = next_asked(&mut guides, &mut net);
+            guides.hear(net.now, contact(0).id, contact(guide).id, &directions);
+            guides.disown(contact(guide).id);
+            asked.push(guide);
+        }
+        asked.sort_unstable();
+        assert_eq!((asked, next_asked(&mut guides, &mut net)), (vec![1, 2], 7));
     }
 }

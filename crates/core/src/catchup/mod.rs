@@ -54,6 +54,8 @@ pub(crate) enum Progress {
     Sets { skip_to: Option<Arc<Ledger>>, after: Round, sets: Vec<Arc<Set>>, trust: Trust },
     /// Nothing came of this panel.
     Failed,
+    /// The same, because most of this guide's advisers contradict it.
+    Outvoted(PeerId),
     /// The panel's chain differs from this peer's, at this peer's own head.
     Diverged,
 }
@@ -328,7 +330,8 @@ impl Catchup {
         self.crew.hedge(net);
         let Some(mark) = mark.filter(|_| self.rounds.has_all(after, end)) else {
             if mark.is_none() && stage.poll.is_hopeless(&panel) {
-                return self.fail();
+                let liar = panel.trust.guide().filter(|_| stage.poll.outvotes_guide(&panel));
+                return self.fail().map(|failed| liar.map_or(failed, Progress::Outvoted));
             }
             return self.resume(panel, Job::Stage(stage));
         };

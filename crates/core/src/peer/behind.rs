@@ -134,6 +134,7 @@ impl Peer {
             }
             Some(Progress::Diverged) => self.stop(End::Diverged),
             Some(Progress::Failed) => self.guides.dismiss(),
+            Some(Progress::Outvoted(guide)) => self.guides.disown(guide),
             None => {}
         }
     }

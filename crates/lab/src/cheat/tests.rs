@@ -43,6 +43,15 @@ fn two_faced_publishers_are_barred_before_they_divide_many_rounds() {
     assert!(report.counters["contested_rounds"] < 10 * u64::from(report.peers));
 }
 
+/// With so many, a jury often has too few honest peers to follow, as one in a thousand does at a tenth.
+#[test]
+fn a_jury_full_of_liars_that_claim_to_be_ahead_is_widened() {
+    let mut scenario = Scenario { peers: 220, ..scenario(&[Cheat::FalseHistory]) };
+    (scenario.load.rate, scenario.cheaters.share) = (10.0, 0.25);
+    let report = simulate(&scenario, true);
+    assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
+}
+
 #[test]
 fn flooders_are_muted_and_nobody_else_is() {
     for (way, capacity) in [(Cheat::FloodEvents, 200_000), (Cheat::FloodQuietly, 60_000)] {
