@@ -25,6 +25,8 @@ const FEW_REQUESTS: u32 = 4;
 /// How many times a poll asks before it stops counting a guide's silent advisers, and before it fails.
 const PATIENT_ASKS: u8 = 6;
 const MAX_ASKS: u8 = 12;
+/// Liars outvote about one honest guide in 20,000, so one or two such votes prove too little.
+const LEAST_OUTVOTED: usize = 3;
 
 /// Peers that are ahead, to fetch from and to ask.
 #[derive(Clone)]
@@ -167,6 +169,8 @@ pub(crate) struct Guides {
     answer: Option<(Time, Panel)>,
     /// Contacts whose guidance came to nothing. The others have their turn first.
     failed: Vec<Contact>,
+    /// Those that their own advisers contradicted.
+    outvoted: Vec<PeerId>,
     /// The last one that answered.
     pub latest: Option<Contact>,
 }
@@ -182,6 +186,7 @@ impl Guides {
             ask_at: Time(0),
             answer: None,
             failed: Vec::new(),
+            outvoted: Vec::new(),
             latest: None,
         }
     }
@@ -245,12 +250,17 @@ impl Guides {
         net.rng.choose_multiple(all, if self.unanswered == 0 { 1 } else { 3 })
     }
 
-    /// A guide was outvoted, and is not asked again. If no contact is left, its advisers will have
-    /// to do: a liar chose them, but then this peer had nobody better to trust.
+    /// A guide was outvoted. Once several contacts and all of them have been, the last one's advisers
+    /// take their place: a liar chose those, but this peer has nobody better to trust.
     pub fn disown(&mut self, guide: PeerId) {
-        self.contacts.retain(|contact| contact.id != guide);
-        self.failed.retain(|contact| contact.id != guide);
+        if self.contacts.iter().any(|it| it.id == guide) && !self.outvoted.contains(&guide) {
+            self.outvoted.push(guide);
+        }
         self.dismiss();
+        if self.outvoted.len() >= self.contacts.len().max(LEAST_OUTVOTED) {
+            self.contacts.clone_from(&self.advisers);
+            (self.outvoted, self.failed) = Default::default();
+        }
     }
 
     /// Nothing came of the last panel, so the next is to be another's.
@@ -282,20 +292,24 @@ mod tests {
         to.0[0]
     }
 
-    #[test]
-    fn advisers_guide_only_once_every_contact_has_been_outvoted() {
+    /// Whom a peer with so many contacts asks, if each guide names peer 7 and is outvoted.
+    fn guides_tried(contacts: u8) -> Vec<u8> {
         let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
-        let mut guides = Guides::new(vec![contact(1), contact(2)]);
+        let mut guides = Guides::new((1..=contacts).map(contact).collect());
         let directions =
             Directions { head: Round(9), start: Position(0), advisers: vec![contact(7)] };
-        let mut asked = Vec::new();
-        for _ in 0..2 {
+        let try_one = |_| {
             let guide = next_asked(&mut guides, &mut net);
             guides.hear(net.now, contact(0).id, contact(guide).id, &directions);
             guides.disown(contact(guide).id);
-            asked.push(guide);
-        }
-        asked.sort_unstable();
-        assert_eq!((asked, next_asked(&mut guides, &mut net)), (vec![1, 2], 7));
+            guide
+        };
+        (0..5).map(try_one).collect()
+    }
+
+    #[test]
+    fn advisers_guide_only_once_three_contacts_or_more_have_all_been_outvoted() {
+        let first_turn = |contacts| guides_tried(contacts).iter().position(|&guide| guide == 7);
+        assert_eq!([1, 2, 3, 4].map(first_turn), [None, None, Some(3), Some(4)]);
     }
 }
