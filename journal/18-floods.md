@@ -65,3 +65,17 @@ A gang can also send one small parcel each, every round, so that the world is fu
 39% of calls were accepted at 1,000 peers. So a publisher that goes on at 8 times the fair usage is complained of too. (At 32 times, our first
 guess, the gang stayed under it.) It is then muted in about 7 s, and 69% were accepted in a run of 15 s. A gang that stays under 8 times still takes
 more than its share. And light publishers no longer give way to heavy ones at all, which took a 60-peer run from 97.8% to 100%.
+
+## Refusing late
+
+With 27 real peers bursting at once, 169 of 19,833 calls still waited past the API's 10 s and were answered "unknown". But a call that is in no
+parcel that could still count is not unknown: it will never be delivered. So in a siege, a publisher whose oldest call has waited 6 s now refuses its whole queue.
+
+## Two failures that only 10,000 peers showed
+
+`false_history` passed at 1,000 peers, and left two of 10,000 stuck. Neither had to do with floods, and both were a one-in-a-thousand draw.
+
+- One had so many liars on its jury that fewer than 20 honest jurors were left. Juries widen when jurors are silent or behind, but these claimed to be *ahead*.
+  Raising the share of liars to a fifth showed it among 300 peers in a minute. A peer that knows of no seal, a second after its jurors moved on, now widens its jury.
+- One was a newcomer whose three contacts all lied. It rightly believed none, and asked them again for ever. It now turns to the advisers that outvoted them.
+  Our first fix did so after one such vote, which a review showed would hand one newcomer in 20,000 with an honest contact to the liars. It takes three now.

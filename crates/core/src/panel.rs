@@ -25,7 +25,7 @@ const FEW_REQUESTS: u32 = 4;
 /// How many times a poll asks before it stops counting a guide's silent advisers, and before it fails.
 const PATIENT_ASKS: u8 = 6;
 const MAX_ASKS: u8 = 12;
-/// Liars outvote about one honest guide in 20,000, so one or two such votes prove too little.
+/// Liars now and then outvote an honest guide, so one or two such votes prove too little.
 const LEAST_OUTVOTED: usize = 3;
 
 /// Peers that are ahead, to fetch from and to ask.
