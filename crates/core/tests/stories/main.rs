@@ -168,8 +168,8 @@ fn a_peer_that_lost_its_disk_does_not_vote_twice_however_often_it_restarts() {
     village.settle();
 }
 
-#[test]
-fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
+/// Three peers, whose founder has restarted on its disk from when it was alone, and one new event.
+fn with_a_rolled_back_founder() -> Village {
     let mut village = Village::of(1);
     let old_disk = village.houses[0].disk.clone();
     (1..3).for_each(|_| _ = village.add(0));
@@ -178,6 +178,12 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
     village.houses[0].disk = old_disk;
     village.start(0, 0);
     village.publish(1, "the one world").unwrap();
+    village
+}
+
+#[test]
+fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
+    let mut village = with_a_rolled_back_founder();
     // It hears that the others are ahead, and loses them before it has any of their history.
     village.run(1.5);
     village.isolate(&[0]);
@@ -192,14 +198,7 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_world() {
 
 #[test]
 fn a_rolled_back_founder_in_good_company_accepts_events_only_into_the_one_world() {
-    let mut village = Village::of(1);
-    let old_disk = village.houses[0].disk.clone();
-    (1..3).for_each(|_| _ = village.add(0));
-    village.settle();
-    village.cut_power(0);
-    (village.houses[0].disk, village.houses[0].events) = (old_disk, Vec::new());
-    village.start(0, 0);
-    village.publish(1, "the one world").unwrap();
+    let mut village = with_a_rolled_back_founder();
     let mut story = vec!["the one world"];
     for _ in 0..60 {
         village.run(0.5);
