@@ -66,6 +66,7 @@ impl<'a> View<'a> {
             }),
             latency_ms: owed.latency(),
             upload: self.upload(),
+            other_traffic: self.other_traffic(),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod calls;
 mod latency;
+mod lines;
 mod measure;
 mod streams;
 #[cfg(test)]

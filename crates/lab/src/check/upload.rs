@@ -53,7 +53,7 @@ impl View<'_> {
     }
 
     /// The whole seconds of the clock that lie in the window.
-    fn seconds(&self) -> Range<usize> {
+    pub fn seconds(&self) -> Range<usize> {
         self.window.start.div_ceil(1000) as usize..self.window.end as usize / 1000
     }
 
@@ -101,7 +101,7 @@ impl Usage {
 }
 
 /// To three decimals; zero where there is nothing to divide by.
-fn divide(over: f64, under: f64) -> f64 {
+pub fn divide(over: f64, under: f64) -> f64 {
     if under > 0.0 { (over / under * 1e3).round() / 1e3 } else { 0.0 }
 }
 

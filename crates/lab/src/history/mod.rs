@@ -21,6 +21,7 @@ pub use outage::Outage;
 pub use recorder::{Answer, Batch, Observation, Recorder, What};
 pub use usage::{Offset, Usage};
 
+use crate::link::OtherTally;
 use crate::scenario::Scenario;
 use crate::schedule::{Life, Mark, Micros, PeerIx, Schedule};
 
@@ -132,6 +133,15 @@ pub struct Stream {
     pub arrivals: Vec<Arrival>,
     /// The bytes that the peer sent in each second of the run.
     pub uploads: Vec<u64>,
+    /// The seconds in which its line carried something for others, and what.
+    pub meters: Vec<(usize, Meter)>,
+}
+
+/// What a peer's line did for others in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meter {
+    /// How the rest of the household's traffic fared.
+    pub other: OtherTally,
 }
 
 /// One thing in a stream.

@@ -52,6 +52,8 @@ pub enum What {
     Evicted,
     /// The peer died, diverged or failed to recover, and no injected fault explains it.
     Failed(String),
+    /// What the peer's line did for others in the second that has just ended.
+    Metered(super::Meter),
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -131,6 +133,7 @@ impl Recorder {
                 stream.uploads.resize(stream.uploads.len().max(second + 1), 0);
                 stream.uploads[second] += bytes;
             }
+            What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
             What::Evicted => stream.entries.push(Entry::Evicted(now)),
             What::Failed(why) => stream.entries.push(Entry::Failed(now, why)),
         }

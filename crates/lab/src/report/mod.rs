@@ -91,6 +91,8 @@ pub struct Figures {
     pub latency_ms: Latency,
     /// What the peers sent.
     pub upload: Upload,
+    /// How the rest of their households' traffic fared.
+    pub other_traffic: OtherTraffic,
 }
 
 /// How some of the peers fared.
@@ -134,6 +136,23 @@ pub struct Upload {
     pub mean_kbit_s: f64,
     /// The 99th-percentile peer's rate.
     pub p99_kbit_s: f64,
+}
+
+/// The traffic that shared the peers' uplinks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct OtherTraffic {
+    /// The packets that it sent.
+    pub packets: u64,
+    /// What one home's line carried of it while it ran, on average.
+    pub mbit_s: f64,
+    /// The share of its packets that found room in the queue.
+    pub carried_share: f64,
+    /// The same in the worst home.
+    pub worst_carried_share: f64,
+    /// How long they waited in the queue, on average.
+    pub queue_ms: f64,
+    /// The same in the worst second of any home.
+    pub worst_queue_ms: f64,
 }
 
 /// One limit of a pass condition.
@@ -217,6 +236,7 @@ impl Figures {
             Some("latency_ms") => self.owed_pairs > self.never_delivered,
             Some("misses" | "never_delivered") => self.owed_pairs > 0,
             Some("accepted_share") => self.calls_at_healthy_peers > 0,
+            Some("other_traffic") => self.other_traffic.packets > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,
         };

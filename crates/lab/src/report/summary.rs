@@ -42,6 +42,19 @@ impl Report {
             ("longest stall", format!("{} ms", figures.longest_stall_ms)),
             ("upload", upload),
         ];
+        let other = figures.other_traffic;
+        if other.packets > 0 {
+            let text = format!(
+                "{:.2} Mbit/s a home; {:.1}% carried (worst home {:.1}%); \
+                 queued {:.0} ms (worst second {:.0})",
+                other.mbit_s,
+                other.carried_share * 100.0,
+                other.worst_carried_share * 100.0,
+                other.queue_ms,
+                other.worst_queue_ms
+            );
+            rows.push(("other traffic", text));
+        }
         let busiest = self.machines.iter().max_by(|a, b| a.busy_cores.total_cmp(&b.busy_cores));
         rows.extend(busiest.map(|usage| ("busiest host", usage.to_string())));
         if self.clock_error_ms > 0.0 {

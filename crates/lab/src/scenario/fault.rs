@@ -5,6 +5,8 @@ use std::time::Duration;
 use murmuration_core::ClockJump;
 use serde::{Deserialize, Serialize};
 
+use crate::link::OtherTraffic;
+
 /// One thing that goes wrong, once or repeatedly.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -96,6 +98,8 @@ pub enum FaultKind {
     Flood(f64),
     /// The peers' links are squeezed or lossy.
     Link(LinkFault),
+    /// Something else in the peers' homes uses their uplinks.
+    OtherTraffic(OtherTraffic),
     /// Each sync of the peers' disks takes this long.
     SlowDiskMs(f64),
     /// The peers' disks refuse writes. Afterwards the peers are restarted.

@@ -78,13 +78,23 @@ pub struct Load {
     /// The share of calls that come in clumps from one publisher.
     pub clumped: f64,
     /// The calls in one clump.
-    pub clump_size: u32,
+    pub clump_size: ClumpSize,
     /// The share of calls that carry an idempotency key and are made a second time.
     pub retried: f64,
     /// How much later the second time is: between these two.
     pub retry_after_s: [f64; 2],
     /// How often a publisher loses power the instant that its event is accepted.
     pub fatal_per_minute: f64,
+}
+
+/// How many calls come at once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a size such as 20, or a range such as [2, 500]")]
+pub enum ClumpSize {
+    /// Always this many.
+    Exactly(u32),
+    /// From the first to the second, with each doubling of the size as likely as the next.
+    Between([u32; 2]),
 }
 
 /// Payloads of one range of sizes.
@@ -163,6 +173,12 @@ pub struct LinkClass {
     pub down_mbit_s: Option<f64>,
     /// A packet that would queue for longer is dropped.
     pub queue_ms: f64,
+    /// The share of packets that it loses in each direction, on top of the network's loss.
+    #[serde(default)]
+    pub loss: f64,
+    /// What it adds each way, on top of `access_ms`.
+    #[serde(default)]
+    pub delay_ms: f64,
 }
 
 /// Clocks and disks.
@@ -220,6 +236,30 @@ impl Scenario {
     }
 }
 
+impl ClumpSize {
+    /// The least and the greatest.
+    pub fn bounds(self) -> [u32; 2] {
+        match self {
+            Self::Exactly(size) => [size; 2],
+            Self::Between(bounds) => bounds,
+        }
+    }
+
+    /// The size of one clump. A fixed size takes nothing from `rng`.
+    pub fn draw(self, rng: &mut impl rand::Rng) -> u32 {
+        let [least, most] = self.bounds().map(f64::from);
+        let draw = if least < most { rng.random() } else { 0.0 };
+        (least * ((most + 1.0) / least).powf(draw)).min(most) as u32
+    }
+
+    /// The mean of what `draw` returns.
+    pub fn mean(self) -> f64 {
+        let [least, most] = self.bounds();
+        let width = |from: u32, to: u32| ((f64::from(to) + 1.0) / f64::from(from)).ln();
+        (least..=most).map(|size| f64::from(size) * (width(size, size) / width(least, most))).sum()
+    }
+}
+
 impl WorldSettings {
     /// The world with these settings.
     pub fn world(&self, owner: PeerId) -> World {
@@ -267,7 +307,7 @@ impl Default for Load {
             zipf: 1.0,
             payloads: vec![PayloadClass { share: 1.0, bytes: [100, 100] }],
             clumped: 0.0,
-            clump_size: 20,
+            clump_size: ClumpSize::Exactly(20),
             retried: 0.0,
             retry_after_s: [0.0, 10.0],
             fatal_per_minute: 0.0,
@@ -284,6 +324,8 @@ impl Default for Network {
             up_mbit_s,
             down_mbit_s: None,
             queue_ms: 100.0,
+            loss: 0.0,
+            delay_ms: 0.0,
         };
         Self {
             regions: vec![

@@ -6,6 +6,7 @@ use murmuration_core::MAX_PAYLOAD_BYTES;
 use toml::de::{DeTable, DeValue};
 
 use super::{Amount, Fault, FaultKind, Jump, Scenario, Scope, Target};
+use crate::link::OtherTraffic;
 use crate::report::Figures;
 use crate::schedule::MIN_PAYLOAD_BYTES;
 
@@ -84,7 +85,7 @@ impl Scenario {
             between(&format!("load.payloads.{index}.bytes"), class.bytes.map(f64::from), sizes)?;
         }
         share("load.clumped", load.clumped)?;
-        within("load.clump_size", load.clump_size.into(), 1.0..=HUGE)?;
+        between("load.clump_size", load.clump_size.bounds().map(f64::from), 1.0..=HUGE)?;
         share("load.retried", load.retried)?;
         between("load.retry_after_s", load.retry_after_s, 0.0..=HUGE)?;
         within("load.fatal_per_minute", load.fatal_per_minute, 0.0..=HUGE)
@@ -117,6 +118,8 @@ impl Scenario {
             within(&field("up_mbit_s"), class.up_mbit_s, TINY..=HUGE)?;
             within(&field("down_mbit_s"), class.down_mbit_s.unwrap_or(HUGE), TINY..=HUGE)?;
             within(&field("queue_ms"), class.queue_ms, 0.0..=HUGE)?;
+            within(&field("delay_ms"), class.delay_ms, 0.0..=HUGE)?;
+            share(&field("loss"), class.loss)?;
         }
         Ok(())
     }
@@ -166,6 +169,7 @@ impl Scenario {
             FaultKind::Flood(value) | FaultKind::SlowDiskMs(value) => {
                 within("do", value, TINY..=HUGE)
             }
+            FaultKind::OtherTraffic(OtherTraffic::Call(share)) => within("do", share, TINY..=1.0),
             FaultKind::Link(link) => {
                 within("do.link.up_mbit_s", link.up_mbit_s.unwrap_or(HUGE), TINY..=HUGE)?;
                 within("do.link.down_mbit_s", link.down_mbit_s.unwrap_or(HUGE), TINY..=HUGE)?;

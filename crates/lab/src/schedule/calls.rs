@@ -71,6 +71,7 @@ pub(super) struct Calls<'a> {
     sums: Vec<f64>,
     /// The steady load is drawn at this multiple of its rate, and thinned.
     peak: f64,
+    mean_clump: f64,
 }
 
 impl<'a> Calls<'a> {
@@ -93,6 +94,7 @@ impl<'a> Calls<'a> {
             publishers: Vec::new(),
             sums: sums.collect(),
             peak: 1.0,
+            mean_clump: schedule.scenario.load.clump_size.mean(),
         };
         for (index, surge) in schedule.surges.iter().enumerate() {
             match surge {
@@ -129,7 +131,7 @@ impl<'a> Calls<'a> {
     /// How many single calls, and how many clumps, there are for each call.
     fn singles_and_clumps(&self) -> (f64, f64) {
         let load = &self.schedule.scenario.load;
-        (1.0 - load.clumped, load.clumped / f64::from(load.clump_size))
+        (1.0 - load.clumped, load.clumped / self.mean_clump)
     }
 
     fn push_steady(&mut self, now: Micros) {
@@ -175,7 +177,8 @@ impl<'a> Calls<'a> {
                 let peer = self.publisher()?;
                 let (singles, clumps) = self.singles_and_clumps();
                 let clump = self.rng.random_bool(clumps / (singles + clumps));
-                let left = if clump { self.schedule.scenario.load.clump_size } else { 1 };
+                let sizes = self.schedule.scenario.load.clump_size;
+                let left = if clump { sizes.draw(&mut self.rng) } else { 1 };
                 self.draw(now, Source::Clump { peer, left })
             }
             Source::Clump { peer, left } => {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Action, PeerIx, mix};
+use crate::link::OtherTraffic;
 use crate::scenario::{Direction, LinkFault};
 
 /// An effect on some peers.
@@ -37,6 +38,8 @@ pub enum Effect {
     TimerSpeed(f64),
     /// The link is squeezed or lossy.
     Link(LinkFault),
+    /// Something else uses the uplink. Where two overlap, the later takes the earlier's place.
+    OtherTraffic(OtherTraffic),
     /// The disk is slow.
     SlowDisk {
         /// How long each sync takes.

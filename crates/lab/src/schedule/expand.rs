@@ -125,7 +125,8 @@ impl<'a> Expansion<'a> {
             secret: self.rng.random(),
             region,
             link,
-            access_us: self.between(network.access_ms.map(|ms| ms / 1e3)),
+            access_us: self.between(network.access_ms.map(|ms| ms / 1e3))
+                + micros(network.links[link].delay_ms / 1e3),
             timer_speed: 1.0 + self.rng.random_range(-1.0..1.0) * machines.timer_drift_ppm / 1e6,
             wall_offset_s: self.rng.random_range(-1.0..1.0) * machines.wall_clock_error_s,
             rank,
@@ -291,6 +292,7 @@ impl<'a> Expansion<'a> {
             FaultKind::DeadLinks(share) => Effect::DeadLinks { share },
             FaultKind::TimerSpeed(speed) => Effect::TimerSpeed(speed),
             FaultKind::Link(link) => Effect::Link(link),
+            FaultKind::OtherTraffic(kind) => Effect::OtherTraffic(kind),
             FaultKind::SlowDiskMs(sync_ms) => Effect::SlowDisk { sync_ms },
             FaultKind::FullDisk => Effect::FullDisk,
             FaultKind::StopReading => Effect::StopReading,

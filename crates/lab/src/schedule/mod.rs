@@ -221,8 +221,12 @@ impl Schedule {
         let network = &self.scenario.network;
         let class = &network.links[self.peers[peer as usize].link];
         let (mut up, mut down) = (Some(class.up_mbit_s), class.down_mbit_s);
-        let (mut loss, mut delay_us) = (network.loss, 0);
+        let mut loss = network.loss + (1.0 - network.loss) * class.loss;
+        let (mut delay_us, mut other_traffic) = (0, None);
         for effect in in_force.effects(peer) {
+            if let Effect::OtherTraffic(kind) = effect {
+                other_traffic = Some(kind);
+            }
             if let Effect::Link(fault) = effect {
                 up = up.into_iter().chain(fault.up_mbit_s).reduce(f64::min);
                 down = down.into_iter().chain(fault.down_mbit_s).reduce(f64::min);
@@ -236,6 +240,8 @@ impl Schedule {
             down_bits_per_s: down.map(|mbit_s| (mbit_s * 1e6) as u64),
             queue_us: micros(class.queue_ms / 1e3),
             loss,
+            down_loss: class.loss,
+            other_traffic,
             delay_us,
             burst_loss: bursts.map_or(0.0, |bursts| bursts.loss),
             burst_share: bursts.map_or(0.0, |b| b.for_ms / (b.for_ms + b.every_s * 1e3)),

@@ -135,3 +135,40 @@ fn dead_links_take_up_to_two_of_a_newcomers_three_contacts() {
     assert!(counts[2] > 50 && counts[3] == 0, "{counts:?}");
     assert!(schedule.lives().iter().all(|life| !life.healthy.is_empty()));
 }
+
+#[test]
+fn clumps_come_in_many_sizes_and_keep_the_rate() {
+    let text =
+        "peers = 9\nseconds = 400\nload = { rate = 500, clumped = 1, clump_size = [2, 127] }";
+    let schedule = Schedule::new(&Scenario::parse(text).unwrap());
+    let calls: Vec<_> = schedule.calls().collect();
+    assert!((calls.len() as f64 / 200_000.0 - 1.0).abs() < 0.05, "{}", calls.len());
+    let sizes: Vec<_> = calls.chunk_by(|a, b| a.at == b.at).map(<[_]>::len).collect();
+    for doubling in 1..=6 {
+        let count = sizes.iter().filter(|size| size.ilog2() == doubling).count();
+        assert!((count as f64 * 6.0 / sizes.len() as f64 - 1.0).abs() < 0.1, "{doubling} {count}");
+    }
+}
+
+#[test]
+fn a_class_of_link_adds_its_own_loss_and_delay_in_both_directions() {
+    let text = "peers = 2\n[network]\nloss = 0\njitter_ms = 0\naccess_ms = [1, 1]\n\
+        regions = [{ name = 'here', share = 1 }]\nround_trips_ms = [[20]]\n\
+        busiest_on_best_link = 0\nlinks = [\n\
+        { name = 'wire', share = 0.5, up_mbit_s = 8000, queue_ms = 10 },\n\
+        { name = 'radio', share = 0.5, up_mbit_s = 8000, queue_ms = 10, loss = 0.2, delay_ms = 30 }]";
+    let schedule = Schedule::new(&Scenario::parse(text).unwrap());
+    let ends = ["wire", "radio"].map(|class| schedule.groups[class][0]);
+    let link =
+        |peer| link::Link::new(schedule.site(peer), schedule.line(peer, &InForce::default()), 1);
+    for [from, to] in [ends, [ends[1], ends[0]]] {
+        let (mut sender, mut receiver, network) = (link(from), link(to), schedule.network());
+        let delay = |now: Micros| {
+            let at = sender.send(now, 1000, &network, schedule.site(to)).arrivals().next()?;
+            Some(receiver.receive(at, 1000)? - now)
+        };
+        let delays: Vec<_> = (0..10_000).map(|ms| ms * 1000).filter_map(delay).collect();
+        assert!((7800..8200).contains(&delays.len()), "{}", delays.len());
+        assert!(delays.iter().all(|&delay| delay == 42_001));
+    }
+}

@@ -19,7 +19,7 @@ use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
 use super::transport::Transport;
-use crate::history::{Answer, What};
+use crate::history::{Answer, Meter, What};
 use crate::link::{Line, Link};
 use crate::schedule::Micros;
 use crate::schedule::{self, Action, Call, Effect, Exit, InForce, PeerIx, SECOND};
@@ -264,6 +264,10 @@ impl Host {
     fn each_second(&mut self, now: Micros, outside: &mut Outside) {
         self.next_second += SECOND;
         self.report_upload(now, outside);
+        let meter = Meter { other: self.transport.wire.link.take_other_tally(now) };
+        if meter != Meter::default() && now > outside.stage.origin {
+            outside.observe(now, self.peer, What::Metered(meter));
+        }
         let Some(process) = self.process.as_mut().filter(|_| !self.paused) else { return };
         self.transport.sweep(now, outside);
         if let Some(core) = process.node.peer_mut() {

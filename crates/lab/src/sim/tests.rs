@@ -76,6 +76,27 @@ fn a_calm_world_delivers_everything_and_pays_for_every_header() {
 }
 
 #[test]
+fn other_traffic_is_reported_for_the_homes_and_seconds_that_had_it() {
+    let text = format!(
+        "{CALM}network.links = [{{ name = 'dsl', share = 1, up_mbit_s = 4, queue_ms = 300 }}]
+        fault = [
+            {{ name = 'call', at_s = 1, for_s = 2, on.random = 2, do.other_traffic.call = 0.5 }},
+            {{ name = 'file', at_s = 3, for_s = 2, on.random = 1, do.other_traffic = 'upload' }},
+        ]"
+    );
+    let (history, _) = simulate(&Scenario::parse(&text).unwrap(), 1);
+    let figures = |during: &str, group: &str| {
+        let (during, group) = (Some(during.into()), Some(group.into()));
+        judge(&history, &Scope { during, group, ..Scope::default() }).figures
+    };
+    let call = figures("call", "call").other_traffic;
+    assert!((call.mbit_s - 2.0).abs() < 0.1 && call.worst_carried_share == 1.0, "{call:?}");
+    assert!(call.worst_queue_ms < 10.0, "{call:?}");
+    assert!(figures("file", "file").other_traffic.worst_queue_ms > 100.0);
+    assert_eq!(figures("call", "not call").get("other_traffic.queue_ms"), None);
+}
+
+#[test]
 fn an_isolated_or_paused_peer_delivers_nothing_new() {
     for fault in ["isolate", "pause"] {
         let text =

@@ -5,10 +5,15 @@
 //! downlink queue. Each peer owns one [`Link`]; nothing is shared, so peers can be in different
 //! threads or processes. Times are microseconds on any clock that never goes back.
 
+mod other;
+
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
+
+use other::Flow;
+pub use other::{OtherTally, OtherTraffic};
 
 /// What all peers share.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +50,8 @@ pub struct Line {
     pub queue_us: u64,
     /// The share of sent packets that are lost, each independently.
     pub loss: f64,
+    /// The same for packets that arrive.
+    pub down_loss: f64,
     /// Added to the delay of what is sent.
     pub delay_us: u64,
     /// The share of packets that are lost during a burst, in both directions.
@@ -53,6 +60,8 @@ pub struct Line {
     pub burst_share: f64,
     /// The mean length of such a burst. Bursts and the calm between them are exponential.
     pub burst_us: u64,
+    /// What else uses the uplink.
+    pub other_traffic: Option<OtherTraffic>,
 }
 
 /// What became of a sent packet.
@@ -75,6 +84,8 @@ pub struct Link {
     line: Line,
     up: Queue,
     down: Queue,
+    other: Option<Flow>,
+    other_tally: OtherTally,
     in_burst: bool,
     weather_changes_us: u64,
     rng: Xoshiro256PlusPlus,
@@ -108,19 +119,47 @@ impl Fate {
 impl Link {
     /// An idle link, whose losses and delays follow from `seed`.
     pub fn new(site: Site, line: Line, seed: u64) -> Self {
-        let (up, down) = Default::default();
+        let (up, down, other_tally) = Default::default();
+        let other = line.other_traffic.map(|kind| Flow::new(0, kind));
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { site, line, up, down, in_burst: true, weather_changes_us: 0, rng }
+        Self {
+            site,
+            line,
+            up,
+            down,
+            other,
+            other_tally,
+            in_burst: true,
+            weather_changes_us: 0,
+            rng,
+        }
     }
 
     /// Changes the connection's quality. Packets that are already queued keep their times.
     pub fn set_line(&mut self, now_us: u64, line: Line) {
+        self.play_other_traffic(now_us);
+        if line.other_traffic != self.other.as_ref().map(|flow| flow.kind) {
+            self.other = line.other_traffic.map(|kind| Flow::new(now_us, kind));
+        }
         (self.line, self.in_burst, self.weather_changes_us) = (line, true, now_us);
+    }
+
+    /// How the other traffic on the uplink has fared since this was last asked.
+    pub fn take_other_tally(&mut self, now_us: u64) -> OtherTally {
+        self.play_other_traffic(now_us);
+        std::mem::take(&mut self.other_tally)
+    }
+
+    fn play_other_traffic(&mut self, now_us: u64) {
+        if let Some(flow) = &mut self.other {
+            flow.play(now_us, &self.line, &mut self.up, &mut self.other_tally, &mut self.rng);
+        }
     }
 
     /// Sends a packet of `wire_bytes`, headers included. Cuts are the caller's to apply afterwards,
     /// since a packet that is lost to one has still used the uplink.
     pub fn send(&mut self, now_us: u64, wire_bytes: usize, network: &Network, to: Site) -> Fate {
+        self.play_other_traffic(now_us);
         let Line { up_bits_per_s, queue_us, loss, .. } = self.line;
         let Some(left_us) = self.up.pass(now_us, wire_bytes, up_bits_per_s, queue_us) else {
             return Fate::Overflowed;
@@ -139,7 +178,7 @@ impl Link {
 
     /// Takes a packet that arrives now. Returns when the peer gets it, unless it is dropped.
     pub fn receive(&mut self, now_us: u64, wire_bytes: usize) -> Option<u64> {
-        if self.lost_in_burst(now_us) {
+        if self.lost_in_burst(now_us) || self.chance(self.line.down_loss) {
             return None;
         }
         self.down.pass(now_us, wire_bytes, self.line.down_bits_per_s, self.line.queue_us)
@@ -175,6 +214,11 @@ impl Link {
 }
 
 impl Queue {
+    /// How long a packet would wait for its turn.
+    fn wait_us(&self, now_us: u64) -> u64 {
+        (self.idle_at_ns / 1000).saturating_sub(now_us)
+    }
+
     /// Returns when the packet's last bit has passed, unless the queue is full.
     fn pass(&mut self, now_us: u64, bytes: usize, rate: Option<u64>, limit_us: u64) -> Option<u64> {
         let Some(bits_per_s) = rate else { return Some(now_us) };
@@ -221,6 +265,39 @@ mod tests {
         assert!((share(&fates, |fate| *fate == Fate::Overflowed) - 0.75).abs() < 0.001);
         let waits = (0..).zip(&fates).flat_map(|(ms, f)| f.arrivals().map(move |t| t - ms * 1000));
         assert_eq!(waits.max(), Some(40_000 + 100_000 + 4_000));
+    }
+
+    /// The share of other traffic that a line of 10 Mbit/s with 200 ms of queue carries, its Mbit/s
+    /// and its mean wait in ms, beside a peer that sends this many Mbit/s. The first 10 s are left out.
+    fn beside(kind: OtherTraffic, peer_mbit_s: usize) -> (f64, f64, u64) {
+        let (up_bits_per_s, other_traffic) = (Some(10_000_000), Some(kind));
+        let line = Line { up_bits_per_s, queue_us: 200_000, other_traffic, ..Line::default() };
+        let (mut link, network) = (Link::new(HERE, line, 1), calm());
+        let [_, tally] = [0..10_000, 10_000..110_000].map(|span| {
+            for ms in span.clone() {
+                link.send(ms * 1000, 125 * peer_mbit_s, &network, THERE);
+            }
+            link.take_other_tally(span.end * 1000)
+        });
+        let share = tally.carried as f64 / tally.offered as f64;
+        (share, tally.bytes() as f64 * 8e-8, tally.waited_us / tally.carried / 1000)
+    }
+
+    #[test]
+    fn a_call_is_unharmed_until_the_peer_takes_more_than_the_rest_of_the_line() {
+        let (share, mbit_s, wait_ms) = beside(OtherTraffic::Call(0.5), 4);
+        assert!(share == 1.0 && (mbit_s - 5.0).abs() < 0.05 && wait_ms < 2, "{mbit_s} {wait_ms}");
+        let (share, _, wait_ms) = beside(OtherTraffic::Call(0.5), 9);
+        assert!((0.6..0.85).contains(&share) && wait_ms > 190, "{share} {wait_ms}");
+    }
+
+    #[test]
+    fn an_upload_takes_what_the_peer_leaves_and_keeps_the_queue_long() {
+        for peer_mbit_s in [0, 6] {
+            let (share, mbit_s, wait_ms) = beside(OtherTraffic::Upload, peer_mbit_s);
+            assert!((mbit_s + peer_mbit_s as f64 - 10.0).abs() < 0.3, "{mbit_s}");
+            assert!(share > 0.98 && (80..190).contains(&wait_ms), "{share} {wait_ms}");
+        }
     }
 
     #[test]
