@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
-use crate::jury::LEAST_PRESENT;
-use crate::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
-use crate::plan;
-use crate::uplink::PACKET_OVERHEAD_BYTES;
+use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
+use crate::net::uplink::PACKET_OVERHEAD_BYTES;
+use crate::order::jury::LEAST_PRESENT;
+use crate::params;
+use crate::params::FOLLOW_ROUNDS;
 use crate::vote::{EXACT_VOTERS, JURY, WIDE_JURY, witnessed};
-use crate::window::FOLLOW_ROUNDS;
 
 /// The share of the voters that have yet to deliver a round when its wave is said to be over.
 pub const STRAGGLERS: f64 = 0.1;
@@ -57,12 +57,12 @@ impl Conditions {
 
     /// The age at which peers close a round.
     pub fn stable_age(&self) -> Duration {
-        plan::stable_age(self.peers, self.round, self.far(), self.near_round_trip / 2)
+        params::stable_age(self.peers, self.round, self.far(), self.near_round_trip / 2)
     }
 
     /// How many holders a peer presses each round for an overdue set.
     pub fn press_width(&self) -> usize {
-        plan::press_width(self.peers, self.loss, self.trip_rounds()).min(self.jurors())
+        params::press_width(self.peers, self.loss, self.trip_rounds()).min(self.jurors())
     }
 
     /// At most the chance that any healthy peer has not delivered an event `rounds` after it was
@@ -71,7 +71,7 @@ impl Conditions {
         if self.dead > MOST_DEAD {
             return 1.0;
         }
-        let after_wave = rounds - plan::wave_rounds(self.trip_rounds());
+        let after_wave = rounds - params::wave_rounds(self.trip_rounds());
         ((self.peers - 1) as f64 * self.straggle_chance(after_wave)).min(1.0)
     }
 
@@ -80,10 +80,10 @@ impl Conditions {
     pub fn straggle_chance(&self, rounds: f64) -> f64 {
         let hop = self.trip_rounds() / 2.0;
         let lacking =
-            (self.rate * self.round.as_secs_f64()).ceil().min(plan::PRESSED_PARCELS as f64);
-        let one_press = plan::press_failure(self.loss).powi(self.press_width() as i32);
+            (self.rate * self.round.as_secs_f64()).ceil().min(params::PRESSED_PARCELS as f64);
+        let one_press = params::press_failure(self.loss).powi(self.press_width() as i32);
         let unfetched = |left| {
-            (lacking.max(1.0) * one_press.powf(plan::presses(left, self.trip_rounds()))).min(1.0)
+            (lacking.max(1.0) * one_press.powf(params::presses(left, self.trip_rounds()))).min(1.0)
         };
         // It learns of the seal at one pulse or another, and fetches in the time that is left.
         let (mut chance, mut before) = (0.0, 1.0);
@@ -161,11 +161,11 @@ impl Conditions {
     /// An estimate of the mean peer's upload, in bytes a second. The counts of packets are fitted.
     pub fn upload_bytes_per_s(&self) -> f64 {
         let packet = PACKET_OVERHEAD_BYTES as f64;
-        let thrown = plan::balls(self.peers) as f64 / self.peers as f64;
+        let thrown = params::balls(self.peers) as f64 / self.peers as f64;
         // Every ball is a copy, and so is the answer to each bin that they leave empty.
         let copies = (thrown + (-thrown).exp()) / (1.0 - self.loss);
         let parcels = self.parcels_per_s();
-        let names = parcels * 2.0 * (plan::SOURCES + 1) as f64;
+        let names = parcels * 2.0 * (params::SOURCES + 1) as f64;
         let pulses = self.jurors() as f64 * 2.5 * (packet + 30.0) / self.round.as_secs_f64();
         let bodies = self.stream_bytes_per_s() * copies + parcels * 2.0 * packet;
         if self.peers == 1 { 0.0 } else { bodies + names + pulses }
@@ -207,9 +207,9 @@ mod tests {
     fn the_planned_press_meets_the_target_at_every_size() {
         for peers in [2, 10, 48, 49, 200, 1000, 10_000, 50_000, 1_000_000] {
             let chance = world(peers, 0.01, 0.0).miss_chance(40.0);
-            assert!(chance <= plan::MISS_TARGET, "{peers} peers: {chance:e}");
+            assert!(chance <= params::MISS_TARGET, "{peers} peers: {chance:e}");
         }
-        assert!(world(10_000, 0.05, 0.1).miss_chance(40.0) <= plan::MISS_TARGET);
+        assert!(world(10_000, 0.05, 0.1).miss_chance(40.0) <= params::MISS_TARGET);
     }
 
     #[test]
@@ -217,7 +217,7 @@ mod tests {
         let width = |peers, loss| world(peers, loss, 0.0).press_width();
         assert!(width(10_000, 0.01) < width(10_000, 0.1));
         assert!(width(10, 0.04) < width(1_000_000, 0.04));
-        assert_eq!(plan::press_width(10_000, 1.0, 30.0), plan::WIDEST_PRESS);
+        assert_eq!(params::press_width(10_000, 1.0, 30.0), params::WIDEST_PRESS);
     }
 
     #[test]

@@ -5,76 +5,38 @@
 
 #![forbid(unsafe_code)]
 
-mod abridged;
-mod admission;
-mod block;
-mod catchup;
-mod certificate;
-mod clock;
-mod codec;
-mod conduct;
-mod config;
-mod durable;
-mod event;
-mod fence;
+mod chain;
 pub mod forecast;
-mod gate;
-mod identity;
+mod gossip;
 mod io;
-mod jury;
-mod keys;
-mod ledger;
-mod link;
-mod lists;
-mod membership;
-mod mutes;
+mod members;
 mod net;
-mod output;
-mod panel;
-mod parcel;
+mod order;
+pub mod params;
 mod peer;
-pub mod plan;
-mod pool;
-mod publisher;
-mod ration;
-mod record;
-mod restart;
-mod roll;
-mod roster;
-mod scout;
-mod seal;
-mod shared;
-mod snapshot;
-mod spread;
-mod strain;
-mod tiebreak;
-mod transfer;
-mod units;
-mod uplink;
+mod publish;
+mod store;
+mod sync;
+mod types;
 pub mod vote;
-mod whereabouts;
-mod window;
 pub mod wire;
-mod world;
 
-pub use block::Block;
-pub use certificate::{Certificate, Date, MAX_CERTIFICATE_LIFE, Revocation, Validity};
+pub use chain::block::Block;
+pub use chain::gate::{Barred, Gate};
+pub use chain::memo::Shared;
+pub use chain::recovery::{Decree, Rejected, Restart, Survivor};
+pub use io::output::{Output, Read};
+pub use members::roll_call::Roll;
 #[cfg(feature = "lab")]
-pub use config::ClockJump;
-pub use config::{Config, RecoverError};
-pub use durable::{Checkpoint, Note};
-pub use event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
-pub use gate::{Barred, Gate};
-pub use identity::{Contact, Identity, ParseError, PeerId, Signature};
-pub use io::{Counters, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt, Refused, Status, Ticket};
-pub use output::{Output, Read};
+pub use net::clock::ClockJump;
 pub use peer::Peer;
+pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::Bearings;
-pub use record::{DecodeError, Record};
-pub use restart::{Decree, Rejected, Restart};
-pub use roll::{Roll, Survivor};
-pub use shared::Shared;
-pub use snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Snapshot};
-pub use units::{LogIndex, Position, Round, Time, Timestamp};
-pub use world::World;
+pub use store::record::{Checkpoint, DecodeError, Note, Record};
+pub use types::{
+    Certificate, Contact, Counters, Date, Event, EventId, Gap, Identity, LinkStatus, LogIndex,
+    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
+    Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Round,
+    Signature, Snapshot, Status, Ticket, Time, Timestamp, Validity, World,
+};

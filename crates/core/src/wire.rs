@@ -6,17 +6,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::codec::Malformed;
-use crate::codec::{Reader, pack, put_number, put_sized, unpack};
-pub use crate::ledger::Mark;
-use crate::parcel::Set;
-pub use crate::parcel::{Hash, Header, Item, Name, Parcel};
-pub use crate::restart::Resumption;
-pub use crate::roster::{Application, Change, Slot};
-pub use crate::snapshot::Offers;
-pub use crate::tiebreak::SUGGESTION_INDEX;
+pub use crate::chain::change::{Application, Change, Resumption, Slot};
+use crate::chain::parcel::Set;
+pub use crate::chain::parcel::{Header, Item, Name, Parcel, SUGGESTION_INDEX};
+use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
+use crate::types::{Contact, PeerId, Position, Round};
+pub use crate::types::{Hash, Malformed, Mark, Offers};
 use crate::vote::{Ballot, Digest, Stance};
-use crate::{Contact, PeerId, Position, Round};
 
 /// One part of a datagram.
 #[derive(Clone, Debug, PartialEq)]

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use murmuration_core::forecast::{Conditions, STRAGGLERS};
-use murmuration_core::plan::{DEADLINE_ROUNDS, press_failure, presses, wave_rounds};
+use murmuration_core::params::{DEADLINE_ROUNDS, press_failure, presses, wave_rounds};
 use rayon::prelude::*;
 use serde::Serialize;
 

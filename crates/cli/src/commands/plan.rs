@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use murmuration_core::forecast::{Conditions, MOST_DEAD};
-use murmuration_core::plan::{self, DEADLINE_ROUNDS, MISS_TARGET};
+use murmuration_core::params::{self, DEADLINE_ROUNDS, MISS_TARGET};
 use serde::Serialize;
 
 use super::Output;
@@ -129,11 +129,11 @@ impl Plan {
             given,
             feasible: true,
             problems: Vec::new(),
-            balls: plan::balls(world.peers),
-            far_throws: plan::far_throws(world.peers),
+            balls: params::balls(world.peers),
+            far_throws: params::far_throws(world.peers),
             jurors: world.jurors(),
-            sources: (plan::SOURCES + 1).min(world.jurors()),
-            listeners: plan::listeners(streams).min(world.jurors()),
+            sources: (params::SOURCES + 1).min(world.jurors()),
+            listeners: params::listeners(streams).min(world.jurors()),
             press_width: world.press_width(),
             stable_age_rounds: world.stable_age().div_duration_f64(world.round),
             p99_ms: world.latency().as_millis(),

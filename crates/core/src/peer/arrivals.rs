@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Peer;
-use crate::Round;
-use crate::link::LinkId;
-use crate::parcel::{Header, Name, Parcel};
+use crate::chain::parcel::{Header, Name, Parcel};
+use crate::net::link::LinkId;
+use crate::types::Round;
 
 /// This many frames do not wait for the tick. It also bounds what one forgery makes us check twice.
 const MAX_WAITING: usize = 64;

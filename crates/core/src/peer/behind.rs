@@ -4,15 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{End, Peer, Replica};
-use crate::catchup::Progress;
-use crate::ledger::Ledger;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Set;
 use crate::net::Net;
-use crate::panel::{Panel, Trust};
-use crate::parcel::Set;
-use crate::roster::WINDOW;
+use crate::params::{FOLLOW_ROUNDS, WINDOW};
+use crate::sync::catchup::Progress;
+use crate::sync::trust::{Panel, Trust};
+use crate::types::{Contact, Gap, PeerId, Position, Round};
 use crate::vote::JURY;
-use crate::window::FOLLOW_ROUNDS;
-use crate::{Contact, Gap, PeerId, Position, Round};
 
 /// A peer that has been live takes a guide's word only after this long without its jury's.
 const LONG_ABSENCE: Duration = Duration::from_secs(300);

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use super::{End, Peer, Replica};
-use crate::link::Link;
-use crate::net::quantile;
-use crate::roster::WINDOW;
+use crate::io::output::Output;
+use crate::net::link::Link;
+use crate::params;
+use crate::params::WINDOW;
+use crate::types::stats::quantile;
+use crate::types::{Phase, Round};
 use crate::vote::witnessed;
-use crate::{Output, Phase, Round, plan};
 
 impl Peer {
     pub(super) fn chores(&mut self) {
@@ -96,7 +98,7 @@ impl Peer {
             .unwrap_or(far * 2)
             / 2;
         self.times.stable_age =
-            plan::stable_age(jury.voters, net.round, far, near) + net.strain.turns(1);
+            params::stable_age(jury.voters, net.round, far, near) + net.strain.turns(1);
         let heads = jurors.map(|link| link.pulse.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);

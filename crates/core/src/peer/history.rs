@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use super::{End, Peer, Replica};
-use crate::clock::Clock;
-use crate::durable::{Checkpoint, Memo};
-use crate::fence::Fence;
-use crate::ledger::Ledger;
-use crate::parcel::{Hash, Set};
-use crate::window::Window;
-use crate::{Gap, Record, RecoverError};
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Set;
+use crate::net::clock::Clock;
+use crate::order::fence::Fence;
+use crate::order::window::Window;
+use crate::peer::config::RecoverError;
+use crate::store::record::{Checkpoint, Memo, Record};
+use crate::types::{Gap, Hash};
 
 /// A round's pool holds several times what an honest world admits in a round.
 const POOL_ROUNDS: f64 = 8.0;

@@ -3,21 +3,23 @@
 use std::sync::Arc;
 
 use super::Peer;
-use crate::ledger::Ledger;
-use crate::link::LinkId;
-use crate::parcel::{Header, Name, PARCEL_OVERHEAD_BYTES, Parcel};
-use crate::pool::Novelty;
-use crate::spread::{ANSWER_BACKLOG, Ball, SPARE_BACKLOG, Spread};
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::{Header, Name, PARCEL_OVERHEAD_BYTES, Parcel, attempt_of};
+use crate::gossip::pool::Novelty;
+use crate::gossip::push::{ANSWER_BACKLOG, Ball, SPARE_BACKLOG, Spread};
+use crate::net::link::LinkId;
+use crate::order::tiebreak;
+use crate::params;
+use crate::types::{PeerId, Round, Time};
 use crate::vote::EXACT_VOTERS;
 use crate::wire::{Frame, Message, Pulse};
-use crate::{PeerId, Round, Time, plan, tiebreak};
 
 /// How many late parcels of one round are checked and reported.
 const MAX_LATE: usize = 256;
 
 /// Whether a parcel of an open round can have this name, when this peer is at this attempt.
 fn may_exist(ledger: &Ledger, (round, attempt): (Round, usize), name: Name) -> bool {
-    match tiebreak::attempt_of(name) {
+    match attempt_of(name) {
         Some(next) => {
             next <= attempt + 2 && tiebreak::suggesters(ledger, round, next).contains(&name.slot)
         }
@@ -156,7 +158,7 @@ impl Peer {
             && open.jury.voters > EXACT_VOTERS
             && open.ended.is_some_and(|end| net.now.since(end) > self.times.stable_age)
             && first_hand
-            && tiebreak::attempt_of(name).is_none();
+            && attempt_of(name).is_none();
         let dropped = barred || excess || divisive;
         net.counters.dropped_over_limit += u64::from(dropped);
         !dropped
@@ -170,9 +172,7 @@ impl Peer {
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
             // An honest peer may suggest twice, if it restarts in between.
-            if tiebreak::attempt_of(name).is_none()
-                && self.conduct.convict(&mut replica.window, parcel)
-            {
+            if attempt_of(name).is_none() && self.conduct.convict(&mut replica.window, parcel) {
                 Spread::expose(net, replica.window.parcels(round, name));
             }
         } else if self.conduct.bars(ledger, round, name, parcel.bytes.len()) {
@@ -182,8 +182,11 @@ impl Peer {
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.
-            let copies =
-                if first_hand.is_some() { 0 } else { plan::priced_reach(reach, open.jury.voters) };
+            let copies = if first_hand.is_some() {
+                0
+            } else {
+                params::priced_reach(reach, open.jury.voters)
+            };
             if copies > 0
                 && !self.rations.pushes.grant(
                     net,

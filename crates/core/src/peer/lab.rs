@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::ledger::Ledger;
-use crate::parcel::{Name, Parcel, Set};
-use crate::roster::Slot;
-use crate::tiebreak::{Tiebreak, attempt_of};
-use crate::{Checkpoint, ClockJump, Contact, PeerId, Position, Record, Round, Time, World};
+use crate::chain::change::Slot;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::{Name, Parcel, Set, attempt_of};
+use crate::net::clock::ClockJump;
+use crate::order::tiebreak::Tiebreak;
+use crate::store::record::{Checkpoint, Record};
+use crate::types::{Contact, PeerId, Position, Round, Time, World};
 
 /// Where a peer stands. Whoever modifies a peer knows this much.
 #[derive(Clone, Copy, Debug)]

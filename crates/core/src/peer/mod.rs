@@ -10,12 +10,13 @@
 mod arrivals;
 mod behind;
 mod chores;
+pub(crate) mod config;
+mod heartbeat;
 mod history;
 mod inbound;
 #[cfg(feature = "lab")]
 pub(crate) mod lab;
 mod owner;
-mod pulse;
 mod requests;
 mod snapshots;
 mod status;
@@ -26,32 +27,36 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub(crate) use self::tick::tick_of;
-use crate::admission::Admission;
-use crate::catchup::Catchup;
-use crate::clock::{Clock, Timer};
-use crate::codec::prefix;
-use crate::conduct::Conduct;
-use crate::durable::{Log, Memo, Sequel};
-use crate::fence::Fence;
-use crate::jury::Clerk;
-use crate::keys::Keys;
-use crate::ledger::Ledger;
-use crate::membership::Membership;
+use crate::chain::gate::Gate;
+use crate::chain::ledger::Ledger;
+use crate::chain::memo::Shared;
+use crate::chain::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
+use crate::gossip::proximity::Scout;
+use crate::gossip::push::Spread;
+use crate::io::durable::{Log, Sequel};
+use crate::io::output::Output;
+use crate::members::addresses::Whereabouts;
+use crate::members::membership::Membership;
 use crate::net::Net;
-use crate::panel::Guides;
-use crate::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
-use crate::publisher::{Publisher, stamped_bytes};
-use crate::ration::Rations;
-use crate::scout::Scout;
-use crate::snapshot::Search;
-use crate::spread::Spread;
-use crate::transfer::Server;
-use crate::whereabouts::Whereabouts;
-use crate::window::Window;
-use crate::{
-    Config, Contact, Gate, Identity, LogIndex, MAX_PAYLOAD_BYTES, Output, PeerId, Phase, Position,
-    Record, RecoverError, Refused, Round, Shared, Ticket, Time, World,
+use crate::net::clock::{Clock, Timer};
+use crate::net::rate_limit::Rations;
+use crate::order::fence::Fence;
+use crate::order::jury::Clerk;
+use crate::order::window::Window;
+use crate::peer::config::{Config, RecoverError};
+use crate::publish::admission::Admission;
+use crate::publish::flood::Conduct;
+use crate::publish::publisher::{Publisher, stamped_bytes};
+use crate::store::idempotency::Keys;
+use crate::store::record::{Memo, Record};
+use crate::sync::catchup::Catchup;
+use crate::sync::snapshot::Search;
+use crate::sync::transfer::Server;
+use crate::sync::trust::Guides;
+use crate::types::codec::prefix;
+use crate::types::{
+    Contact, Identity, LogIndex, MAX_PAYLOAD_BYTES, PeerId, Phase, Position, Refused, Round,
+    Ticket, Time, World,
 };
 
 /// The world must clear this many publishers' full queues in a second. Admission cannot see a burst
@@ -98,7 +103,7 @@ pub struct Peer {
     mark_reads: Vec<(Ticket, PeerId)>,
     tickets: u64,
     times: tick::Times,
-    cadence: pulse::Cadence,
+    cadence: heartbeat::Cadence,
     /// Late events that have yet to be reported.
     late: u64,
     has_been_live: bool,
@@ -166,7 +171,7 @@ impl Peer {
             mark_reads: Vec::new(),
             tickets: 0,
             times: tick::Times::new(now),
-            cadence: pulse::Cadence::new(now),
+            cadence: heartbeat::Cadence::new(now),
             late: 0,
             has_been_live: false,
             end: None,

@@ -9,15 +9,18 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{End, Peer};
-use crate::catchup::MAX_STAGE_ROUNDS;
-use crate::codec::prefix;
-use crate::panel::{Panel, Trust};
-use crate::parcel::Set;
-use crate::roll::RollCall;
-use crate::roster::{Change, WINDOW};
-use crate::spread::ANSWER_BACKLOG;
+use crate::chain::change::Change;
+use crate::chain::gate::Gate;
+use crate::chain::parcel::Set;
+use crate::chain::recovery::{Decree, Rejected, Restart};
+use crate::gossip::push::ANSWER_BACKLOG;
+use crate::members::roll_call::{Roll, RollCall};
+use crate::params::WINDOW;
+use crate::sync::catchup::MAX_STAGE_ROUNDS;
+use crate::sync::trust::{Panel, Trust};
+use crate::types::codec::prefix;
+use crate::types::{Contact, PeerId, Phase, Revocation, Time};
 use crate::wire::{Message, Pulse};
-use crate::{Contact, Decree, Gate, PeerId, Phase, Rejected, Restart, Revocation, Roll, Time};
 
 /// A restart whose history cannot be fetched in this time is forgotten, until it is heard of again.
 const RESTART_PATIENCE: Duration = Duration::from_secs(30);

@@ -3,18 +3,22 @@
 use std::cmp::Reverse;
 
 use super::Peer;
-use crate::codec::prefix;
-use crate::ledger::Ledger;
-use crate::link::LinkId;
+use crate::chain::change::Change;
+use crate::chain::ledger::Ledger;
+use crate::gossip::proximity;
+use crate::gossip::push::ANSWER_BACKLOG;
+use crate::gossip::repair;
+use crate::io::output::{Output, Read};
+use crate::members::roll_call::RollCall;
 use crate::net::Net;
-use crate::panel::ADVISERS;
-use crate::roll::RollCall;
-use crate::roster::Change;
-use crate::spread::ANSWER_BACKLOG;
-use crate::transfer::Server;
-use crate::window::FOLLOW_ROUNDS;
+use crate::net::link::LinkId;
+use crate::params::FOLLOW_ROUNDS;
+use crate::store::record::Record;
+use crate::sync::transfer::Server;
+use crate::sync::trust::ADVISERS;
+use crate::types::codec::prefix;
+use crate::types::{PeerId, Position, Round, Ticket};
 use crate::wire::{Directions, Message, Object};
-use crate::{Output, PeerId, Position, Read, Record, Round, Ticket, lists, scout};
 
 /// A newcomer replays a world's whole history while it is within both of these.
 const SHORT_HISTORY_BYTES: u64 = 4 << 20;
@@ -83,7 +87,7 @@ impl Peer {
                 if let Some(set) = replica.window.set(round, digest)
                     && self.rations.requests.grant(net, to, LIST_ENTRY_BYTES * set.parcels().len())
                 {
-                    lists::send(net, to, round, digest, salt, set);
+                    repair::send(net, to, round, digest, salt, set);
                 }
             }
             Message::Apply(application) => {
@@ -99,7 +103,7 @@ impl Peer {
             Message::CallRoll if !self.membership.leaving => {
                 net.tell(to, None, RollCall::answer(ledger))
             }
-            Message::AskNeighbours => scout::answer(net, to),
+            Message::AskNeighbours => proximity::answer(net, to),
             Message::AskDirections => {
                 let directions = directions(net, to, ledger, self.spread.relays());
                 net.tell(to, None, Message::Directions(directions));

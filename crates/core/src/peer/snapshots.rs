@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use super::Peer;
-use crate::snapshot::{Offers, Search};
-use crate::{MAX_SNAPSHOTS, Manifest, Position, Ticket, Time};
+use crate::sync::snapshot::Search;
+use crate::types::{MAX_SNAPSHOTS, Manifest, Offers, Position, Ticket, Time};
 
 impl Peer {
     /// Says which snapshots the driver holds now, at most [`MAX_SNAPSHOTS`]. The peer vouches for

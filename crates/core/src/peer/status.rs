@@ -1,9 +1,9 @@
 //! A peer's account of itself.
 
 use super::{End, Peer};
-use crate::link::Link;
-use crate::roster::WINDOW;
-use crate::{LinkStatus, Phase, Status, Time};
+use crate::net::link::Link;
+use crate::params::WINDOW;
+use crate::types::{LinkStatus, Phase, Status, Time};
 
 impl End {
     fn phase(self) -> (Phase, &'static str) {

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::durable::{Ballots, Memo};
 use crate::net::Net;
-use crate::seal::Licence;
+use crate::order::round::Licence;
+use crate::params::FOLLOW_ROUNDS;
+use crate::store::record::{Ballots, Memo};
+use crate::types::{Round, Time, World};
 use crate::vote::Stance;
-use crate::window::FOLLOW_ROUNDS;
-use crate::{Round, Time};
 
-/// A busy peer ticks this many times a round, but not more than once a millisecond.
-const TICKS_PER_ROUND: u32 = 16;
 /// An idle world pulses this seldom, which keeps a peer under 100 kbit/s.
 pub(super) const IDLE_PULSE_ROUNDS: u32 = 5;
 /// About what a parcel's header and signature, and the packet around it, add to its events.
@@ -68,11 +66,7 @@ impl Times {
 }
 
 pub(super) fn tick_length(net: &Net) -> Duration {
-    tick_of(net.round)
-}
-
-pub(crate) fn tick_of(round: Duration) -> Duration {
-    (round / TICKS_PER_ROUND).max(Duration::from_millis(1))
+    World::tick_of(net.round)
 }
 
 impl Peer {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use murmuration_core::plan::balls;
+use murmuration_core::params::balls;
 use murmuration_core::vote::JURY;
 use murmuration_core::wire::{Change, Frame, Header, Item, Name, Parcel, SUGGESTION_INDEX, Slot};
 use murmuration_core::{Bearings, Block, PeerId, Round};

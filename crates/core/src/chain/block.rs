@@ -1,0 +1,133 @@
+//! One sealed round, as events in their final order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::chain::parcel::{Item, Parcel, Set};
+use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, Position, Round, Timestamp};
+
+/// The events that one round delivered. There may be none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Stored")]
+pub struct Block {
+    round: Round,
+    after: Position,
+    pub(crate) chain: Hash,
+    pub(crate) set: Arc<Set>,
+    /// For each parcel of `set`, whether it counted or was void.
+    pub(crate) counted: Vec<bool>,
+    #[serde(skip)]
+    events: Vec<Event>,
+    /// For each event, the hash of its idempotency key.
+    #[serde(skip)]
+    pub(crate) keys: Vec<Option<u64>>,
+}
+
+/// What is written of a block. Its events follow from this.
+#[derive(Deserialize)]
+struct Stored(Round, Position, Hash, Arc<Set>, Vec<bool>);
+
+impl From<Stored> for Block {
+    fn from(Stored(round, after, chain, set, counted): Stored) -> Self {
+        Self { chain, ..Self::assemble(round, after, set, counted) }
+    }
+}
+
+impl Block {
+    /// A block of one made-up publisher's events, for testing logs.
+    #[cfg(feature = "lab")]
+    pub fn of_payloads(round: Round, after: Position, payloads: &[&[u8]]) -> Self {
+        use crate::chain::change::Slot;
+        use crate::chain::parcel::{Header, Name};
+        let identity = crate::types::Identity::from_secret([7; 32]);
+        let mut items = Vec::new();
+        for payload in payloads {
+            let (pieces, last) = payload.as_chunks::<1000>();
+            items.extend(pieces.iter().map(|piece| Item::Piece(piece)));
+            items.push(Item::Event(last, None));
+        }
+        let parcel = |(item, index): (&Item, u8)| {
+            let (name, mut bytes) = (Name { slot: Slot(0), index }, Vec::new());
+            item.write(&mut bytes);
+            let header = Header { round, name, sequence: index.into(), tick: 0 };
+            Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
+        };
+        let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
+        Self::assemble(round, after, Arc::new(parcels.into()), vec![true; items.len()])
+    }
+
+    /// A block of any events at all, for other protocols and for planted bugs. It has no parcels
+    /// behind it, so its events do not survive encoding.
+    #[cfg(feature = "lab")]
+    pub fn new(round: Round, after: Position, events: Vec<Event>) -> Self {
+        Self { events, ..Self::assemble(round, after, Arc::new(Vec::new().into()), Vec::new()) }
+    }
+
+    /// Unpacks the parcels that counted and sorts their events by key, as EpTO does.
+    pub(crate) fn assemble(
+        round: Round,
+        after: Position,
+        set: Arc<Set>,
+        counted: Vec<bool>,
+    ) -> Self {
+        let parcels = set.parcels().iter().zip(&counted).filter(|(_, counted)| **counted);
+        let parcels: Vec<&Parcel> = parcels.map(|(parcel, _)| &**parcel).collect();
+        let mut unpacked = Vec::new();
+        for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
+            unpack(round, own, &mut unpacked);
+        }
+        unpacked.sort_unstable_by_key(|&(id, ..)| id);
+        let number =
+            |((id, payload, key), count)| (Event { position: after + count, id, payload }, key);
+        let (events, keys) = unpacked.into_iter().zip(1..).map(number).unzip();
+        Self { round, after, chain: Hash::default(), set, counted, events, keys }
+    }
+
+    /// The round that it seals.
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// The last position before its events.
+    pub fn after(&self) -> Position {
+        self.after
+    }
+
+    /// Its events, at consecutive positions.
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+}
+
+/// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
+/// Pieces that no event ends are dropped.
+fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
+    let (mut pieces, mut tick, mut sequence) = (Vec::new(), 0, 0);
+    for parcel in parcels {
+        tick = parcel.header.tick.max(tick);
+        for item in parcel.items() {
+            let (payload, key) = match item {
+                Item::Change(_) => continue,
+                Item::Piece(piece) => {
+                    pieces.push(piece);
+                    continue;
+                }
+                Item::Event(payload, key) if pieces.is_empty() => {
+                    (parcel.bytes.slice_ref(payload), key)
+                }
+                Item::Event(last, key) => {
+                    pieces.push(last);
+                    (std::mem::take(&mut pieces).concat().into(), key)
+                }
+            };
+            if payload.len() <= MAX_PAYLOAD_BYTES {
+                let timestamp = Timestamp(round.0 << 8 | u64::from(tick));
+                let id = EventId { timestamp, broadcaster: parcel.author, sequence };
+                events.push((id, payload, key));
+                sequence += 1;
+            }
+        }
+    }
+}

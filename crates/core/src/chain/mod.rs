@@ -1,0 +1,13 @@
+//! What all peers compute alike: parcels, the roster, and the ledger that sealed rounds advance.
+//!
+//! Nothing here knows the time or a link.
+
+pub(crate) mod block;
+pub(crate) mod change;
+pub(crate) mod gate;
+pub(crate) mod ledger;
+pub(crate) mod memo;
+pub(crate) mod mutes;
+pub(crate) mod parcel;
+pub(crate) mod recovery;
+pub(crate) mod roster;

@@ -1,0 +1,273 @@
+//! The unit that spreads: some of one publisher's events of one round, under one signature.
+//!
+//! A parcel fits one datagram, so a relay can check it and pass it on without waiting for anything
+//! else. A larger event is cut into pieces, which travel in consecutive parcels of the same round.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::chain::change::{Change, Slot};
+use crate::types::codec::{Reader, pack, prefix, put_number, unpack};
+use crate::types::{
+    Hash, Identity, MAX_DATAGRAM_BYTES, Malformed, PeerId, Round, Signature, all_signed,
+};
+use crate::vote::Digest;
+
+/// Leaves room in a datagram for the frame around it.
+pub const MAX_PARCEL_BYTES: usize = MAX_DATAGRAM_BYTES - 8;
+const SIGNATURE_BYTES: usize = 64;
+const MAX_HEADER_BYTES: usize = 16;
+/// About what a parcel's signature, header and frame add to an event that has one to itself.
+pub(crate) const PARCEL_OVERHEAD_BYTES: usize = 76;
+/// How many bytes of items always fit one parcel.
+pub(crate) const ITEM_ROOM: usize = MAX_PARCEL_BYTES - SIGNATURE_BYTES - MAX_HEADER_BYTES;
+/// The most that an item's kind, length and key add to its payload.
+pub(crate) const ITEM_OVERHEAD: usize = 10;
+/// Parcel indices from this one up name the parts of suggestions, which are never sealed.
+pub const SUGGESTION_INDEX: u8 = 128;
+/// The most parcels in one suggestion.
+pub(crate) const MAX_PARTS: usize = 16;
+
+/// What a parcel is called within its round. Only its own publisher can make two with one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name {
+    /// The publisher.
+    pub slot: Slot,
+    /// How many parcels it had already stamped for this round.
+    pub index: u8,
+}
+
+impl Name {
+    /// About how much the publisher has stamped for the round, if this parcel has so many `bytes`.
+    pub(crate) fn claim(self, bytes: usize) -> u64 {
+        bytes as u64 * if self.index < SUGGESTION_INDEX { u64::from(self.index) + 1 } else { 1 }
+    }
+}
+
+/// The attempt that a parcel is a suggestion for, if it is one.
+pub(crate) fn attempt_of(name: Name) -> Option<usize> {
+    Some(usize::from(name.index.checked_sub(SUGGESTION_INDEX)?) / MAX_PARTS + 1)
+}
+
+/// What a parcel says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The only round that can deliver it.
+    pub round: Round,
+    /// Its name there.
+    pub name: Name,
+    /// Counts the publisher's parcels, so that none is delivered after a missing one.
+    pub sequence: u16,
+    /// When in the round it was published, in 256ths.
+    pub tick: u8,
+}
+
+impl Header {
+    /// Reads the header of an encoded parcel, checking nothing else.
+    pub fn peek(bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::read(&mut Reader(bytes))
+    }
+
+    fn read(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            round: Round(input.number()?),
+            name: Name { slot: Slot(input.number()?), index: input.byte()? },
+            sequence: input.short()?,
+            tick: input.byte()?,
+        })
+    }
+}
+
+/// One thing in a parcel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Item<'a> {
+    /// An event, or the last piece of one, with the hash of its idempotency key.
+    Event(&'a [u8], Option<u64>),
+    /// A piece of an event that goes on in the next parcel.
+    Piece(&'a [u8]),
+    /// A change to the roster.
+    Change(Change),
+}
+
+impl<'a> Item<'a> {
+    /// Appends the item to the contents of a parcel.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let packed;
+        let (kind, bytes) = match self {
+            Self::Event(payload, key) => (u64::from(key.is_some()), *payload),
+            Self::Piece(payload) => (2, *payload),
+            Self::Change(change) => {
+                packed = pack(change);
+                (3, &packed[..])
+            }
+        };
+        put_number(out, (bytes.len() as u64) << 2 | kind);
+        out.extend_from_slice(bytes);
+        if let Self::Event(_, Some(key)) = self {
+            out.extend_from_slice(&key.to_le_bytes());
+        }
+    }
+
+    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let head: usize = input.number()?;
+        let bytes = input.take(head >> 2)?;
+        Ok(match head & 3 {
+            0 => Self::Event(bytes, None),
+            1 => Self::Event(bytes, Some(u64::from_le_bytes(input.array()?))),
+            2 => Self::Piece(bytes),
+            _ => Self::Change(unpack(bytes)?),
+        })
+    }
+}
+
+/// A well-formed parcel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "(PeerId, Bytes)", into = "(PeerId, Bytes)")]
+pub struct Parcel {
+    /// What it says about itself.
+    pub header: Header,
+    /// The hash of `bytes`.
+    pub hash: Hash,
+    /// The header, the items and the signature.
+    pub bytes: Bytes,
+    /// The key that its slot stands for in its round.
+    pub author: PeerId,
+}
+
+impl Parcel {
+    /// Signs `items`, which [`Item::write`] wrote and which fit one parcel.
+    pub fn sign(world: &Hash, identity: &Identity, header: Header, items: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + items.len() + SIGNATURE_BYTES);
+        put_number(&mut bytes, header.round.0);
+        put_number(&mut bytes, header.name.slot.0.into());
+        bytes.push(header.name.index);
+        bytes.extend_from_slice(&header.sequence.to_le_bytes());
+        bytes.push(header.tick);
+        bytes.extend_from_slice(items);
+        let signature = identity.sign(&statement(world, &bytes));
+        bytes.extend_from_slice(signature.0.as_flattened());
+        Self::parse(identity.id(), bytes.into()).expect("a publisher packs parcels that fit")
+    }
+
+    /// Checks the form of a parcel, but not its signature.
+    pub fn parse(author: PeerId, bytes: Bytes) -> Result<Self, Malformed> {
+        if !(SIGNATURE_BYTES..=MAX_PARCEL_BYTES).contains(&bytes.len()) {
+            return Err(Malformed);
+        }
+        let mut input = Reader(&bytes[..bytes.len() - SIGNATURE_BYTES]);
+        let header = Header::read(&mut input)?;
+        while !input.0.is_empty() {
+            Item::read(&mut input)?;
+        }
+        Ok(Self { header, hash: blake3::hash(&bytes).into(), bytes, author })
+    }
+
+    /// Whether its author signed it for this world.
+    pub fn is_authentic(&self, world: &Hash) -> bool {
+        let (author, statement, signature) = self.claim(world);
+        author.signed(&statement, &signature)
+    }
+
+    /// Whether that holds of them all, in about half the time.
+    pub(crate) fn are_authentic(parcels: &[Arc<Self>], world: &Hash) -> bool {
+        all_signed(parcels.iter().map(|parcel| parcel.claim(world)))
+    }
+
+    fn claim(&self, world: &Hash) -> (PeerId, Vec<u8>, Signature) {
+        let (body, signature) = self.bytes.split_at(self.bytes.len() - SIGNATURE_BYTES);
+        let halves = signature.as_chunks().0;
+        (self.author, statement(world, body), Signature([halves[0], halves[1]]))
+    }
+
+    /// What it carries.
+    pub fn items(&self) -> impl Iterator<Item = Item<'_>> {
+        let mut input = Reader(&self.bytes[..self.bytes.len() - SIGNATURE_BYTES]);
+        Header::read(&mut input).expect("parsed before");
+        std::iter::from_fn(move || Item::read(&mut input).ok())
+    }
+
+    pub(crate) fn event_count(&self) -> u64 {
+        self.items().filter(|item| matches!(item, Item::Event(..))).count() as u64
+    }
+
+    /// Tells two parcels of one name apart, 255 times in 256 for each `salt`.
+    pub(crate) fn version(&self, salt: u32) -> u8 {
+        let word = u64::from_le_bytes(prefix(&self.hash));
+        (word.wrapping_mul(fastrand::Rng::with_seed(salt.into()).u64(..) | 1) >> 56) as u8
+    }
+}
+
+fn statement(world: &Hash, body: &[u8]) -> Vec<u8> {
+    [b"parcel", &world[..], body].concat()
+}
+
+impl TryFrom<(PeerId, Bytes)> for Parcel {
+    type Error = Malformed;
+    fn try_from((author, bytes): (PeerId, Bytes)) -> Result<Self, Malformed> {
+        Self::parse(author, bytes)
+    }
+}
+
+impl From<Parcel> for (PeerId, Bytes) {
+    fn from(parcel: Parcel) -> Self {
+        (parcel.author, parcel.bytes)
+    }
+}
+
+/// Parcels of one round, in their one canonical order. This is what peers vote on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<Arc<Parcel>>", into = "Vec<Arc<Parcel>>")]
+pub(crate) struct Set {
+    parcels: Vec<Arc<Parcel>>,
+    hash: Hash,
+}
+
+impl Set {
+    /// The digest of the empty set in every round, which costs no bytes to send.
+    pub const EMPTY: Digest = Digest([0; 16]);
+
+    pub fn parcels(&self) -> &[Arc<Parcel>] {
+        &self.parcels
+    }
+
+    pub fn hash(&self) -> &Hash {
+        &self.hash
+    }
+
+    /// What votes call this set. The round's salt is only seconds old, which leaves no time to
+    /// search for two sets with one short digest.
+    pub fn digest(&self, salt: &Hash) -> Digest {
+        if self.parcels.is_empty() {
+            return Self::EMPTY;
+        }
+        Digest(prefix(blake3::keyed_hash(salt, &self.hash).as_bytes()))
+    }
+
+    /// Each parcel's name, and its version under `salt`.
+    pub fn entries(&self, salt: u32) -> Vec<(Name, u8)> {
+        self.parcels.iter().map(|parcel| (parcel.header.name, parcel.version(salt))).collect()
+    }
+
+    /// The parcels with this name: one at most, unless their publisher cheats.
+    pub fn named(&self, name: Name) -> impl Iterator<Item = &Arc<Parcel>> {
+        let start = self.parcels.partition_point(|parcel| parcel.header.name < name);
+        self.parcels[start..].iter().take_while(move |parcel| parcel.header.name == name)
+    }
+}
+
+impl From<Vec<Arc<Parcel>>> for Set {
+    fn from(mut parcels: Vec<Arc<Parcel>>) -> Self {
+        parcels.sort_unstable_by(|a, b| (a.header.name, &a.hash).cmp(&(b.header.name, &b.hash)));
+        parcels.dedup_by(|a, b| a.hash == b.hash);
+        let hashes: Vec<Hash> = parcels.iter().map(|parcel| parcel.hash).collect();
+        Self { hash: blake3::hash(hashes.as_flattened()).into(), parcels }
+    }
+}
+
+impl From<Set> for Vec<Arc<Parcel>> {
+    fn from(set: Set) -> Self {
+        set.parcels
+    }
+}

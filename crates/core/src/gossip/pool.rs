@@ -1,0 +1,376 @@
+//! The parcels that a peer has, or has heard of, for one open round.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+
+use crate::chain::change::Slot;
+use crate::chain::parcel::{MAX_PARCEL_BYTES, Name, Parcel, Set, attempt_of};
+use crate::net::Net;
+use crate::net::link::LinkId;
+use crate::types::{Round, Time};
+
+/// Bounds on one round, far above what an honest world admits. Parcels that a vote turns out to
+/// need may fill twice as much.
+pub(crate) const MAX_PARCELS: usize = 1 << 13;
+/// How many requests one link may owe answers to.
+const MAX_OWED: u16 = 512;
+/// A link's share of failures is an average over about this many requests.
+const REMEMBERED_REQUESTS: f32 = 64.0;
+
+pub(crate) struct Pool {
+    round: Round,
+    entries: HashMap<Name, Entry, FixedState>,
+    /// Second versions of names, which only a cheater makes: the proof, and what a vote needs.
+    rivals: Vec<Arc<Parcel>>,
+    requests: Vec<Request>,
+    /// When each parcel came.
+    arrivals: Vec<Time>,
+    bytes: usize,
+    max_bytes: usize,
+    /// For publishers of many parcels, the most that one of them claims, and the sum of that.
+    claims: HashMap<Slot, u64, FixedState>,
+    claimed: u64,
+    /// Whether a parcel that comes now is too late to be sure that everyone gets it in time.
+    pub closing: bool,
+}
+
+#[derive(Default)]
+struct Entry {
+    parcel: Option<Arc<Parcel>>,
+    /// The first few links known to have it.
+    holders: [LinkId; 4],
+    holder_count: u8,
+    requested: bool,
+    /// A vote may depend on it, so no limit but the last applies.
+    needed: bool,
+    /// It is barred or a suggestion, so this peer holds it only if the vote says so.
+    aside: bool,
+    /// It came before the pool was closing.
+    punctual: bool,
+}
+
+impl Entry {
+    fn holders(&self) -> &[LinkId] {
+        &self.holders[..self.holder_count.into()]
+    }
+
+    fn add_holder(&mut self, link: LinkId) {
+        if !self.holders().contains(&link) {
+            let place = usize::from(self.holder_count).min(self.holders.len() - 1);
+            (self.holders[place], self.holder_count) = (link, place as u8 + 1);
+        }
+    }
+}
+
+struct Request {
+    name: Name,
+    from: LinkId,
+    tries: u8,
+    /// A far link's offer waits a little, in case a near one follows.
+    sent: bool,
+    deadline: Time,
+}
+
+/// What a parcel that just arrived is to this pool, before its signature is checked.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Novelty {
+    Duplicate,
+    New,
+    Needed,
+    NoRoom,
+}
+
+impl Pool {
+    pub fn new(round: Round, max_bytes: usize, seed: u64) -> Self {
+        let entries = HashMap::with_hasher(FixedState::with_seed(seed));
+        Self {
+            round,
+            entries,
+            rivals: vec![],
+            requests: vec![],
+            arrivals: vec![],
+            bytes: 0,
+            max_bytes,
+            claims: HashMap::with_hasher(FixedState::with_seed(seed)),
+            claimed: 0,
+            closing: false,
+        }
+    }
+
+    /// How many parcels it has. This only grows.
+    pub fn count(&self) -> usize {
+        self.arrivals.len()
+    }
+
+    /// When all but the last tenth of its parcels had come, leaving out one more.
+    pub fn mostly_arrived(&self) -> Option<Time> {
+        self.arrivals.iter().nth_back(self.count() / 10 + 1).copied()
+    }
+
+    /// How many parcels it is asking for.
+    pub fn awaited(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Whether it knows of parcels that are still on their way.
+    pub fn is_waiting(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// How much has been published for the round. In a flood that is far more than has come.
+    pub fn claimed_bytes(&self) -> u64 {
+        self.claimed.max(self.bytes as u64)
+    }
+
+    /// The first version of every parcel that is not set aside.
+    pub fn snapshot(&self) -> Set {
+        let kept = self.entries.values().filter(|entry| !entry.aside);
+        kept.filter_map(|entry| entry.parcel.clone()).collect::<Vec<_>>().into()
+    }
+
+    /// The share of the punctual publishers whose parcels a set leaves out, barred ones apart.
+    pub fn slighted_share(&self, set: &Set) -> f64 {
+        let punctual = self.entries.iter().filter(|(_, entry)| entry.punctual && !entry.aside);
+        let publishers = |names: &mut dyn Iterator<Item = &Name>| {
+            BTreeSet::from_iter(names.map(|name| name.slot)).len() as f64
+        };
+        let names = punctual.map(|(name, _)| name);
+        publishers(&mut names.clone().filter(|&&name| set.named(name).next().is_none()))
+            / publishers(&mut names.clone()).max(1.0)
+    }
+
+    /// The parcel with a name and a version under `salt`.
+    fn find(&self, (name, version): (Name, u8), salt: u32) -> Option<&Arc<Parcel>> {
+        self.versions(name).find(|parcel| parcel.version(salt) == version)
+    }
+
+    /// The set of these names and versions, if the pool has them all.
+    pub fn gather(&self, entries: &[(Name, u8)], salt: u32) -> Option<Set> {
+        let parcels = entries.iter().map(|&entry| self.find(entry, salt).cloned());
+        parcels.collect::<Option<Vec<_>>>().map(Set::from)
+    }
+
+    /// The names of those that it lacks.
+    pub fn lacking(&self, entries: &[(Name, u8)], salt: u32) -> impl Iterator<Item = Name> {
+        entries
+            .iter()
+            .filter(move |&&entry| self.find(entry, salt).is_none())
+            .map(|&(name, _)| name)
+    }
+
+    /// Leaves parcels out of snapshots, going by name and size, and stops asking for such.
+    pub fn set_aside(&mut self, net: &mut Net, barred: impl Fn(Name, usize) -> bool) {
+        let mut unwanted = Vec::new();
+        for (&name, entry) in &mut self.entries {
+            match &entry.parcel {
+                Some(parcel) => entry.aside |= barred(name, parcel.bytes.len()),
+                None if !entry.needed && name.index > 0 && barred(name, MAX_PARCEL_BYTES / 2) => {
+                    unwanted.push(name)
+                }
+                None => {}
+            }
+        }
+        unwanted.sort_unstable();
+        for name in unwanted {
+            self.answered(net, name, None);
+        }
+    }
+
+    /// Leaves one parcel out of snapshots.
+    pub fn set_aside_one(&mut self, name: Name) {
+        self.entries.entry(name).and_modify(|entry| entry.aside = true);
+    }
+
+    /// The same for all that it has of one publisher's.
+    pub fn set_aside_all_of(&mut self, slot: Slot) {
+        for (_, entry) in self.entries.iter_mut().filter(|(name, _)| name.slot == slot) {
+            entry.aside = true;
+        }
+    }
+
+    /// Ends the request for a parcel, if there is one, because `from` has sent it.
+    pub fn answered(&mut self, net: &mut Net, name: Name, from: Option<LinkId>) {
+        if self.entries.get_mut(&name).is_some_and(|entry| std::mem::take(&mut entry.requested)) {
+            let place = self.requests.iter().position(|request| request.name == name);
+            let request = self.requests.swap_remove(place.expect("it was requested"));
+            settle(net, request.from, (from == Some(request.from)).then_some(false));
+        }
+    }
+
+    /// Every parcel, in no particular order.
+    pub fn parcels(&self) -> impl Iterator<Item = &Arc<Parcel>> {
+        self.entries.values().filter_map(|entry| entry.parcel.as_ref()).chain(&self.rivals)
+    }
+
+    pub fn versions(&self, name: Name) -> impl Iterator<Item = &Arc<Parcel>> {
+        let first = self.entries.get(&name).and_then(|entry| entry.parcel.as_ref());
+        first.into_iter().chain(self.rivals.iter().filter(move |rival| rival.header.name == name))
+    }
+
+    /// The links that need not be told of a parcel.
+    pub fn holders(&self, name: Name) -> &[LinkId] {
+        self.entries.get(&name).map_or(&[], Entry::holders)
+    }
+
+    pub fn examine(&mut self, name: Name, bytes: &[u8], from: LinkId) -> Novelty {
+        let (known, needed) = self.entries.get_mut(&name).map_or((false, false), |entry| {
+            entry.add_holder(from);
+            (entry.parcel.is_some(), entry.needed)
+        });
+        let share = if needed { 2 } else { 1 };
+        if known && self.versions(name).any(|parcel| parcel.bytes == bytes) {
+            Novelty::Duplicate
+        } else if self.count() >= share * MAX_PARCELS || self.bytes >= share * self.max_bytes {
+            Novelty::NoRoom
+        } else if needed {
+            Novelty::Needed
+        } else {
+            Novelty::New
+        }
+    }
+
+    /// Adds a parcel that the pool does not have. Returns whether it is the first of its name.
+    pub fn insert(&mut self, net: &mut Net, parcel: Arc<Parcel>, from: Option<LinkId>) -> bool {
+        let name = parcel.header.name;
+        self.arrivals.push(net.now);
+        self.bytes += parcel.bytes.len();
+        if name.index > 0 {
+            let claim = self.claims.entry(name.slot).or_default();
+            let more = name.claim(parcel.bytes.len()).saturating_sub(*claim);
+            (*claim, self.claimed) = (*claim + more, self.claimed + more);
+        }
+        let entry = self.entries.entry(name).or_default();
+        if let Some(link) = from {
+            entry.add_holder(link);
+        }
+        entry.needed = false;
+        let first = entry.parcel.is_none();
+        if first {
+            entry.parcel = Some(parcel);
+            (entry.aside, entry.punctual) = (attempt_of(name).is_some(), !self.closing);
+        } else {
+            self.rivals.push(parcel);
+        }
+        self.answered(net, name, from);
+        first
+    }
+
+    /// Notes that a link has a parcel, and asks for it if it is new and `wanted` agrees.
+    pub fn offered(
+        &mut self,
+        net: &mut Net,
+        name: Name,
+        from: LinkId,
+        wanted: impl FnOnce() -> bool,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&name) {
+            entry.add_holder(from);
+            // A second request pays if its answer would come well before the first one's.
+            if entry.requested
+                && let Some(request) = self.requests.iter_mut().find(|request| request.name == name)
+                && (net.now + net[from].distance() + net.round * 4 / 5 < request.deadline
+                    || (!request.sent && delay(net, from).is_zero()))
+            {
+                settle(net, request.from, None);
+                *request = ask(net, self.round, name, from, 0);
+            }
+        } else if net[from].owed < MAX_OWED && self.entries.len() < 2 * MAX_PARCELS && wanted() {
+            let wait = delay(net, from);
+            if wait.is_zero() {
+                self.request(net, name, &[from]);
+                return;
+            }
+            let entry = self.entries.entry(name).or_default();
+            entry.add_holder(from);
+            entry.requested = true;
+            net[from].owed += 1;
+            self.requests.push(Request {
+                name,
+                from,
+                tries: 0,
+                sent: false,
+                deadline: net.now + wait,
+            });
+        }
+    }
+
+    /// Asks for a version of a parcel that a vote needs and that `holders` should have.
+    pub fn need(&mut self, net: &mut Net, name: Name, holders: &[LinkId]) {
+        if self.entries.len() < 4 * MAX_PARCELS {
+            self.request(net, name, holders).needed = true;
+        }
+    }
+
+    fn request(&mut self, net: &mut Net, name: Name, holders: &[LinkId]) -> &mut Entry {
+        let entry = self.entries.entry(name).or_default();
+        if entry.parcel.is_some() {
+            entry.holder_count = 0; // They have the other version.
+        }
+        for &link in holders {
+            entry.add_holder(link);
+        }
+        if !std::mem::replace(&mut entry.requested, true) {
+            self.requests.push(ask(net, self.round, name, holders[0], 0));
+        }
+        entry
+    }
+
+    /// Asks again, elsewhere if possible, for what did not come in time.
+    pub fn chase(&mut self, net: &mut Net) {
+        self.requests.retain_mut(|request| {
+            if net.now < request.deadline {
+                return true;
+            }
+            settle(net, request.from, request.sent.then_some(true));
+            let entry = self.entries.get_mut(&request.name).expect("it was requested");
+            let tries = request.tries + u8::from(request.sent);
+            let rotation =
+                entry.holders().iter().cycle().skip(tries.into()).take(entry.holders().len());
+            let next = rotation.copied().find(|&id| net.get(id).is_some_and(|link| link.alive));
+            if let Some(next) = next.filter(|_| tries <= entry.holder_count) {
+                *request = ask(net, self.round, request.name, next, tries);
+                return true;
+            }
+            (entry.requested, entry.needed) = (false, false);
+            if entry.parcel.is_none() {
+                self.entries.remove(&request.name);
+            }
+            false
+        });
+    }
+
+    /// Ends every request, because the round is over.
+    pub fn abandon(&mut self, net: &mut Net) {
+        for request in self.requests.drain(..) {
+            settle(net, request.from, None);
+        }
+    }
+}
+
+/// How long to wait for a nearer offer than this link's.
+fn delay(net: &Net, from: LinkId) -> Duration {
+    net[from].distance().saturating_sub(net.nearby + net.round / 2) / 2
+}
+
+fn ask(net: &mut Net, round: Round, name: Name, from: LinkId, tries: u8) -> Request {
+    let slack = net.round / 3 + net.backlog();
+    let link = &mut net[from];
+    link.owed += 1;
+    link.wants.push((round, name));
+    link.urgent = true;
+    let wait = link.distance() * 9 / 8 + slack;
+    Request { name, from, tries, sent: true, deadline: net.now + wait }
+}
+
+/// Closes a request, and notes whether the link failed to answer it if that is known.
+fn settle(net: &mut Net, from: LinkId, failed: Option<bool>) {
+    if let Some(link) = net.get_mut(from) {
+        link.owed = link.owed.saturating_sub(1);
+        if let Some(failed) = failed {
+            link.failure_share += (f32::from(failed) - link.failure_share) / REMEMBERED_REQUESTS;
+        }
+    }
+}

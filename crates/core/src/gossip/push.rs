@@ -1,0 +1,306 @@
+//! Getting each parcel to every peer, in about one copy each.
+//!
+//! EpTO throws balls at random bins until all are almost surely full, and most balls land in a full
+//! bin. Here a parcel is pushed only while most bins are empty. From then on a peer announces the
+//! names of its new parcels to a few *listeners*, each of which chose it as one of its nearest
+//! *sources*, and parcels go on request. [`super::repair`] fetches whatever that misses.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::chain::ledger::USAGE_ROUNDS;
+use crate::chain::parcel::Parcel;
+use crate::net::Net;
+use crate::net::link::{Link, LinkId};
+use crate::net::uplink::{PACKET_OVERHEAD_BYTES, unpack_rate};
+use crate::params;
+use crate::params::WINDOW;
+use crate::types::stats::quantile;
+use crate::types::{Round, Time};
+use crate::vote::JURY;
+use crate::wire::Frame;
+
+/// Backlogs of the uplink at which a peer stops pushing, and stops answering requests. A home
+/// modem queues about 100 ms.
+const RELAY_BACKLOG: Duration = Duration::from_millis(40);
+pub(crate) const ANSWER_BACKLOG: Duration = Duration::from_millis(70);
+/// A link that asks for unusually much is answered only up to this one.
+pub(crate) const SPARE_BACKLOG: Duration = Duration::from_millis(15);
+/// The most that a quiet world prepares for: 2,000 small events a second.
+const PLANNED_BYTES_PER_S: f64 = 300e3;
+/// The most that a peer pushes for one publisher next to it, as a share of the stream.
+const FIRST_HAND_SHARE: f64 = 0.5;
+/// How long a link that fails most requests is used only for want of others.
+const DOUBT_ROUNDS: u16 = 300;
+/// How many links a peer tells of a publisher's two versions. All but one peer in 3,000 hear of it.
+const PROOF_COPIES: usize = 8;
+/// A publisher with little uplink still sends this many copies, in case some are lost.
+const LEAST_COPIES: usize = 3;
+/// In comparing links, an answer and a large object count as this much of a link's uplink.
+const ANSWER_BYTES: f64 = 4e3;
+const BULK_BYTES: f64 = 500e3;
+
+/// A parcel in flight.
+#[derive(Clone, Copy)]
+pub(crate) struct Ball<'a> {
+    pub parcel: &'a Parcel,
+    /// How many more copies are to be pushed, by this peer and by those that it pushes to.
+    pub reach: usize,
+    /// The size of the world in the parcel's round.
+    pub voters: usize,
+}
+
+/// An amount of what the world publishes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stream {
+    pub all: f64,
+    /// The part that is in each publisher's first parcel of a round.
+    pub firsts: f64,
+}
+
+impl Stream {
+    fn add(&mut self, parcel: &Parcel) {
+        let bytes = parcel.bytes.len() as f64;
+        self.all += bytes;
+        self.firsts += if parcel.header.name.index == 0 { bytes } else { 0.0 };
+    }
+}
+
+pub(crate) struct Spread {
+    /// Live links that can relay, nearest first.
+    relays: Vec<LinkId>,
+    listeners: Vec<LinkId>,
+    max_listeners: usize,
+    /// This peer's own parcels that wait for its uplink.
+    own: VecDeque<Arc<Parcel>>,
+    /// When those sent before will have left it. Nothing else can hold them up.
+    own_sent_at: Time,
+    /// The bytes of new parcels since `measured`, and their smoothed rate before it.
+    new_bytes: Stream,
+    measured: Time,
+    bytes_per_s: Stream,
+    /// The rate that roles are chosen for. It is never far below what most uplinks could carry, so
+    /// that a burst does not find weak peers in strong roles.
+    planned_bytes_per_s: f64,
+}
+
+/// What asking a link for something costs in time, allowing for the requests that it fails.
+pub(crate) fn cost(link: &Link) -> Duration {
+    let slow = Duration::from_secs_f64(ANSWER_BYTES / unpack_rate(link.pulse.uplink).max(1.0));
+    let doubt = Duration::from_secs(link.doubt.into());
+    link.distance().mul_f32(1.0 + 4.0 * link.failure_share) + slow + doubt
+}
+
+/// The same for a large object, which a link serves from a part of its uplink.
+pub(crate) fn bulk_cost(link: &Link) -> Duration {
+    cost(link) + Duration::from_secs_f64(BULK_BYTES / unpack_rate(link.pulse.uplink).max(1.0))
+}
+
+/// How long the fewest copies of a peer's own bytes take, with room left for its other traffic.
+fn own_time(net: &Net, bytes: usize) -> Duration {
+    net.uplink.time_to_send(bytes * least_copies(net) * (LEAST_COPIES + 2) / LEAST_COPIES)
+}
+
+/// A peer with fewer links sends fewer copies, and one that is alone sends none.
+pub(crate) fn least_copies(net: &Net) -> usize {
+    net.links().take(LEAST_COPIES).count()
+}
+
+impl Spread {
+    pub fn new(now: Time) -> Self {
+        Self {
+            relays: Vec::new(),
+            listeners: Vec::new(),
+            max_listeners: 0,
+            own: VecDeque::new(),
+            own_sent_at: now,
+            new_bytes: Stream::default(),
+            measured: now,
+            bytes_per_s: Stream::default(),
+            planned_bytes_per_s: 0.0,
+        }
+    }
+
+    /// The rate at which the whole world publishes, as seen from here.
+    pub fn bytes_per_s(&self) -> Stream {
+        self.bytes_per_s
+    }
+
+    pub fn relays(&self) -> &[LinkId] {
+        &self.relays
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.listeners.len() >= self.max_listeners
+    }
+
+    /// How long the uplink needs for this peer's own parcels, and for `more` bytes of them.
+    pub fn time_to_publish(&self, net: &Net, more: usize) -> Duration {
+        let bytes = self.own.iter().map(|parcel| parcel.bytes.len()).sum::<usize>() + more;
+        let wide = net.uplink.time_to_send(more.min(1000) * self.relays.len()) < RELAY_BACKLOG / 2;
+        let detour = self
+            .relays
+            .get(LEAST_COPIES - 1)
+            .filter(|_| !wide)
+            .map_or(Duration::ZERO, |&id| net[id].distance() / 2 + net.backlog());
+        self.own_sent_at.since(net.now) + own_time(net, bytes) + detour
+    }
+
+    pub fn publish(&mut self, parcel: Arc<Parcel>) {
+        self.own.push_back(parcel);
+    }
+
+    /// Sends as many of this peer's own parcels as its uplink has room for.
+    pub fn send_own(&mut self, net: &mut Net, voters: usize) {
+        while self.own_sent_at.since(net.now) < RELAY_BACKLOG
+            && let Some(parcel) = self.own.pop_front()
+        {
+            self.own_sent_at = self.own_sent_at.max(net.now) + own_time(net, parcel.bytes.len());
+            self.throw(net, &parcel, voters);
+        }
+    }
+
+    /// Starts a parcel of this peer's own on its way.
+    pub fn throw(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
+        self.new_bytes.add(parcel);
+        self.push(net, Ball { parcel, reach: params::balls(voters), voters }, usize::MAX, &[]);
+        // Those pushed to hear of it too, since nobody else may be there to repair a loss.
+        self.announce(net, parcel, &[]);
+    }
+
+    /// Passes on a parcel that is new here. `holders` are known to have it. If it came straight
+    /// from its publisher, `first_hand` is that publisher's usage.
+    pub fn relay(
+        &mut self,
+        net: &mut Net,
+        mut ball: Ball,
+        first_hand: Option<u64>,
+        holders: &[LinkId],
+    ) {
+        self.new_bytes.add(ball.parcel);
+        if ball.reach == 0 || (ball.reach <= params::LAST_REACH && net.backlog() >= RELAY_BACKLOG) {
+            return self.announce(net, ball.parcel, holders);
+        }
+        ball.reach = ball.reach.min(params::balls(ball.voters) / 2);
+        // The links of a busy publisher get all that it sends, so they pass the work on.
+        let share = self.planned_bytes_per_s
+            * (net.round * USAGE_ROUNDS as u32).as_secs_f64()
+            * FIRST_HAND_SHARE;
+        let widest = first_hand.map_or(usize::MAX, |usage| (share / usage as f64) as usize);
+        let mut have = self.push(net, ball, widest.max(2 * LEAST_COPIES), holders);
+        have.extend(holders);
+        self.announce(net, ball.parcel, &have);
+    }
+
+    /// Throws a ball at up to `widest` relays, and shares the rest of its reach among them.
+    fn push(&mut self, net: &mut Net, ball: Ball, widest: usize, skip: &[LinkId]) -> Vec<LinkId> {
+        let room =
+            RELAY_BACKLOG.saturating_sub(net.backlog()).as_secs_f64() * net.uplink.bytes_per_s();
+        let room = ((room / 2.0) as usize / (ball.parcel.bytes.len() + PACKET_OVERHEAD_BYTES))
+            .max(LEAST_COPIES);
+        let others = self.relays.iter().copied().filter(|id| !skip.contains(id));
+        let others: Vec<LinkId> = others.collect();
+        let fanout = ball.reach.min(room).min(widest).min(others.len());
+        // Announcements stay mostly within a region, so the pushes must reach every region. The
+        // nearest relays will do for the last throw, or if each will throw to all of its links.
+        let is_last = ball.reach <= params::LAST_REACH;
+        let scatter = !is_last && (widest < ball.reach.min(room) || ball.reach < fanout * JURY);
+        let (span, start) = if scatter {
+            (others.len(), net.rng.usize(..others.len().max(1)))
+        } else {
+            (fanout, 0)
+        };
+        let targets: Vec<LinkId> =
+            (0..fanout).map(|place| others[(place * span + start) / fanout]).collect();
+        let onward = ball.reach - targets.len();
+        for (place, &id) in targets.iter().enumerate() {
+            let share = onward / targets.len() + usize::from(place < onward % targets.len());
+            net.post(id, &Frame::Ball(share as u32, &ball.parcel.bytes));
+            net[id].urgent = true;
+        }
+        targets
+    }
+
+    /// Shows some links two versions of one parcel, so that they bar its author and do the same.
+    pub fn expose<'a>(net: &mut Net, versions: impl Iterator<Item = &'a Arc<Parcel>>) {
+        let alive: Vec<_> = net.links().filter(|(_, link)| link.alive).map(|(id, _)| id).collect();
+        let targets = net.rng.choose_multiple(alive, PROOF_COPIES);
+        for parcel in versions.take(if net.backlog() < ANSWER_BACKLOG { 2 } else { 0 }) {
+            for &id in &targets {
+                net.post(id, &Frame::Ball(0, &parcel.bytes));
+                net[id].urgent = true;
+            }
+        }
+    }
+
+    fn announce(&self, net: &mut Net, parcel: &Parcel, skip: &[LinkId]) {
+        for &id in self.listeners.iter().filter(|id| !skip.contains(id)) {
+            net[id].haves.push((parcel.header.round, parcel.header.name));
+        }
+    }
+
+    /// Chooses relays, sources and listeners afresh. Call this once a round, after closing links.
+    pub fn review(&mut self, net: &mut Net, head: Round) {
+        let span = net.now.since(std::mem::replace(&mut self.measured, net.now)).max(net.round / 2);
+        let (new, rates) = (std::mem::take(&mut self.new_bytes), &mut self.bytes_per_s);
+        for (rate, bytes) in [(&mut rates.all, new.all), (&mut rates.firsts, new.firsts)] {
+            *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
+        }
+
+        let level = |link: &Link| link.alive && link.pulse.head + WINDOW / 2 > head;
+        let mut near: Vec<_> = net
+            .links()
+            .filter(|(_, link)| level(link))
+            .map(|(id, link)| (cost(link), id))
+            .collect();
+        near.sort_unstable();
+        // Anyone can become a guest, so pushes go only to links of this peer's own choosing.
+        let chosen = near.iter().map(|&(_, id)| id).filter(|&id| net[id].is_needed(net.now, head));
+        let uplink = |id| unpack_rate(net[id].pulse.uplink);
+        let usual = quantile(chosen.clone().map(uplink), 0.5).unwrap_or(0.0);
+        self.planned_bytes_per_s =
+            self.bytes_per_s.all.max((usual / 16.0).min(PLANNED_BYTES_PER_S));
+        let enough = (params::RELAY_STREAMS * self.planned_bytes_per_s).min(usual / 2.0);
+        self.relays = chosen.filter(|&id| uplink(id) >= enough).collect();
+
+        self.choose_sources(net, near);
+        self.admit_listeners(net);
+    }
+
+    fn choose_sources(&self, net: &mut Net, mut near: Vec<(Duration, LinkId)>) {
+        near.retain(|&(_, id)| net[id].pulse.flags.announcing || !net[id].pulse.flags.full);
+        // A change of source loses announcements, so a new one must be clearly better.
+        near.sort_by_key(|&(cost, id)| if net[id].source { cost * 3 / 4 } else { cost });
+        // One source is far away, so that a parcel finds a region that every push missed.
+        let far = &near[(near.len() / 2).max(params::SOURCES).min(near.len())..];
+        let far = far.iter().find(|&&(_, id)| net[id].source).or(net.rng.choice(far));
+        for link in net.links_mut() {
+            link.source = false;
+            link.failure_share *= 0.99;
+            link.doubt =
+                if link.failure_share > 0.5 { DOUBT_ROUNDS } else { link.doubt.saturating_sub(1) };
+        }
+        for &(_, id) in near.iter().take(params::SOURCES).chain(far) {
+            net[id].source = true;
+        }
+        net.nearby =
+            near.get(params::SOURCES / 2).map_or(Duration::ZERO, |&(_, id)| net[id].distance());
+    }
+
+    fn admit_listeners(&mut self, net: &mut Net) {
+        self.max_listeners =
+            params::listeners(net.uplink.bytes_per_s() / self.planned_bytes_per_s.max(1.0));
+        let asking = net.links().filter(|(_, link)| link.alive && link.pulse.flags.listening);
+        let mut asking: Vec<_> =
+            asking.map(|(id, link)| (!link.listener, link.distance(), id)).collect();
+        asking.sort_unstable();
+        self.listeners = asking.iter().take(self.max_listeners).map(|&(.., id)| id).collect();
+        for link in net.links_mut() {
+            link.listener = false;
+        }
+        for &id in &self.listeners {
+            net[id].listener = true;
+        }
+    }
+}

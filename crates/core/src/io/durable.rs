@@ -1,0 +1,81 @@
+//! What a peer must not forget, and what waits until it cannot.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::chain::ledger::Ledger;
+use crate::io::output::Output;
+use crate::net::Net;
+use crate::store::record::{Note, Record};
+use crate::types::{LogIndex, Position, Round};
+
+/// A peer stops applying rounds while this many records wait for a slow disk.
+const MAX_UNSYNCED: u64 = 1024;
+
+/// Something that may happen only once the records before it are synced.
+pub(crate) enum Sequel {
+    Output(Output),
+    /// The peer may act on this.
+    Noted(Arc<Note>),
+}
+
+#[derive(Default)]
+pub(crate) struct Log {
+    appended: LogIndex,
+    synced: LogIndex,
+    waiting: VecDeque<(LogIndex, Sequel)>,
+    /// The round and position that the game has been given.
+    delivered: (Round, Position),
+}
+
+impl Log {
+    /// A log that already reaches to the head of `ledger`.
+    pub fn resume(&mut self, ledger: &Ledger) {
+        self.delivered = (ledger.head, ledger.position);
+    }
+
+    pub fn delivered(&self) -> (Round, Position) {
+        self.delivered
+    }
+
+    /// Appends a record, and arranges what follows from it.
+    pub fn append(&mut self, net: &mut Net, record: Record) {
+        self.appended = self.appended + 1;
+        let sequel = match &record {
+            Record::Checkpoint(_) => None,
+            Record::Note(note) => Some(Sequel::Noted(note.clone())),
+            Record::Block(block) => Some(Sequel::Output(Output::Deliver(block.clone()))),
+            Record::Gap(gap) => Some(Sequel::Output(Output::Gap(*gap))),
+        };
+        self.waiting.extend(sequel.map(|sequel| (self.appended, sequel)));
+        net.outputs.push_back(Output::Append(record));
+    }
+
+    /// Puts out `output` once all that has been appended is synced.
+    pub fn then(&mut self, net: &mut Net, output: Output) {
+        if self.is_synced() {
+            net.outputs.push_back(output);
+        } else {
+            self.waiting.push_back((self.appended, Sequel::Output(output)));
+        }
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.synced == self.appended
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.appended.since(self.synced) >= MAX_UNSYNCED
+    }
+
+    /// Takes the news of a sync. Call it until it returns nothing.
+    pub fn release(&mut self, through: LogIndex) -> Option<Sequel> {
+        assert!(through <= self.appended, "a driver syncs only what was appended");
+        self.synced = self.synced.max(through);
+        let (_, sequel) = self.waiting.pop_front_if(|(index, _)| *index <= through)?;
+        if let Sequel::Output(Output::Deliver(block)) = &sequel {
+            self.delivered = (block.round(), block.after() + block.events().len() as u64);
+        }
+        Some(sequel)
+    }
+}

@@ -1,0 +1,64 @@
+//! What a peer asks of its driver.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::chain::block::Block;
+use crate::store::record::Record;
+use crate::types::{
+    Contact, Gap, Offer, PeerId, Position, Receipt, Refused, Round, Snapshot, Ticket,
+};
+
+/// One request from a peer to its driver.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send a datagram, unreliably. The core paces itself and does all retries.
+    Send {
+        /// The receiver. Any open connection to it will do, whichever side dialled.
+        to: PeerId,
+        /// Where to dial if no connection is open.
+        route: Option<Contact>,
+        /// At most [`MAX_DATAGRAM_BYTES`](crate::MAX_DATAGRAM_BYTES).
+        datagram: Bytes,
+    },
+    /// Write this to the log in order, sync as soon as possible, then call `handle_synced`.
+    Append(Record),
+    /// Read synced records from the log, then call `handle_read` with this ticket.
+    Read(Ticket, Read),
+    /// Hand these events to the game. The block is already durable, and may be empty.
+    Deliver(Arc<Block>),
+    /// Report this gap to the game. It is already durable, and in stream order with `Deliver`.
+    Gap(Gap),
+    /// The broadcast with this ticket was accepted.
+    Accepted(Ticket, Receipt),
+    /// The broadcast with this ticket found no room after all, and will never be delivered.
+    Refused(Ticket, Refused),
+    /// The peer can no longer find out whether the broadcast with this ticket is delivered.
+    Unknown(Ticket),
+    /// Read these bytes of an offered snapshot, then call `handle_snapshot_read` with this ticket.
+    ReadSnapshot(Ticket, Offer, Range<usize>),
+    /// The answer to `fetch_snapshot`: one that other peers agree on, if there is any now.
+    Snapshot(Option<Snapshot>),
+    /// The peer has left the world, and may be dropped.
+    Left,
+}
+
+/// Which records a peer wants back from its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Read {
+    /// The blocks of rounds `from..from + count`: fewer at the log's end, and none unless `from`
+    /// is retained.
+    Blocks {
+        /// The first round.
+        from: Round,
+        /// How many rounds.
+        count: u32,
+    },
+    /// The newest retained checkpoint at or before a position, else the oldest retained one.
+    Checkpoint {
+        /// The position.
+        at_most: Position,
+    },
+}

@@ -1,0 +1,205 @@
+//! Logical time, which all peers keep within a few milliseconds of each other.
+//!
+//! It runs with the local timer and steers toward the median of the jurors' clocks, so a minority
+//! cannot move it. It never follows an event's timestamp and never reads the wall clock. It stops a
+//! window past the last sealed round, which bounds memory while the world is holding.
+//!
+//! A wrong clock costs time and never order: its peer's parcels miss their round and go again.
+
+use std::time::Duration;
+
+use crate::params::WINDOW;
+use crate::types::stats::quantile;
+use crate::types::{Round, Time};
+
+/// How often the timer's pace is reviewed, and on how many readings at most.
+const PACE_REVIEW: Duration = Duration::from_millis(500);
+const MAX_PACES: usize = 256;
+/// Jitter alone can make two paces differ by this share, so they count as the same.
+const PACE_NOISE: f64 = 0.05;
+/// A timer that is off by a smaller share than this is left to the steering of the clock.
+const LEAST_PACE_ERROR: f64 = 0.08;
+/// No timer is corrected by more than this factor, either way.
+const MAX_RATE: f64 = 8.0;
+
+pub(crate) struct Clock {
+    round_us: i64,
+    /// Logical time less the timer, in microseconds.
+    offset: i64,
+    /// The jurors' median offset, while enough of them are heard.
+    target: Option<i64>,
+    /// When it was last found well behind them.
+    lagged: Option<Time>,
+}
+
+impl Clock {
+    /// A clock that is at the start of `round`.
+    pub fn new(now: Time, length: Duration, round: Round) -> Self {
+        let round_us = length.as_micros() as i64;
+        let mut clock = Self { round_us, offset: 0, target: None, lagged: None };
+        clock.offset = clock.start_of(round) - now.0 as i64;
+        clock
+    }
+
+    fn start_of(&self, round: Round) -> i64 {
+        (round.0 as i64).saturating_mul(self.round_us).min(i64::MAX / 4)
+    }
+
+    fn logical(&self, now: Time) -> i64 {
+        now.0 as i64 + self.offset
+    }
+
+    /// The round under way, and how far through it in 256ths.
+    pub fn read(&self, now: Time) -> (Round, u8) {
+        let logical = self.logical(now).max(0);
+        (
+            Round((logical / self.round_us) as u64),
+            (logical % self.round_us * 256 / self.round_us) as u8,
+        )
+    }
+
+    /// When `round` ends or ended.
+    pub fn end_of(&self, round: Round) -> Time {
+        Time((self.start_of(round + 1) - self.offset).max(0) as u64)
+    }
+
+    /// The round that the jurors are in, however far behind this peer is.
+    pub fn round_elsewhere(&self, now: Time) -> Option<Round> {
+        self.target.map(|offset| Round(((now.0 as i64 + offset) / self.round_us).max(0) as u64))
+    }
+
+    /// How far this clock is ahead of the jurors'.
+    pub fn error_us(&self) -> i64 {
+        self.target.map_or(0, |target| self.offset - target)
+    }
+
+    /// How far behind it may be. A slow timer keeps it lagging between corrections, and spoils the
+    /// measured delays as well, until [`Timer`] has put that right.
+    pub fn doubt(&self, now: Time) -> Duration {
+        let round = Duration::from_micros(self.round_us as u64);
+        if self.lagged.is_some_and(|then| now.since(then) < round * 8) {
+            round * 2
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// The clock as a pulse carries it.
+    pub fn pack(&self, now: Time, head: Round) -> u16 {
+        ((self.logical(now) - self.start_of(head)) * 256 / self.round_us).clamp(0, 0xffff) as u16
+    }
+
+    /// The offset of a clock that read `packed` about `delay` ago.
+    pub fn offset_of(&self, now: Time, head: Round, packed: u16, delay: Duration) -> i64 {
+        let then = self.start_of(head) + (2 * i64::from(packed) + 1) * self.round_us / 512;
+        then + delay.as_micros() as i64 - now.0 as i64
+    }
+
+    /// Takes in the jurors' offsets. Small errors are left alone: chasing them would turn any bias
+    /// in the measured delays into a drift of the whole world.
+    pub fn steer(&mut self, now: Time, offsets: impl Iterator<Item = i64>) {
+        self.target = quantile(offsets, 0.5);
+        let error = self.error_us();
+        if error < -self.round_us / 3 {
+            self.lagged = Some(now);
+        }
+        if error.abs() > self.round_us / 32 {
+            self.offset -= error / 4;
+        }
+    }
+
+    /// Corrects a large error at once, and keeps the clock within the open rounds. Call this before
+    /// reading the clock.
+    pub fn settle(&mut self, now: Time, head: Round) {
+        if self.error_us().abs() > self.round_us / 2 {
+            self.offset -= self.error_us();
+        }
+        let (first, last) = (self.start_of(head + 1), self.start_of(head + WINDOW + 1));
+        self.offset = self.logical(now).clamp(first, last) - now.0 as i64;
+    }
+
+    #[cfg(feature = "lab")]
+    pub fn jump(&mut self, now: Time, jump: ClockJump) {
+        use ClockJump::{Ahead, Behind, NearMax, Zero};
+        self.offset = match jump {
+            Ahead(span) => self.offset + span.as_micros() as i64,
+            Behind(span) => self.offset - span.as_micros() as i64,
+            Zero => -(now.0 as i64),
+            NearMax => i64::MAX / 2,
+        };
+    }
+}
+
+/// The driver's timer, corrected if it runs at a different pace from most jurors'. Everything else
+/// in the core sees only the corrected time.
+pub(crate) struct Timer {
+    /// A raw time and its corrected one.
+    anchor: (Time, Time),
+    rate: f64,
+    paces: Vec<f64>,
+    reviewed: Time,
+    last_median: f64,
+}
+
+impl Timer {
+    pub fn new(now: Time) -> Self {
+        Self { anchor: (now, now), rate: 1.0, paces: Vec::new(), reviewed: now, last_median: 1.0 }
+    }
+
+    pub fn corrected(&self, raw: Time) -> Time {
+        Time(self.anchor.1.0 + (raw.0.saturating_sub(self.anchor.0.0) as f64 * self.rate) as u64)
+    }
+
+    /// A raw time whose corrected one is no earlier than `corrected`.
+    pub fn raw(&self, corrected: Time) -> Time {
+        let span = corrected.0.saturating_sub(self.anchor.1.0) as f64 / self.rate;
+        Time(self.anchor.0.0 + span.ceil() as u64 + u64::from(self.rate != 1.0))
+    }
+
+    /// A juror's timer ran this fast against the corrected time.
+    pub fn note_pace(&mut self, pace: f64) {
+        if self.paces.len() < MAX_PACES {
+            self.paces.push(pace);
+        }
+    }
+
+    /// Corrects the rate if two reviews running found it off by the same factor, which a pause or
+    /// a change of route does not imitate. Returns whether it did.
+    pub fn review(&mut self, now: Time, jurors: usize) -> bool {
+        if now.since(self.reviewed) < PACE_REVIEW || 2 * self.paces.len() < jurors {
+            return false;
+        }
+        self.reviewed = now;
+        let paces = std::mem::take(&mut self.paces);
+        // Our own pace counts twice, so that a tie leaves it alone.
+        let median = quantile(paces.into_iter().chain([1.0, 1.0]), 0.5).unwrap_or(1.0);
+        let before = std::mem::replace(&mut self.last_median, median);
+        let steady = (median / before - 1.0).abs() < PACE_NOISE;
+        // What is left of a mistaken correction may be too small to be corrected in its turn.
+        let is_true = self.rate != 1.0 && (self.rate * median - 1.0).abs() < PACE_NOISE / 2.0;
+        if !steady || ((median - 1.0).abs() < LEAST_PACE_ERROR && !is_true) {
+            return false;
+        }
+        self.anchor = (self.raw(now), now);
+        self.rate = (self.rate * median).clamp(1.0 / MAX_RATE, MAX_RATE);
+        if (self.rate - 1.0).abs() < PACE_NOISE {
+            self.rate = 1.0;
+        }
+        self.last_median = 1.0;
+        true
+    }
+}
+
+/// A fault that the lab injects into a peer's logical clock.
+#[cfg(feature = "lab")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockJump {
+    /// Forward by this much.
+    Ahead(std::time::Duration),
+    /// Back by this much.
+    Behind(std::time::Duration),
+    /// To the very beginning.
+    Zero,
+    /// Almost to the largest timestamp.
+    NearMax,
+}

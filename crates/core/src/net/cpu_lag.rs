@@ -1,0 +1,61 @@
+//! How long a peer is kept waiting for the processor, and what it gives up then.
+//!
+//! A peer that gets its turns late is slow in ways that round trips do not show. Were it to go on
+//! as usual, its rounds would be contested and its events stamped again, which costs more time
+//! still. So it signs and pulses less often, distrusts its own measurements, and admits fewer
+//! events if the world falls behind all the same. None of this happens on a machine with time to
+//! spare. The constants are from the trials in `journal/47-starvation.md`.
+
+use std::time::Duration;
+
+use crate::params::WINDOW;
+
+/// An idle machine's timers and a driver's rests make a tick up to this late.
+const PUNCTUAL: Duration = Duration::from_millis(10);
+/// The wait is an average over about this long, and the pressure over twice that.
+const MEMORY: Duration = Duration::from_secs(1);
+/// A tick counts as no later than this beyond four usual waits, so that one pause is no famine.
+const SURPRISE: Duration = Duration::from_millis(100);
+/// A shorter wait is lost in a network's jitter.
+const NOTICEABLE: Duration = Duration::from_millis(5);
+/// The pressure rises from none with this many rounds unsealed to full with the whole window.
+const EASY_ROUNDS: u64 = 14;
+
+#[derive(Default)]
+pub(crate) struct Strain {
+    wait: Duration,
+    pressure: f64,
+}
+
+impl Strain {
+    /// Takes a tick that came `late`, and `apart` from the one before, with rounds `unsealed`.
+    pub fn note(&mut self, late: Duration, apart: Duration, unsealed: u64) {
+        let late = late.saturating_sub(PUNCTUAL).min(4 * self.wait + SURPRISE);
+        if late.is_zero() && self.wait.is_zero() && self.pressure == 0.0 {
+            return;
+        }
+        let weight = apart.div_duration_f64(MEMORY).min(0.25);
+        let wait_us = self.wait.as_micros() as f64 * (1.0 - weight);
+        self.wait = Duration::from_micros(wait_us as u64) + late.mul_f64(weight);
+        let behind = if self.is_felt() { unsealed.saturating_sub(EASY_ROUNDS) } else { 0 };
+        let aim = (behind as f64 / (WINDOW - EASY_ROUNDS) as f64).min(1.0);
+        self.pressure += (aim - self.pressure) * weight / 2.0;
+        if aim == 0.0 && self.pressure < 0.01 {
+            self.pressure = 0.0;
+        }
+    }
+
+    pub fn is_felt(&self) -> bool {
+        self.wait >= NOTICEABLE
+    }
+
+    /// How long this many turns usually keep the peer waiting.
+    pub fn turns(&self, count: u32) -> Duration {
+        if self.is_felt() { self.wait * count } else { Duration::ZERO }
+    }
+
+    /// From 0 to 1, how nearly the world has stopped while this peer was short of time.
+    pub fn pressure(&self) -> f64 {
+        self.pressure
+    }
+}

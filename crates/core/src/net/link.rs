@@ -1,0 +1,279 @@
+//! One standing conversation with another peer.
+
+use std::time::Duration;
+
+use crate::chain::parcel::Name;
+use crate::net::uplink::Echo;
+use crate::types::{Contact, PeerId, Round, Time};
+use crate::wire::Pulse;
+
+/// The unit of the timers in a pulse.
+const QUARTER_MS: u64 = 250;
+/// The least delays are taken over one to two of these. That follows a change of route, and two
+/// timers drift apart by only a few milliseconds in that time.
+const FLOOR_SPAN: Duration = Duration::from_secs(5);
+/// The timers in a pulse wrap after 16 s, so an echo is trusted for a quarter of that.
+const ECHO_LIFE: Duration = Duration::from_secs(4);
+/// What a round trip is taken to be until it is measured: about the longest on the internet.
+const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// A longer run of missing pulses is a restart or a cut, and says nothing about loss.
+const MAX_SKIPPED: u8 = 16;
+/// Loss is an average over about this many pulses.
+const REMEMBERED_PULSES: f32 = 64.0;
+
+/// Pulses that were sent this many times further apart than they came, and this much more, were held up.
+const BUNCHED: (u32, Duration) = (8, Duration::from_millis(15));
+
+/// A link's place in its table. It is used again once the link is closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkId(pub u16);
+
+pub(crate) struct Link {
+    pub peer: PeerId,
+    /// Where the roster says that it is. A guest may have no route.
+    pub route: Option<Contact>,
+    /// The last round for which it is on our jury. Zero for a guest, which only has us on its own.
+    pub juror_through: Round,
+    /// It is wanted as a source until then, juror or not.
+    pub kept_until: Time,
+    /// Whether its last pulse is recent.
+    pub alive: bool,
+    pub opened: Time,
+    /// When it last came alive.
+    revived: Time,
+    /// Its last pulse, with no digest abbreviated.
+    pub pulse: Pulse,
+    pub heard: Option<Time>,
+    /// When it last said that it votes.
+    pub voted: Time,
+    /// When it may next be accused.
+    pub accusable: Time,
+    /// Its logical clock less our timer, in microseconds.
+    pub clock_offset: i64,
+    /// A chain that it claimed and that we cannot check yet.
+    pub claim: Option<(Round, [u8; 2])>,
+    /// Whether the last claim that we could check differed from our chain.
+    pub differs: bool,
+    /// We asked it to announce parcels to us.
+    pub source: bool,
+    /// We announce parcels to it.
+    pub listener: bool,
+    /// Parcels asked of it and neither received nor given up on.
+    pub owed: u16,
+    /// The recent share of requests that it left unanswered.
+    pub failure_share: f32,
+    /// For how many more rounds it comes last, because it failed most requests or sent a forgery.
+    pub doubt: u16,
+    pub round_trip: Option<Duration>,
+    /// The least delays out and back.
+    floors: Option<[Floor; 2]>,
+    /// An earlier pulse's timer and arrival, to compare the paces of the two timers.
+    pace_from: Option<(u16, Time)>,
+    pulses_sent: u8,
+    pulses_missed: u8,
+    /// How many pulses were lately lost each way, for each that arrived.
+    loss_odds: f32,
+    /// The probe that the next pulse goes behind, or 0.
+    pub probing: u8,
+    pub pulsed: Option<Time>,
+    pub flushed: Time,
+    /// Frames waiting for company in one datagram.
+    pub outbox: Vec<u8>,
+    pub haves: Vec<(Round, Name)>,
+    pub wants: Vec<(Round, Name)>,
+    /// What is waiting should not wait for company.
+    pub urgent: bool,
+}
+
+/// What a pulse showed about the path and the timers.
+pub(crate) struct Sample {
+    pub echo: Option<Echo>,
+    /// How fast the other peer's timer runs against ours.
+    pub pace: Option<f64>,
+}
+
+/// The least of a one-way delay's recent readings. They span two timers, so only their differences
+/// mean anything.
+struct Floor {
+    young: u16,
+    old: u16,
+    since: Time,
+}
+
+impl Floor {
+    /// How far `reading` is above the least.
+    fn excess(&mut self, now: Time, reading: u16) -> Duration {
+        let above = |least: u16| reading.wrapping_sub(least) as i16;
+        if now.since(self.since) > FLOOR_SPAN {
+            *self = Self { young: reading, old: self.young, since: now };
+        } else if above(self.young) < 0 {
+            self.young = reading;
+        }
+        span(above(self.young).max(above(self.old)) as u16)
+    }
+}
+
+fn quarters(time: Time) -> u16 {
+    (time.0 / QUARTER_MS) as u16
+}
+
+fn span(quarters: u16) -> Duration {
+    Duration::from_micros(u64::from(quarters) * QUARTER_MS)
+}
+
+impl Link {
+    pub fn new(peer: PeerId, now: Time) -> Self {
+        Self {
+            peer,
+            route: None,
+            juror_through: Round(0),
+            kept_until: now,
+            alive: false,
+            opened: now,
+            revived: now,
+            pulse: Pulse::default(),
+            heard: None,
+            voted: now,
+            accusable: now,
+            clock_offset: 0,
+            claim: None,
+            differs: false,
+            source: false,
+            listener: false,
+            owed: 0,
+            failure_share: 0.0,
+            doubt: 0,
+            round_trip: None,
+            floors: None,
+            pace_from: None,
+            pulses_sent: 0,
+            pulses_missed: 0,
+            loss_odds: 0.0,
+            probing: 0,
+            pulsed: None,
+            flushed: Time(0),
+            outbox: Vec::new(),
+            haves: Vec::new(),
+            wants: Vec::new(),
+            urgent: false,
+        }
+    }
+
+    /// Whether this peer has a use of its own for the link.
+    pub fn is_needed(&self, now: Time, head: Round) -> bool {
+        self.juror_through > head || self.kept_until > now
+    }
+
+    pub fn silence(&self, now: Time) -> Duration {
+        now.since(self.heard.unwrap_or(self.opened))
+    }
+
+    /// The round trip, or a long one if it is not known yet.
+    pub fn distance(&self) -> Duration {
+        self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    /// The recent share of packets lost.
+    pub fn loss(&self) -> f64 {
+        (self.loss_odds / (1.0 + self.loss_odds)).into()
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !(self.outbox.is_empty() && self.haves.is_empty() && self.wants.is_empty())
+    }
+
+    /// Fills in the parts of a pulse that belong to this link.
+    pub fn address(&mut self, now: Time, pulse: &mut Pulse) {
+        self.pulses_sent = self.pulses_sent.wrapping_add(1);
+        pulse.probe.asks = std::mem::take(&mut self.probing);
+        pulse.probe.answers = if self.pulsed < self.heard { self.pulse.probe.asks } else { 0 };
+        self.pulsed = Some(now);
+        pulse.number = self.pulses_sent;
+        pulse.missed = self.pulses_missed;
+        pulse.sent = quarters(now);
+        let recent = self.heard.filter(|&heard| now.since(heard) < ECHO_LIFE);
+        pulse.echo =
+            recent.map(|heard| self.pulse.sent.wrapping_add(quarters(Time(now.0 - heard.0))));
+        pulse.flags.listening = self.source;
+        pulse.flags.announcing = self.listener;
+    }
+
+    /// Whether its least delays are known well enough to measure against.
+    pub fn is_timed(&self, now: Time) -> bool {
+        self.alive && self.floors.is_some() && now.since(self.revived) > Duration::from_secs(1)
+    }
+
+    /// Whether its last pulse should be answered without waiting for the next regular one.
+    pub fn awaits_answer(&self) -> bool {
+        (self.pulse.echo.is_none() || self.pulse.probe.asks != 0) && self.pulsed < self.heard
+    }
+
+    /// Whether a later pulse has overtaken this one. After a silence it is a restart instead.
+    pub fn is_overtaken(&self, pulse: &Pulse) -> bool {
+        self.alive && self.pulse.number.wrapping_sub(pulse.number) < 4
+    }
+
+    /// Takes in a new pulse.
+    pub fn hear(&mut self, now: Time, pulse: Pulse) -> Sample {
+        let mut sample = Sample { pace: self.pace(now, pulse.sent), echo: None };
+        let skipped = pulse.number.wrapping_sub(self.pulse.number).wrapping_sub(1);
+        if self.heard.is_some() && skipped < MAX_SKIPPED {
+            self.pulses_missed = self.pulses_missed.wrapping_add(skipped);
+            let lost = skipped + pulse.missed.wrapping_sub(self.pulse.missed).min(MAX_SKIPPED);
+            self.loss_odds += (f32::from(lost) / 2.0 - self.loss_odds) / REMEMBERED_PULSES;
+        }
+        if !self.alive {
+            (self.floors, self.revived) = (None, now); // Its timer may have started again.
+        }
+        let round_trip = pulse.echo.map(|echo| quarters(now).wrapping_sub(echo));
+        if let Some(round_trip) = round_trip.filter(|&quarters| span(quarters) < ECHO_LIFE) {
+            let missed = if self.alive { pulse.missed.wrapping_sub(self.pulse.missed) } else { 0 };
+            if pulse.probe.answers == 0 {
+                self.smooth(span(round_trip));
+            }
+            let back = quarters(now).wrapping_sub(pulse.sent);
+            let readings = [round_trip.wrapping_sub(back), back];
+            let first = || readings.map(|least| Floor { young: least, old: least, since: now });
+            let floors = self.floors.get_or_insert_with(first);
+            let [out, back] = [0, 1].map(|way| floors[way].excess(now, readings[way]));
+            sample.echo = Some(Echo { out, back, missed, probe: pulse.probe.answers });
+        }
+        if pulse.flags.voting {
+            self.voted = now;
+        }
+        (self.pulse, self.heard, self.alive) = (pulse, Some(now), true);
+        sample
+    }
+
+    fn smooth(&mut self, round_trip: Duration) {
+        self.round_trip = Some(match self.round_trip {
+            // The first packets wait for a handshake.
+            Some(old) if round_trip < old * 2 / 3 => round_trip,
+            // A packet that waited out a pause says little about the path.
+            Some(old) => (old * 7 + round_trip.min(2 * old + Duration::from_millis(20))) / 8,
+            None => round_trip,
+        });
+    }
+
+    fn pace(&mut self, now: Time, sent: u16) -> Option<f64> {
+        // The first pulses on a link have waited for its handshake, and so seem to come too fast.
+        // So do those that waited out a pause of this process, and then come all at once.
+        let apart = span(sent.wrapping_sub(self.pulse.sent));
+        if !self.is_timed(now) || apart > self.silence(now) * BUNCHED.0 + BUNCHED.1 {
+            self.pace_from = None;
+            return None;
+        }
+        let (first, then) = *self.pace_from.get_or_insert((sent, now));
+        let ours = now.since(then).as_secs_f64();
+        if ours < 0.4 {
+            return None;
+        }
+        self.pace_from = Some((sent, now));
+        (ours < 3.0).then(|| span(sent.wrapping_sub(first)).as_secs_f64() / ours)
+    }
+
+    /// Forgets what was measured with a timer that has since been corrected.
+    pub fn forget_timing(&mut self) {
+        (self.round_trip, self.pace_from, self.floors) = (None, None, None);
+    }
+}

@@ -1,0 +1,10 @@
+//! Links to other peers, and what is measured on them: delay, loss, uplink and the clock.
+
+pub(crate) mod clock;
+pub(crate) mod cpu_lag;
+pub(crate) mod link;
+pub(crate) mod links;
+pub(crate) mod rate_limit;
+pub(crate) mod uplink;
+
+pub(crate) use self::links::Net;

@@ -1,0 +1,43 @@
+//! What a peer is started with.
+
+use std::net::SocketAddr;
+
+use crate::chain::gate::Barred;
+use crate::chain::memo::Shared;
+use crate::types::{Contact, Identity, World};
+
+/// A peer's settings.
+#[derive(Clone)]
+pub struct Config {
+    /// The world that it belongs to.
+    pub world: World,
+    /// Its key.
+    pub identity: Identity,
+    /// Where it listens.
+    pub addr: SocketAddr,
+    /// A relay that reaches it when `addr` does not.
+    pub relay: Option<SocketAddr>,
+    /// Peers to join through. May be empty on a restart.
+    pub contacts: Vec<Contact>,
+    /// Whether it starts the world. Ignored when it recovers a log.
+    pub found: bool,
+    /// Its memo of pure results.
+    pub shared: Shared,
+}
+
+/// Why a peer cannot start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecoverError {
+    /// There is no log, no contact, and no order to found the world.
+    #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
+    NoWayIn,
+    /// The log was written in another world.
+    #[error("this data belongs to another world; pass its world file, or use a new data directory")]
+    WrongWorld,
+    /// The log's records contradict each other.
+    #[error("the log is damaged ({0}); move the data directory away and join again")]
+    Damaged(&'static str),
+    /// The world would not let this peer in.
+    #[error(transparent)]
+    Barred(#[from] Barred),
+}

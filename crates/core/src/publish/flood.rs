@@ -1,0 +1,346 @@
+//! Which parcels this peer will not spread or hold, and whom it complains of.
+//!
+//! Two offences cost the world far more than they cost a cheater: signing two versions of a parcel,
+//! and publishing on when the world is full. The first can be proved, and a peer that has the proof
+//! bars the author. Against the second, a peer that sees its world swamped declares a *siege*, in
+//! which nobody may publish much more than it used to. Honest publishers keep to that, so whoever
+//! does not is a flooder, and its jurors have it [muted](crate::chain::mutes). That ends the siege.
+//!
+//! Bars and sieges are this peer's own opinion and touch neither order nor safety: it still fetches
+//! and delivers whatever the vote seals. `journal/18-floods.md` has the measurements.
+
+use std::collections::BTreeMap;
+
+use crate::chain::change::{Change, Slot};
+use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
+use crate::chain::parcel::{Name, Parcel, attempt_of};
+use crate::chain::roster::ACCUSATION_ROUNDS;
+use crate::gossip::push::Stream;
+use crate::net::Net;
+use crate::order::jury::Jury;
+use crate::order::window::Window;
+use crate::params::WINDOW;
+use crate::publish::admission::{LIGHT_USAGE, fair_usage};
+use crate::publish::publisher::stamped_bytes;
+use crate::types::{MAX_PAYLOAD_BYTES, PeerId, Round, World};
+
+/// How long a proof of two versions bars their author: ten minutes of 100 ms rounds.
+const TWO_FACED_ROUNDS: u64 = 6000;
+/// A siege is enforced this long after the world was swamped, or after the last sealed complaint,
+/// which is time for a mute to begin. So all peers lift it together.
+const SIEGE_ROUNDS: u64 = WINDOW + 8;
+const LONGEST_SIEGE_ROUNDS: u64 = 300;
+/// More than peers differ by in that. Defiance counts until so long before the siege could first be
+/// lifted, and a publisher keeps to its allowance until so long after it has been.
+const SIEGE_MARGIN_ROUNDS: u64 = 8;
+/// It then goes on pacing itself while the world is full, with a large event once in this many rounds.
+const LARGE_EVENT_ROUNDS: u64 = 8;
+/// What any publisher may stamp for one round of a siege, besides a multiple of its usual rate.
+const LIGHT_BYTES: u64 = 1000;
+/// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
+const GROWTH: (f64, f64) = (5.0, 10.0);
+/// A publisher takes less of that as the world fills, and only its usual rate at this load.
+const AIMED_LOAD: f64 = 0.7;
+/// It stops pacing itself below this one, when the queues are empty.
+const CALM_LOAD: f64 = 0.5;
+/// Each time that the world is swamped again the light allowance halves, down to one small event.
+const MOST_HALVINGS: u32 = 2;
+/// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
+/// honest burst overshoots by about half of that before admission bites.
+const LEAST_SWAMP_BYTES: u64 = 1 << 20;
+/// How long a peer that saw it warns its links.
+const WARNING_ROUNDS: u64 = 8;
+/// A publisher is greedy if it goes on at the second of these times the fair usage, and at more than
+/// a few small events in all. It holds itself to the first, in case it sees less load than others.
+const GREED: [f64; 2] = [2.0, 8.0];
+const LEAST_GREEDY_USAGE: [f64; 2] = [600.0, 1000.0];
+/// What a round of defying a siege counts against a publisher. A round of greed counts one, and any
+/// other takes one off.
+const DEFIANCE: u64 = 4;
+/// What a peer counts against itself for a round of greed, so that it stops well before others mind.
+const OWN_GREED: u64 = 3;
+/// The counts at which its parcels are no longer taken from it, and at which a juror complains.
+const SHUNNED: u64 = 3 * DEFIANCE;
+const GUILTY: u64 = 6 * DEFIANCE;
+/// Jurors complain at random, so that the whole world sends about this many parcels a round.
+const COMPLAINTS_PER_ROUND: usize = 128;
+
+pub(crate) struct Conduct {
+    capacity_per_round: u64,
+    /// The round under way. Offences count by this, since an offender picks its parcels' rounds.
+    now: Round,
+    /// The authors of two versions, and until when they are barred.
+    two_faced: BTreeMap<Slot, (PeerId, Round)>,
+    /// The latest round in which it has found one.
+    last_proof: Option<Round>,
+    /// How far the rounds up to this one were over capacity, since the last swamping.
+    excess: (Round, u64),
+    /// The round in which this peer itself last saw the world swamped.
+    swamped: Option<Round>,
+    siege: Option<Siege>,
+    /// The stream over the world's capacity, and the usage that is greedy at that.
+    load: f64,
+    greedy_usage: [u64; 2],
+    suspects: BTreeMap<Slot, Suspect>,
+}
+
+struct Siege {
+    /// The head at which the world was last swamped, and the last at which the siege is enforced.
+    swamped: Round,
+    end: Round,
+    halvings: u32,
+    /// What the busier publishers have stamped within their allowances. Going by sealed rounds
+    /// alone, one that had only just become busy would take seconds to be allowed its rate.
+    earned: BTreeMap<Slot, Usage>,
+}
+
+impl Siege {
+    /// What a publisher may stamp for a round if it is granted this many times its usual rate.
+    fn allowance(&self, ledger: &Ledger, slot: Slot, times: f64) -> u64 {
+        let earned = self.earned.get(&slot).copied().unwrap_or_default();
+        let usage = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
+        (LIGHT_BYTES >> self.halvings) + (times * (usage / USAGE_ROUNDS) as f64) as u64
+    }
+}
+
+#[derive(Default)]
+struct Suspect {
+    /// The last round that counted against it, and the count then.
+    last: Round,
+    count: u64,
+    /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
+    stamped: Round,
+    /// It has defied a siege. Mere greed is not shunned early, or it would stop showing.
+    defiant: bool,
+    /// The head from which this peer may complain of it again.
+    next_complaint: Round,
+}
+
+impl Suspect {
+    /// Guilt outlasts a pause, or a flooder could wait out its jurors.
+    fn count_at(&self, round: Round) -> u64 {
+        let kept = if self.count >= GUILTY { ACCUSATION_ROUNDS } else { 1 };
+        self.count.saturating_sub(round.since(self.last).saturating_sub(kept))
+    }
+
+    fn strike(&mut self, round: Round, stamped: Round, weight: u64) {
+        if round > self.last && stamped != std::mem::replace(&mut self.stamped, stamped) {
+            (self.count, self.last) = ((self.count_at(round) + weight).min(GUILTY), round);
+        }
+    }
+}
+
+/// Whether many jurors have just seen the world swamped. They stop the flood, so a peer may never
+/// see all of it, and would then be taken for a flooder if it published as before.
+fn is_warned(net: &Net, jury: &Jury) -> bool {
+    let warnings = jury.links.iter().filter(|&&id| net[id].alive && net[id].pulse.flags.swamped);
+    3 * warnings.count() > jury.links.len()
+}
+
+impl Conduct {
+    pub fn new(world: &World) -> Self {
+        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
+        Self {
+            capacity_per_round: capacity,
+            now: Round(0),
+            two_faced: BTreeMap::new(),
+            last_proof: None,
+            excess: (Round(0), 0),
+            swamped: None,
+            siege: None,
+            load: 0.0,
+            greedy_usage: [u64::MAX; 2],
+            suspects: BTreeMap::new(),
+        }
+    }
+
+    /// The siege, if it is enforced or was within `margin` rounds.
+    fn siege(&self, ledger: &Ledger, margin: u64) -> Option<&Siege> {
+        self.siege.as_ref().filter(|siege| ledger.head <= siege.end + margin)
+    }
+
+    pub fn is_besieged(&self, ledger: &Ledger) -> bool {
+        self.siege(ledger, 0).is_some()
+    }
+
+    /// What others let a publisher stamp for a round.
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> u64 {
+        let most = self.siege(ledger, 0).map(|siege| siege.allowance(ledger, slot, GROWTH.1));
+        if ledger.mutes.covers(slot, round) { 0 } else { most.unwrap_or(u64::MAX) }
+    }
+
+    /// What this peer stamps for a round at most.
+    pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
+        if ledger.mutes.covers(slot, round) {
+            return 0;
+        }
+        let Some(siege) = &self.siege else { return usize::MAX };
+        let times = (AIMED_LOAD / self.load).powi(2).min(GROWTH.0);
+        let may_burst = self.siege(ledger, SIEGE_MARGIN_ROUNDS).is_none()
+            && (round + slot.0.into()).0.is_multiple_of(LARGE_EVENT_ROUNDS);
+        let burst = if may_burst { stamped_bytes(MAX_PAYLOAD_BYTES) } else { 0 };
+        (siege.allowance(ledger, slot, times) as usize).max(burst)
+    }
+
+    /// The most that it will stamp for one of the next few rounds.
+    pub fn best_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
+        let rounds = (0..LARGE_EVENT_ROUNDS).map(|ahead| round + ahead);
+        rounds.map(|round| self.own_allowance(ledger, round, slot)).fold(0, usize::max)
+    }
+
+    /// Whether this peer should let a round pass. Events that it took before the world filled up
+    /// still wait, and it must not look greedy for sending them.
+    pub fn should_rest(&self, me: Slot) -> bool {
+        self.suspects.get(&me).is_some_and(|own| own.count_at(self.now) >= GUILTY / 2)
+    }
+
+    /// Whether a parcel of this name is barred if it has this many bytes.
+    pub fn bars(&self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+        attempt_of(name).is_none()
+            && (self.two_faced.get(&name.slot).is_some_and(|&(_, until)| round < until)
+                || name.claim(bytes) > self.allowance(ledger, round, name.slot))
+    }
+
+    /// Whether others may have barred a publisher that this peer has not.
+    pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
+        self.is_besieged(ledger)
+            || self.last_proof.is_some_and(|round| ledger.head < round + WINDOW)
+    }
+
+    /// Whether to drop, unchecked, a parcel that a link hands over as its own.
+    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+        if attempt_of(name).is_some() {
+            return false;
+        }
+        let testing =
+            |siege: &Siege| ledger.head + SIEGE_MARGIN_ROUNDS < siege.swamped + SIEGE_ROUNDS;
+        if self.siege.as_ref().is_some_and(testing)
+            && !ledger.mutes.covers(name.slot, round)
+            && name.claim(bytes) > self.allowance(ledger, round, name.slot)
+        {
+            let suspect = self.suspects.entry(name.slot).or_default();
+            suspect.strike(self.now, round, DEFIANCE);
+            suspect.defiant = true;
+        }
+        self.suspects.get(&name.slot).is_some_and(|suspect| {
+            suspect.count_at(self.now) >= if suspect.defiant { SHUNNED } else { GUILTY }
+        })
+    }
+
+    /// Takes note of an authentic parcel that is not barred, and that may be this peer's `own`.
+    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel, own: bool) {
+        let slot = parcel.header.name.slot;
+        if let Some(siege) = self.siege.as_mut().filter(|siege| siege.halvings == 0)
+            && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
+        {
+            siege.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
+        }
+        let (most, weight) =
+            if own { (self.greedy_usage[0], OWN_GREED) } else { (self.greedy_usage[1], 1) };
+        if most < ledger.limits.usage() && ledger.account(slot).usage.at(ledger.head) > most {
+            self.suspects.entry(slot).or_default().strike(self.now, parcel.header.round, weight);
+        }
+    }
+
+    /// Bars the author of a parcel that has two versions. Returns whether that is news.
+    pub fn convict(&mut self, window: &mut Window, parcel: &Parcel) -> bool {
+        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
+        let news = self.two_faced.get(&slot).is_none_or(|&(_, until)| until <= round);
+        if news {
+            self.two_faced.insert(slot, (parcel.author, round + TWO_FACED_ROUNDS));
+            self.last_proof = self.last_proof.max(Some(round));
+        }
+        for open in window.rounds_mut().filter(|_| news) {
+            open.pool.set_aside_all_of(slot);
+        }
+        news
+    }
+
+    /// Notices a swamped world. Call this in every tick: a flood fills a round in a moment.
+    pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
+        self.now = now;
+        let (counted, mut excess) = self.excess;
+        let mut most = 0;
+        for open in window.rounds().filter(|open| open.round > counted) {
+            excess = (excess + open.pool.claimed_bytes())
+                .saturating_sub(self.capacity_per_round * 5 / 4);
+            most = excess.max(most);
+            if open.round == self.excess.0.max(ledger.head) + 1 && open.said(0).is_some() {
+                self.excess = (open.round, excess);
+            }
+        }
+        if most > LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
+            self.swamped = Some(now);
+        } else if !is_warned(net, &window.next().jury) {
+            return;
+        } else if let Some(siege) = self.siege.as_mut().filter(|siege| ledger.head <= siege.end) {
+            siege.end = siege.end.max(ledger.head + SIEGE_ROUNDS);
+            siege.swamped = ledger.head;
+            return;
+        }
+        let halvings = self.siege(ledger, 0).map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
+        self.siege = Some(Siege {
+            swamped: ledger.head,
+            end: ledger.head + SIEGE_ROUNDS,
+            halvings,
+            earned: BTreeMap::new(),
+        });
+        self.excess = (now.max(counted) + 1, 0);
+        net.counters.sieges += u64::from(halvings == 0);
+        for open in window.rounds_mut() {
+            let round = open.round;
+            open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
+        }
+    }
+
+    pub fn was_just_swamped(&self) -> bool {
+        self.swamped.is_some_and(|then| self.now < then + WARNING_ROUNDS)
+    }
+
+    /// Forgets what has run out, and slots that have changed hands. Call this once a round.
+    pub fn review(&mut self, net: &Net, ledger: &Ledger, bytes_per_s: Stream) {
+        let capacity = self.capacity_per_round.max(1) as f64 / net.round.as_secs_f64();
+        let (head, light_load) = (ledger.head, bytes_per_s.firsts / capacity);
+        self.load = bytes_per_s.all / capacity;
+        let [fair, light] = [self.load, light_load].map(|load| fair_usage(ledger.limits, load));
+        self.greedy_usage = [0, 1].map(|by| {
+            let light = (GREED[by] * light)
+                .clamp(LEAST_GREEDY_USAGE[by], LIGHT_USAGE + LEAST_GREEDY_USAGE[by]);
+            light.max(GREED[by] * fair) as u64
+        });
+        if let Some(siege) = self.siege.as_mut().filter(|it| ledger.mutes.last_complaint <= it.end)
+        {
+            let prolonged = siege.end.max(ledger.mutes.last_complaint + SIEGE_ROUNDS);
+            siege.end = prolonged.min(siege.swamped + LONGEST_SIEGE_ROUNDS);
+        }
+        let pacing =
+            if self.load < CALM_LOAD { SIEGE_MARGIN_ROUNDS } else { LONGEST_SIEGE_ROUNDS / 2 };
+        self.siege.take_if(|siege| head > siege.end + pacing);
+        self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
+        if head.0.is_multiple_of(WINDOW) {
+            self.two_faced.retain(|&slot, &mut (author, until)| {
+                until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)
+            });
+        }
+    }
+
+    /// The complaints that this peer, which holds slot `me`, should publish now.
+    pub fn complaints(&mut self, net: &mut Net, ledger: &Ledger, me: Slot) -> Vec<Change> {
+        let (head, voters) = (ledger.head, ledger.voters());
+        if self.suspects.is_empty() || net.rng.usize(..voters.div_ceil(COMPLAINTS_PER_ROUND)) != 0 {
+            return Vec::new();
+        }
+        let mut changes = Vec::new();
+        for (&slot, suspect) in &mut self.suspects {
+            if suspect.count >= GUILTY
+                && head >= suspect.next_complaint
+                && ledger.mutes.term(slot).is_none()
+            {
+                suspect.next_complaint = head + ACCUSATION_ROUNDS / 4;
+                let jurors = ledger.roster.neighbours(Some(slot), head + 1, voters);
+                changes.extend(jurors.contains(&me).then_some(Change::Complain(slot)));
+            }
+        }
+        changes
+    }
+}

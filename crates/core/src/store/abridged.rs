@@ -1,0 +1,91 @@
+//! A block written without the parcels that a note of its round has already put on the disk.
+//!
+//! A peer syncs a round's parcels before it says that it holds them, and nearly all of them are then
+//! sealed. Writing them again in the block would double what a player's disk has to take.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::block::Block;
+use crate::chain::parcel::{Parcel, Set};
+use crate::store::record::{DecodeError, Memo, Note};
+use crate::types::{Hash, Position, Round};
+
+#[derive(Serialize, Deserialize)]
+struct Abridged {
+    round: Round,
+    after: Position,
+    chain: Hash,
+    /// The hash of the set, which shows that the right note was used.
+    set: Hash,
+    /// Each parcel, and whether it counted.
+    parcels: Vec<(Entry, bool)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// The parcel at this place in the note's first set.
+    Noted(usize),
+    Whole(Arc<Parcel>),
+}
+
+impl Note {
+    /// The round whose parcels it holds, if it holds any.
+    pub fn round_held(&self) -> Option<Round> {
+        let Memo::Ballots(ballots) = &self.0 else { return None };
+        (!self.parcels().is_empty()).then_some(ballots.round)
+    }
+
+    fn parcels(&self) -> &[Arc<Parcel>] {
+        let Memo::Ballots(ballots) = &self.0 else { return &[] };
+        ballots.sets.first().map_or(&[], |set| set.parcels())
+    }
+
+    /// A note that holds the parcels of `block`, for testing logs.
+    #[cfg(feature = "lab")]
+    pub fn holding(block: &Block) -> Self {
+        let (round, sets) = (block.round(), vec![block.set.clone()]);
+        Self(Memo::Ballots(super::record::Ballots { round, voter: Default::default(), sets }))
+    }
+}
+
+impl Block {
+    /// Appends bytes from which [`Block::restore`] can make the block again, given the same note.
+    pub fn abridge(&self, note: &Note, out: &mut Vec<u8>) {
+        let (noted, key) =
+            (note.parcels(), |parcel: &Arc<Parcel>| (parcel.header.name, parcel.hash));
+        let entry = |parcel: &Arc<Parcel>| match noted.binary_search_by_key(&key(parcel), key) {
+            Ok(place) if noted[place].author == parcel.author => Entry::Noted(place),
+            _ => Entry::Whole(parcel.clone()),
+        };
+        let abridged = Abridged {
+            round: self.round(),
+            after: self.after(),
+            chain: self.chain,
+            set: *self.set.hash(),
+            parcels: self.set.parcels().iter().map(entry).zip(self.counted.clone()).collect(),
+        };
+        postcard::to_io(&abridged, out).expect("blocks always encode into memory");
+    }
+
+    /// The block that `abridge` wrote as exactly these bytes.
+    pub fn restore(bytes: &[u8], note: &Note) -> Result<Self, DecodeError> {
+        let Ok((abridged, [])) = postcard::take_from_bytes::<Abridged>(bytes) else {
+            return Err(DecodeError);
+        };
+        let parcel = |(entry, counted)| match entry {
+            Entry::Noted(place) => Some((note.parcels().get(place)?.clone(), counted)),
+            Entry::Whole(parcel) => Some((parcel, counted)),
+        };
+        let parcels: Option<(Vec<_>, _)> = abridged.parcels.into_iter().map(parcel).collect();
+        let (parcels, counted) = parcels.ok_or(DecodeError)?;
+        let set = Set::from(parcels);
+        if *set.hash() != abridged.set {
+            return Err(DecodeError);
+        }
+        let mut block = Self::assemble(abridged.round, abridged.after, Arc::new(set), counted);
+        block.chain = abridged.chain;
+        Ok(block)
+    }
+}

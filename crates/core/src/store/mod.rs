@@ -1,0 +1,5 @@
+//! The records of a peer's log.
+
+mod abridged;
+pub(crate) mod idempotency;
+pub(crate) mod record;

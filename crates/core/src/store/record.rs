@@ -1,0 +1,119 @@
+//! What a peer keeps in its log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::block::Block;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Set;
+use crate::store::idempotency::{OpenKey, Remembered};
+use crate::types::{Gap, Position, Round};
+use crate::vote::Voter;
+
+/// One entry of a peer's log. Cheap to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// All that a restart needs of the records before it.
+    Checkpoint(Arc<Checkpoint>),
+    /// Something that the peer must not forget. Dead once a checkpoint follows it.
+    Note(Arc<Note>),
+    /// Delivered events.
+    Block(Arc<Block>),
+    /// A reported gap.
+    Gap(Gap),
+}
+
+/// Bytes that are not a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a record of this version's log")]
+pub struct DecodeError;
+
+impl Record {
+    /// Appends the record's bytes to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("records always encode into memory");
+    }
+
+    /// The record that `encode` wrote as exactly these bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Record, DecodeError> {
+        match postcard::take_from_bytes(bytes) {
+            Ok((record, [])) => Ok(record),
+            _ => Err(DecodeError),
+        }
+    }
+}
+
+/// A peer's ballots for one round, with the parcels that it newly said it holds. Were those lost in
+/// a power cut everywhere, a set could be sealed that nobody has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ballots {
+    pub round: Round,
+    pub voter: Voter,
+    pub sets: Vec<Arc<Set>>,
+}
+
+/// Something that a peer must not forget until its next checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note(pub(crate) Memo);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Memo {
+    Ballots(Ballots),
+    /// The log holds all of the peer's ballots after this round.
+    Memory(Round),
+    /// An event with this key may be on its way.
+    Key(OpenKey),
+}
+
+impl From<Memo> for Record {
+    fn from(memo: Memo) -> Self {
+        Self::Note(Arc::new(Note(memo)))
+    }
+}
+
+/// All that a restart needs of the records before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    #[serde(deserialize_with = "validated")]
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) notes: Vec<Memo>,
+    pub(crate) keys: Vec<Remembered>,
+    /// The gap that the next record reports, if the peer skipped to here.
+    pub(crate) lost: Option<Gap>,
+}
+
+fn validated<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Arc<Ledger>, D::Error> {
+    Ledger::deserialize(input)?.validated().map(Arc::new).map_err(serde::de::Error::custom)
+}
+
+impl Checkpoint {
+    /// The first record of a peer that founds the world.
+    pub(crate) fn bare(ledger: Arc<Ledger>) -> Self {
+        Self { ledger, notes: vec![Memo::Memory(Round(0))], keys: Vec::new(), lost: None }
+    }
+
+    /// The same but for its position, for tests of a log.
+    #[cfg(feature = "lab")]
+    pub fn moved_to(&self, position: Position) -> Self {
+        let mut moved = self.clone();
+        Arc::make_mut(&mut moved.ledger).position = position;
+        moved
+    }
+
+    /// The part that is still read once a later checkpoint follows it.
+    #[cfg(feature = "lab")]
+    pub fn superseded(&self) -> Self {
+        Self { ledger: self.ledger.clone(), notes: Vec::new(), keys: Vec::new(), lost: self.lost }
+    }
+
+    /// The last round before it.
+    pub fn round(&self) -> Round {
+        self.ledger.head
+    }
+
+    /// The last position before it.
+    pub fn position(&self) -> Position {
+        self.ledger.position
+    }
+}

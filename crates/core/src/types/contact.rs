@@ -1,0 +1,42 @@
+//! Where to find a peer.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::codec::ParseError;
+use crate::types::key::PeerId;
+
+/// How to reach a peer. Written `KEY@ADDRESS` or `KEY@ADDRESS~RELAY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// The key that must answer.
+    pub id: PeerId,
+    /// Where it listens.
+    pub addr: SocketAddr,
+    /// A relay that reaches it when `addr` does not.
+    pub relay: Option<SocketAddr>,
+}
+
+impl FromStr for Contact {
+    type Err = ParseError;
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let error = || ParseError("a contact like KEY@IP:PORT, as `murmuration status` prints it");
+        let (id, route) = text.split_once('@').ok_or_else(error)?;
+        let (addr, relay) = route.split_once('~').map_or((route, None), |(a, r)| (a, Some(r)));
+        Ok(Self {
+            id: id.parse().map_err(|_| error())?,
+            addr: addr.parse().map_err(|_| error())?,
+            relay: relay.map(str::parse).transpose().map_err(|_| error())?,
+        })
+    }
+}
+
+impl fmt::Display for Contact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.id, self.addr)?;
+        self.relay.map_or(Ok(()), |relay| write!(f, "~{relay}"))
+    }
+}

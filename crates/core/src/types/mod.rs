@@ -1,0 +1,25 @@
+//! Plain values, which know nothing of the protocol.
+
+pub(crate) mod codec;
+mod contact;
+mod event;
+mod identity;
+mod key;
+pub(crate) mod snapshot;
+pub(crate) mod stats;
+mod status;
+mod units;
+mod world;
+
+pub use self::codec::{Hash, Malformed, Mark, ParseError};
+pub use self::contact::Contact;
+pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
+pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
+pub(crate) use self::key::all_signed;
+pub use self::key::{PeerId, Signature};
+pub use self::snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Offers, Snapshot};
+pub use self::status::{
+    Counters, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt, Refused, Status, Ticket,
+};
+pub use self::units::{LogIndex, Position, Round, Time, Timestamp};
+pub use self::world::World;

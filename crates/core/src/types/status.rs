@@ -1,0 +1,148 @@
+//! What passes between a peer and its driver.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::contact::Contact;
+use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
+use crate::types::key::PeerId;
+use crate::types::units::{Position, Round};
+
+/// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
+pub const MAX_DATAGRAM_BYTES: usize = 1150;
+
+/// Pairs a request with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// The proof that an event was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The event's name.
+    pub id: EventId,
+    /// Its place in the stream.
+    pub position: Position,
+}
+
+/// Why a peer did not take an event. Nothing changed, and this call will never be delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// The payload is over the limit.
+    #[error("a payload holds at most {MAX_PAYLOAD_BYTES} bytes; split it into several events")]
+    TooLarge,
+    /// The peer cannot publish in its present phase.
+    #[error("this peer is {0}; try again when it is live")]
+    NotLive(Phase),
+    /// The peer is leaving the world.
+    #[error("this peer is leaving the world; publish through another")]
+    Leaving,
+    /// This publisher is over its rate limit, or over its fair share of a full world.
+    #[error("too many events for the world's uplinks; try again in {retry_after:?}")]
+    Busy {
+        /// When a retry has a fair chance.
+        retry_after: Duration,
+    },
+    /// The idempotency key was used for another payload.
+    #[error("this idempotency key was used for another payload; give each event its own key")]
+    KeyReused,
+}
+
+/// What a peer is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Looking for the world, or waiting to be let in.
+    Joining,
+    /// Replaying what it missed.
+    CatchingUp,
+    /// Publishing and delivering.
+    Live,
+    /// Cut off or outnumbered, and waiting rather than guessing.
+    Holding,
+    /// Its history is not the world's. It has stopped delivering.
+    Diverged,
+}
+
+impl std::fmt::Display for Phase {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Joining => "joining",
+            Self::CatchingUp => "catching_up",
+            Self::Live => "live",
+            Self::Holding => "holding",
+            Self::Diverged => "diverged",
+        })
+    }
+}
+
+/// A peer's account of itself.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// What it is doing.
+    pub phase: Phase,
+    /// Why, in a sentence for people.
+    pub reason: String,
+    /// How others reach it.
+    pub contact: Contact,
+    /// How many members it knows of, itself included.
+    pub members: usize,
+    /// The last position that it delivered.
+    pub position: Position,
+    /// The last round that it delivered.
+    pub round: Round,
+    /// How many rounds its links have delivered beyond that.
+    pub rounds_behind: u64,
+    /// How far its logical clock is ahead of its links' median.
+    pub clock_error_us: i64,
+    /// What it believes that its uplink can carry.
+    pub uplink_bytes_per_s: u64,
+    /// The peers that it talks to.
+    pub links: Vec<LinkStatus>,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// One of a peer's links.
+#[derive(Clone, Debug)]
+pub struct LinkStatus {
+    /// The peer at the other end.
+    pub peer: PeerId,
+    /// The smoothed round trip, once measured.
+    pub round_trip: Option<Duration>,
+    /// Whether it was heard from lately.
+    pub alive: bool,
+}
+
+/// Totals since a peer started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counters {
+    /// Datagrams handed to the driver.
+    pub datagrams_sent: u64,
+    /// Their bytes, without the transport's headers.
+    pub bytes_sent: u64,
+    /// Datagrams taken from the driver.
+    pub datagrams_received: u64,
+    /// Their bytes.
+    pub bytes_received: u64,
+    /// Input dropped because it did not parse.
+    pub dropped_malformed: u64,
+    /// Input dropped because a signature or hash was wrong.
+    pub dropped_forged: u64,
+    /// Input dropped because a table was full or a limit was passed.
+    pub dropped_over_limit: u64,
+    /// Bytes of events that arrived more than once.
+    pub duplicate_bytes: u64,
+    /// Events dropped because their place had passed.
+    pub late_events: u64,
+    /// Events that this peer stamped again because they missed their round.
+    pub restamped_events: u64,
+    /// Rounds that took more than one attempt to agree on.
+    pub contested_rounds: u64,
+    /// How often a flood made it limit every publisher for a while.
+    pub sieges: u64,
+    /// Rounds in which it could not publish, because its jurors had it muted for flooding.
+    pub muted_rounds: u64,
+    /// Snapshots fetched from other peers.
+    pub snapshots_fetched: u64,
+}
