@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use murmuration::{Contact, Event, EventId, PeerId, Timestamp, World, WorldFile};
 use murmuration_core::wire::{Frame, Parcel};
-use murmuration_core::{Certificate, Date, Decree, Identity, Record, Revocation};
+use murmuration_core::{Certificate, Date, Identity, OwnerCommand, Record, Revocation};
 use skyreach::{Action, Bot, Economy};
 
 use crate::edit::{Blob, Edit, steps};
@@ -34,7 +34,7 @@ pub fn text(input: &[u8]) {
     let contact = format!("{id}@127.0.0.1:7700~[::1]:7700");
     let (settings, owner) = (World::new(id), Identity::from_secret([8; 32]));
     let certificate = Certificate::sign(&settings, &owner, id, Date(1), Duration::MAX).to_string();
-    let decree = Decree::Revoke(Revocation::sign(&settings, &owner, id, Date(1))).to_string();
+    let decree = OwnerCommand::Revoke(Revocation::sign(&settings, &owner, id, Date(1))).to_string();
     let texts = [world, contact, format!("12-{id}-3"), certificate, decree];
     let [world, contact, event, certificate, decree] = texts.map(|text| {
         let mut bytes = text.into_bytes();
@@ -47,7 +47,7 @@ pub fn text(input: &[u8]) {
     round_trip::<Contact>(&contact);
     round_trip::<EventId>(&event);
     round_trip::<Certificate>(&certificate);
-    round_trip::<Decree>(&decree);
+    round_trip::<OwnerCommand>(&decree);
 }
 
 fn round_trip<T: FromStr + ToString>(text: &str) {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use murmuration_core::wire::{Frame, Header, Name, Parcel, Slot};
+use murmuration_core::wire::{Frame, Header, Parcel, ParcelId, Slot};
 use murmuration_core::*;
 
 use crate::cheat::{Cheat, can_sign};
@@ -36,7 +36,7 @@ enum Step<'a> {
     },
     CallRoll(u8),
     /// The owner restarts the world from the last roll call at this peer.
-    Decree(u8),
+    OwnerCommand(u8),
     /// From now on, edit the cheater's frames of this kind.
     Tamper {
         kind: u8,
@@ -165,7 +165,7 @@ impl<'a> Swarm<'a> {
             Step::Leave(host) => self.drive(index(host), |peer| peer.leave(now)),
             Step::Snapshot { asker, kilobytes } => self.share_snapshot(index(asker), kilobytes),
             Step::CallRoll(host) => self.drive(index(host), |peer| peer.call_roll(now)),
-            Step::Decree(host) => self.decree(index(host)),
+            Step::OwnerCommand(host) => self.decree(index(host)),
             Step::Tamper { kind, edit } => self.cheat.edits.push((kind, edit)),
             Step::Garble { kinds, seed } => self.cheat.garble(kinds, seed),
             Step::Deafen(host) => self.hosts[index(host)].deaf ^= true,
@@ -176,8 +176,8 @@ impl<'a> Swarm<'a> {
             Step::Sign { to, rounds_ahead, slot, index, sequence, items } => {
                 let head = self.peers().map(|peer| peer.status(now).round.0).max().unwrap_or(0);
                 let round = Round(head.saturating_add_signed((rounds_ahead / 4).into()));
-                let name = Name { slot: Slot((slot % PEERS).into()), index };
-                let header = Header { round, name, sequence, tick: index };
+                let name = ParcelId { slot: Slot((slot % PEERS).into()), index };
+                let header = Header { round, name, sequence, fraction: index };
                 if can_sign(items.0) {
                     let parcel =
                         Parcel::sign(&self.world.id(), &self.identities[0], header, items.0);
@@ -208,8 +208,8 @@ impl<'a> Swarm<'a> {
         self.drive(index, |peer| {
             let survivors = peer.roll().map_or(&[][..], |roll| &roll.survivors);
             let Some(longest) = survivors.iter().max_by_key(|it| it.head) else { return };
-            let restart = Restart::sign(&world, &owner(), longest, survivors, Date(now.0));
-            let _ = peer.enact(now, &Decree::Restart(restart));
+            let restart = Recovery::sign(&world, &owner(), longest, survivors, Date(now.0));
+            let _ = peer.enact(now, &OwnerCommand::Recovery(restart));
         });
     }
 

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
-use murmuration::{Bytes, Decree, Roll};
+use murmuration::{Bytes, OwnerCommand, Roll};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -138,7 +138,7 @@ impl Client {
     }
 
     /// Puts an owner's decree into effect, and waits until the peer's history holds it.
-    pub async fn enact(&self, decree: &Decree) -> Result<(), ClientError> {
+    pub async fn enact(&self, decree: &OwnerCommand) -> Result<(), ClientError> {
         self.send(self.request(Method::POST, "/v1/decrees"), decree.to_string().into())
             .await
             .map(drop)

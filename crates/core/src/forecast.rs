@@ -1,4 +1,4 @@
-//! What to expect of a world that runs on [`plan`]'s numbers: its misses, latency and upload.
+//! What to expect of a world that runs on the numbers of [`params`]: its misses, latency and upload.
 //!
 //! No peer runs this. `docs/math.md` derives it, and says which parts are bounds and which are fits.
 
@@ -60,9 +60,9 @@ impl Conditions {
         params::stable_age(self.peers, self.round, self.far(), self.near_round_trip / 2)
     }
 
-    /// How many holders a peer presses each round for an overdue set.
-    pub fn press_width(&self) -> usize {
-        params::press_width(self.peers, self.loss, self.trip_rounds()).min(self.jurors())
+    /// How many holders a peer hedges each round for an overdue set.
+    pub fn hedge_width(&self) -> usize {
+        params::hedge_width(self.peers, self.loss, self.trip_rounds()).min(self.jurors())
     }
 
     /// At most the chance that any healthy peer has not delivered an event `rounds` after it was
@@ -80,30 +80,31 @@ impl Conditions {
     pub fn straggle_chance(&self, rounds: f64) -> f64 {
         let hop = self.trip_rounds() / 2.0;
         let lacking =
-            (self.rate * self.round.as_secs_f64()).ceil().min(params::PRESSED_PARCELS as f64);
-        let one_press = params::press_failure(self.loss).powi(self.press_width() as i32);
+            (self.rate * self.round.as_secs_f64()).ceil().min(params::HEDGED_PARCELS as f64);
+        let one_hedge = params::hedge_failure(self.loss).powi(self.hedge_width() as i32);
         let unfetched = |left| {
-            (lacking.max(1.0) * one_press.powf(params::presses(left, self.trip_rounds()))).min(1.0)
+            (lacking.max(1.0) * one_hedge.powf(params::hedges(left, self.trip_rounds()))).min(1.0)
         };
-        // It learns of the seal at one pulse or another, and fetches in the time that is left.
+        // It learns of the seal at one heartbeat or another, and fetches in the time that is left.
         let (mut chance, mut before) = (0.0, 1.0);
-        for (pulse, unsealed) in
+        for (heartbeat, unsealed) in
             self.unsealed((rounds - hop).max(0.0) as usize).into_iter().enumerate()
         {
-            chance += (before - unsealed) * unfetched(rounds - hop - (pulse + 1) as f64);
+            chance += (before - unsealed) * unfetched(rounds - hop - (heartbeat + 1) as f64);
             before = unsealed;
         }
         ((chance + before) * FOLLOW_ROUNDS as f64).min(1.0)
     }
 
-    /// The chance that a peer cannot yet follow its jury's seal, after each of so many pulses.
+    /// The chance that a peer cannot yet follow its jury's seal, after each of so many heartbeats.
     /// A juror that was behind says so in time, as it follows its own jury.
-    fn unsealed(&self, pulses: usize) -> Vec<f64> {
+    fn unsealed(&self, heartbeats: usize) -> Vec<f64> {
         let hop = (self.trip_rounds() / 2.0).ceil() as usize + 1;
         let stragglers = (STRAGGLERS * self.peers as f64).floor() / self.peers as f64;
         let (mut chances, mut unheard) = (Vec::<f64>::new(), 1.0);
-        for pulse in 0..pulses {
-            let behind = pulse.checked_sub(hop).map_or(1.0, |then| chances[then]).min(stragglers);
+        for heartbeat in 0..heartbeats {
+            let behind =
+                heartbeat.checked_sub(hop).map_or(1.0, |then| chances[then]).min(stragglers);
             unheard = self.loss * unheard + (1.0 - self.loss) * behind;
             chances.push(self.jury_failure(unheard).min(chances.last().copied().unwrap_or(1.0)));
         }
@@ -161,14 +162,14 @@ impl Conditions {
     /// An estimate of the mean peer's upload, in bytes a second. The counts of packets are fitted.
     pub fn upload_bytes_per_s(&self) -> f64 {
         let packet = PACKET_OVERHEAD_BYTES as f64;
-        let thrown = params::balls(self.peers) as f64 / self.peers as f64;
+        let pushed = params::balls(self.peers) as f64 / self.peers as f64;
         // Every ball is a copy, and so is the answer to each bin that they leave empty.
-        let copies = (thrown + (-thrown).exp()) / (1.0 - self.loss);
+        let copies = (pushed + (-pushed).exp()) / (1.0 - self.loss);
         let parcels = self.parcels_per_s();
         let names = parcels * 2.0 * (params::SOURCES + 1) as f64;
-        let pulses = self.jurors() as f64 * 2.5 * (packet + 30.0) / self.round.as_secs_f64();
+        let heartbeats = self.jurors() as f64 * 2.5 * (packet + 30.0) / self.round.as_secs_f64();
         let bodies = self.stream_bytes_per_s() * copies + parcels * 2.0 * packet;
-        if self.peers == 1 { 0.0 } else { bodies + names + pulses }
+        if self.peers == 1 { 0.0 } else { bodies + names + heartbeats }
     }
 
     /// The fanout K of EpTO's Lemma 7, or everyone else where that is fewer. The dead count as loss.
@@ -204,7 +205,7 @@ mod tests {
     }
 
     #[test]
-    fn the_planned_press_meets_the_target_at_every_size() {
+    fn the_planned_hedge_meets_the_target_at_every_size() {
         for peers in [2, 10, 48, 49, 200, 1000, 10_000, 50_000, 1_000_000] {
             let chance = world(peers, 0.01, 0.0).miss_chance(40.0);
             assert!(chance <= params::MISS_TARGET, "{peers} peers: {chance:e}");
@@ -213,11 +214,11 @@ mod tests {
     }
 
     #[test]
-    fn the_press_widens_with_loss_and_with_size() {
-        let width = |peers, loss| world(peers, loss, 0.0).press_width();
+    fn the_hedge_widens_with_loss_and_with_size() {
+        let width = |peers, loss| world(peers, loss, 0.0).hedge_width();
         assert!(width(10_000, 0.01) < width(10_000, 0.1));
         assert!(width(10, 0.04) < width(1_000_000, 0.04));
-        assert_eq!(params::press_width(10_000, 1.0, 30.0), params::WIDEST_PRESS);
+        assert_eq!(params::hedge_width(10_000, 1.0, 30.0), params::WIDEST_HEDGE);
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub mod wire;
 pub use chain::block::Block;
 pub use chain::gate::{Barred, Gate};
 pub use chain::memo::Shared;
-pub use chain::recovery::{Decree, Rejected, Restart, Survivor};
+pub use chain::recovery::{OwnerCommand, Recovery, Rejected, Survivor};
 pub use io::output::{Output, Read};
 pub use members::roll_call::Roll;
 #[cfg(feature = "lab")]

@@ -11,7 +11,7 @@ pub(crate) const FOLLOW_ROUNDS: u64 = 12;
 
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
-/// A ball with no more reach than this is on its last throw, which goes to the nearest links.
+/// A ball with no more reach than this is on its last push, which goes to the nearest links.
 pub const LAST_REACH: usize = 10;
 /// A link relays pushed parcels if its uplink carries this many times the world's stream.
 pub(crate) const RELAY_STREAMS: f64 = 2.5;
@@ -23,12 +23,12 @@ const MOST_LISTENERS: f64 = 10.0;
 pub const DEADLINE_ROUNDS: u32 = 40;
 /// ...but for this chance.
 pub const MISS_TARGET: f64 = 1e-9;
-/// A peer presses for a sealed set that it has lacked for this long. Most come sooner.
-pub const PRESS_AFTER_ROUNDS: u32 = 2;
-/// How many parcels it asks of each holder that it presses.
-pub const PRESSED_PARCELS: usize = 16;
-/// The most holders that it presses in a round. Loss may mean overload, which more would feed.
-pub const WIDEST_PRESS: usize = 4;
+/// A peer hedges for a sealed set that it has lacked for this long. Most come sooner.
+pub const HEDGE_AFTER_ROUNDS: u32 = 2;
+/// How many parcels it asks of each holder that it hedges.
+pub const HEDGED_PARCELS: usize = 16;
+/// The most holders that it hedges in a round. Loss may mean overload, which more would feed.
+pub const WIDEST_HEDGE: usize = 4;
 /// The share of holders taken to be too busy to answer, or to have only just died.
 const BUSY_SHARE: f64 = 0.05;
 /// How many rounds are set aside for a peer to hear that its jurors have sealed.
@@ -45,8 +45,8 @@ pub(crate) fn priced_reach(reach: usize, voters: usize) -> usize {
     reach.saturating_mul(10_000) / voters.max(10_000)
 }
 
-/// How many throws in a row go to links anywhere in the world, before the last one.
-pub fn far_throws(voters: usize) -> u32 {
+/// How many pushes in a row go to links anywhere in the world, before the last one.
+pub fn far_pushes(voters: usize) -> u32 {
     if voters <= EXACT_VOTERS {
         return 1;
     }
@@ -60,10 +60,10 @@ pub fn listeners(streams: f64) -> usize {
 }
 
 /// How long after a round's end a peer has almost surely heard of all its parcels, given the
-/// one-way delays to a far link and to a source: the far throws, the last throw, an announcement,
-/// and a tenth of a round for the clocks and ticks. A single throw must reach even the farthest.
+/// one-way delays to a far link and to a source: the far pushes, the last push, an announcement,
+/// and a tenth of a round for the clocks and ticks. A single push must reach even the farthest.
 pub fn stable_age(voters: usize, round: Duration, far: Duration, near: Duration) -> Duration {
-    far.mul_f64(f64::from(far_throws(voters)).max(1.5)) + near * 2 + round / 10
+    far.mul_f64(f64::from(far_pushes(voters)).max(1.5)) + near * 2 + round / 10
 }
 
 /// How many rounds after the first peer seals a set most others have it, if a round trip takes
@@ -72,24 +72,24 @@ pub fn wave_rounds(round_trip: f64) -> f64 {
     2.0 + 2.0 * round_trip + 3.0 * (round_trip / 2.0 + 1.0)
 }
 
-/// How many times a peer can press, and still get a list and then parcels within `rounds`.
-pub fn presses(rounds: f64, round_trip: f64) -> f64 {
+/// How many times a peer can hedge, and still get a list and then parcels within `rounds`.
+pub fn hedges(rounds: f64, round_trip: f64) -> f64 {
     // The last half round is for the ticks between the steps, and for the sync.
-    let spare = rounds - f64::from(PRESS_AFTER_ROUNDS) - 2.0 * round_trip - 0.5;
+    let spare = rounds - f64::from(HEDGE_AFTER_ROUNDS) - 2.0 * round_trip - 0.5;
     (spare.floor() + 1.0).max(0.0)
 }
 
-/// The chance that pressing one holder does not bring a parcel. It takes four packets.
-pub fn press_failure(loss: f64) -> f64 {
+/// The chance that hedging one holder does not bring a parcel. It takes four packets.
+pub fn hedge_failure(loss: f64) -> f64 {
     1.0 - (1.0 - BUSY_SHARE) * (1.0 - loss).powi(4)
 }
 
-/// How many holders to press each round, so that the chance that any voter goes without any parcel
+/// How many holders to hedge each round, so that the chance that any voter goes without any parcel
 /// of any round that it is following stays under [`MISS_TARGET`].
-pub fn press_width(voters: usize, loss: f64, round_trip: f64) -> usize {
-    let chances = (voters * PRESSED_PARCELS) as f64 * FOLLOW_ROUNDS as f64;
-    let holders = (chances / MISS_TARGET).ln() / press_failure(loss).ln().abs();
+pub fn hedge_width(voters: usize, loss: f64, round_trip: f64) -> usize {
+    let chances = (voters * HEDGED_PARCELS) as f64 * FOLLOW_ROUNDS as f64;
+    let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
     let left =
         f64::from(DEADLINE_ROUNDS) - wave_rounds(round_trip) - round_trip / 2.0 - HEARING_ROUNDS;
-    ((holders / presses(left, round_trip)).ceil() as usize).clamp(1, WIDEST_PRESS)
+    ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
 }

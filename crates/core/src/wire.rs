@@ -7,24 +7,24 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::chain::change::{Application, Change, Resumption, Slot};
-use crate::chain::parcel::Set;
-pub use crate::chain::parcel::{Header, Item, Name, Parcel, SUGGESTION_INDEX};
+use crate::chain::parcel::ParcelSet;
+pub use crate::chain::parcel::{Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
 use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
+pub use crate::types::{ChainHash, Hash, Malformed, Offers};
 use crate::types::{Contact, PeerId, Position, Round};
-pub use crate::types::{Hash, Malformed, Mark, Offers};
 use crate::vote::{Ballot, Digest, Stance};
 
 /// One part of a datagram.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Frame<'a> {
     /// The sender's state, and its votes.
-    Pulse(Pulse),
+    Heartbeat(Heartbeat),
     /// A parcel, and how far the receiver should push it on.
     Ball(u32, &'a [u8]),
     /// The sender has these parcels. The names rise.
-    Have(Round, Vec<Name>),
+    Have(Round, Vec<ParcelId>),
     /// The sender asks for these parcels. The names rise.
-    Want(Round, Vec<Name>),
+    Want(Round, Vec<ParcelId>),
     /// This many bytes of nothing, to measure the uplink with.
     Padding(usize),
     /// Anything else.
@@ -34,12 +34,12 @@ pub enum Frame<'a> {
 /// What each end of a link tells the other a few times a round. It repeats everything that still
 /// matters, so a lost one needs no repair.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// Yes-or-no facts about the sender.
     pub flags: Flags,
     /// Its part in measuring an uplink.
     pub probe: Probing,
-    /// Counts the pulses on this link.
+    /// Counts the heartbeats on this link.
     pub number: u8,
     /// Counts those that the sender did not get.
     pub missed: u8,
@@ -50,7 +50,7 @@ pub struct Pulse {
     /// The last round that it applied.
     pub head: Round,
     /// The start of its chain there.
-    pub mark: [u8; 2],
+    pub chain_hash: [u8; 2],
     /// Its logical clock, in 256ths of a round from the start of `head`.
     pub clock: u16,
     /// The logarithm of its uplink's rate.
@@ -59,16 +59,16 @@ pub struct Pulse {
     pub votes: Vec<Vote>,
 }
 
-/// Yes-or-no facts about the sender of a pulse.
+/// Yes-or-no facts about the sender of a heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Flags {
-    /// The receiver is on its jury, and should keep pulsing.
+    /// The receiver is on its jury, and should keep sending heartbeats.
     pub needs_you: bool,
     /// It casts ballots.
     pub voting: bool,
     /// Its clock is worth steering by.
     pub on_time: bool,
-    /// It has events in flight, and pulses at least once a round.
+    /// It has events in flight, and heartbeats at least once a round.
     pub busy: bool,
     /// It asks the receiver to announce parcels to it.
     pub listening: bool,
@@ -76,11 +76,11 @@ pub struct Flags {
     pub announcing: bool,
     /// It takes no more listeners.
     pub full: bool,
-    /// It has just seen the world swamped with events.
-    pub swamped: bool,
+    /// It has just seen the world flooded with events.
+    pub flooded: bool,
 }
 
-/// A pulse's part in measuring an uplink.
+/// A heartbeat's part in measuring an uplink.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Probing {
     /// The number, from 1 to 15, of the probe that it went behind, or 0. It asks for a prompt answer.
@@ -92,7 +92,7 @@ pub struct Probing {
 /// A ballot on its way to one listener.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
-    /// From 64 rounds before the pulse's head to 63 after it.
+    /// From 64 rounds before the heartbeat's head to 63 after it.
     pub round: Round,
     /// Which attempt it is for.
     pub attempt: u16,
@@ -135,7 +135,7 @@ pub struct ListPart {
     /// How many there are.
     pub parts: u8,
     /// Each parcel's name, and a salted byte of its hash.
-    pub entries: Vec<(Name, u8)>,
+    pub entries: Vec<(ParcelId, u8)>,
 }
 
 /// A part of an [`Object`].
@@ -178,9 +178,9 @@ pub enum Message {
     /// The answer.
     Directions(Directions),
     /// What was the chain after this round?
-    AskMark(Round),
+    AskChainHash(Round),
     /// The answer.
-    Mark(Round, Mark),
+    ChainHash(Round, ChainHash),
     /// Send these chunks of an object: a first index, and a bit for each of the 128 from there.
     Fetch(Object, u32, u128),
     /// The answer.
@@ -191,14 +191,14 @@ pub enum Message {
     AskSnapshots,
     /// The answer.
     Snapshots(Offers),
-    /// How far does your history go? The owner asks this before a restart.
+    /// How far does your history go? The owner asks this before a recovery.
     CallRoll,
     /// The answer: the last round, its last position, and the chain.
-    Present(Round, Position, Mark),
-    /// The owner has restarted the world with this parcel.
-    Restart(Bytes),
+    Present(Round, Position, ChainHash),
+    /// The owner has recovered the world with this parcel.
+    Recovery(Bytes),
     /// These members are not where the roster says.
-    Whereabouts(Vec<Contact>),
+    AddressHints(Vec<Contact>),
     /// Whom are you near?
     AskNeighbours,
     /// The answer.
@@ -217,7 +217,7 @@ impl<'a> Frame<'a> {
 
     fn read(kind: u8, input: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(match kind {
-            0 => Self::Pulse(Pulse::read(input)?),
+            0 => Self::Heartbeat(Heartbeat::read(input)?),
             1 => Self::Ball(input.number()?, input.sized()?),
             2 => Self::Have(Round(input.number()?), read_names(input)?),
             3 => Self::Want(Round(input.number()?), read_names(input)?),
@@ -230,7 +230,7 @@ impl<'a> Frame<'a> {
     /// Appends the frame to a datagram.
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Pulse(pulse) => pulse.write(out),
+            Self::Heartbeat(heartbeat) => heartbeat.write(out),
             Self::Ball(reach, parcel) => {
                 out.push(1);
                 put_number(out, (*reach).into());
@@ -251,7 +251,7 @@ impl<'a> Frame<'a> {
 }
 
 /// Slots go as differences, and the index only when it is not zero: about two bytes a name.
-fn write_names(out: &mut Vec<u8>, kind: u8, round: Round, names: &[Name]) {
+fn write_names(out: &mut Vec<u8>, kind: u8, round: Round, names: &[ParcelId]) {
     out.push(kind);
     put_number(out, round.0);
     put_number(out, names.len() as u64);
@@ -264,21 +264,21 @@ fn write_names(out: &mut Vec<u8>, kind: u8, round: Round, names: &[Name]) {
     }
 }
 
-fn read_names(input: &mut Reader) -> Result<Vec<Name>, Malformed> {
+fn read_names(input: &mut Reader) -> Result<Vec<ParcelId>, Malformed> {
     let count: usize = input.number()?;
     let (mut names, mut slot) = (Vec::with_capacity(count.min(input.0.len())), 0u32);
     for _ in 0..count {
         let step: u64 = input.number()?;
         slot = slot.wrapping_add((step >> 1) as u32);
         let index = if step & 1 == 1 { input.byte()? } else { 0 };
-        names.push(Name { slot: Slot(slot), index });
+        names.push(ParcelId { slot: Slot(slot), index });
     }
     Ok(names)
 }
 
-impl Pulse {
+impl Heartbeat {
     fn write(&self, out: &mut Vec<u8>) {
-        let Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped } =
+        let Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded } =
             self.flags;
         let bits = [needs_you, voting, on_time, busy, listening, announcing, full];
         let flags =
@@ -288,9 +288,9 @@ impl Pulse {
         for short in [self.sent, self.echo.unwrap_or(0), self.clock] {
             out.extend(short.to_le_bytes());
         }
-        out.extend(self.mark);
+        out.extend(self.chain_hash);
         put_number(out, self.head.0);
-        out.push(self.votes.len() as u8 | u8::from(swamped) << 7);
+        out.push(self.votes.len() as u8 | u8::from(flooded) << 7);
         for vote in &self.votes {
             vote.write(self.head, out);
         }
@@ -301,11 +301,11 @@ impl Pulse {
         let [echoes, needs_you, voting, on_time, busy, listening, announcing, full] =
             std::array::from_fn(|index| bits << index >= 0x80);
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
-        let (mark, head) = (input.array()?, Round(input.number()?));
+        let (chain_hash, head) = (input.array()?, Round(input.number()?));
         let count = input.byte()?;
-        let (swamped, count) = (count >= 0x80, count & 0x7f);
+        let (flooded, count) = (count >= 0x80, count & 0x7f);
         let flags =
-            Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped };
+            Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded };
         let blank = Vote { round: head, attempt: 0, sealed: false, ballot: Ballot::default() };
         let mut votes = vec![blank; count.into()];
         for vote in &mut votes {
@@ -313,11 +313,23 @@ impl Pulse {
         }
         let (echo, probe) =
             (echoes.then_some(echo), Probing { asks: probe & 15, answers: probe >> 4 });
-        Ok(Self { flags, probe, number, missed, sent, echo, head, mark, clock, uplink, votes })
+        Ok(Self {
+            flags,
+            probe,
+            number,
+            missed,
+            sent,
+            echo,
+            head,
+            chain_hash,
+            clock,
+            uplink,
+            votes,
+        })
     }
 }
 
-const EMPTY: Digest = Set::EMPTY;
+const EMPTY: Digest = ParcelSet::EMPTY;
 
 impl Vote {
     /// The largest [`Self::size`].
@@ -371,8 +383,8 @@ impl Vote {
         }
     }
 
-    /// Fills in a blank vote on the pulse's head. Moving a whole vote just after writing its parts
-    /// would stall the processor.
+    /// Fills in a blank vote on the heartbeat's head. Moving a whole vote just after writing its
+    /// parts would stall the processor.
     fn read(&mut self, input: &mut Reader) -> Result<(), Malformed> {
         let [place, codes] = input.array()?;
         self.round = self.round + u64::from(place & 0x7f) - 64;

@@ -3,8 +3,8 @@
 use fastrand::Rng;
 use murmuration_core::vote::{Ballot, Digest, Stance};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Item, ListPart, Malformed, Message, Name, Object, Parcel, Probing, Pulse,
-    Slot, Vote, abbreviated,
+    Flags, Frame, Header, Heartbeat, Item, ListPart, Malformed, Message, Object, Parcel, ParcelId,
+    Probing, Slot, Vote, abbreviated,
 };
 use murmuration_core::{Identity, Round};
 
@@ -37,29 +37,31 @@ fn vote(rng: &mut Rng, head: Round) -> Vote {
     Vote { round, attempt: number(rng, 16) as u16, sealed: rng.bool(), ballot }
 }
 
-fn pulse(rng: &mut Rng) -> Pulse {
-    let [needs_you, voting, on_time, busy, listening, announcing, full, swamped] =
+fn heartbeat(rng: &mut Rng) -> Heartbeat {
+    let [needs_you, voting, on_time, busy, listening, announcing, full, flooded] =
         [(); 8].map(|()| rng.bool());
     let head = Round(number(rng, 56));
-    Pulse {
-        flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full, swamped },
+    Heartbeat {
+        flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded },
         probe: Probing { asks: rng.u8(..16), answers: rng.u8(..16) },
         number: rng.u8(..),
         missed: rng.u8(..),
         sent: rng.u16(..),
         echo: rng.bool().then(|| rng.u16(..)),
         head,
-        mark: [rng.u8(..), rng.u8(..)],
+        chain_hash: [rng.u8(..), rng.u8(..)],
         clock: rng.u16(..),
         uplink: rng.u8(..),
         votes: (0..rng.usize(..6)).map(|_| vote(rng, head)).collect(),
     }
 }
 
-fn names(rng: &mut Rng) -> Vec<Name> {
-    let name =
-        |rng: &mut Rng| Name { slot: Slot(number(rng, 32) as u32), index: number(rng, 8) as u8 };
-    let mut names: Vec<Name> = (0..rng.usize(..8)).map(|_| name(rng)).collect();
+fn names(rng: &mut Rng) -> Vec<ParcelId> {
+    let name = |rng: &mut Rng| ParcelId {
+        slot: Slot(number(rng, 32) as u32),
+        index: number(rng, 8) as u8,
+    };
+    let mut names: Vec<ParcelId> = (0..rng.usize(..8)).map(|_| name(rng)).collect();
     names.sort_unstable();
     names
 }
@@ -67,7 +69,7 @@ fn names(rng: &mut Rng) -> Vec<Name> {
 fn frame(rng: &mut Rng) -> Frame<'static> {
     let round = Round(number(rng, 56));
     match rng.u8(..8) {
-        0 | 1 => Frame::Pulse(pulse(rng)),
+        0 | 1 => Frame::Heartbeat(heartbeat(rng)),
         2 => Frame::Ball(number(rng, 32) as u32, &[5; 200][..rng.usize(..=200)]),
         3 => Frame::Have(round, names(rng)),
         4 => Frame::Want(round, names(rng)),
@@ -121,21 +123,21 @@ fn a_frame_cut_short_is_malformed_and_spares_those_before_it() {
 #[test]
 fn the_documented_examples_are_what_is_sent() {
     let ballot = Ballot::sealed(abbreviated(Digest([0xab; 16])));
-    let pulse = Pulse {
+    let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, voting: true, ..Flags::default() },
         number: 7,
         uplink: 167,
         sent: 0x1234,
         echo: Some(0x5678),
         clock: 0x0680,
-        mark: [0xc0, 0xde],
+        chain_hash: [0xc0, 0xde],
         head: Round(300),
         votes: vec![Vote { round: Round(301), attempt: 0, sealed: true, ballot }],
-        ..Pulse::default()
+        ..Heartbeat::default()
     };
-    let names = vec![Name { slot: Slot(5), index: 0 }, Name { slot: Slot(9), index: 2 }];
-    let ask = Frame::Message(Message::AskMark(Round(300)));
-    for frame in [Frame::Pulse(pulse), Frame::Want(Round(300), names), ask] {
+    let names = vec![ParcelId { slot: Slot(5), index: 0 }, ParcelId { slot: Slot(9), index: 2 }];
+    let ask = Frame::Message(Message::AskChainHash(Round(300)));
+    for frame in [Frame::Heartbeat(heartbeat), Frame::Want(Round(300), names), ask] {
         let bytes: Vec<_> = encode(&[frame]).iter().map(|byte| format!("{byte:02x}")).collect();
         let line = bytes.join(" ");
         assert!(include_str!("../../../docs/wire.md").contains(&line), "{line} is not documented");
@@ -148,8 +150,8 @@ fn a_parcel_keeps_its_items_and_is_bound_to_its_world() {
         [Item::Event(b"", None), Item::Event(&[1; 300], Some(u64::MAX)), Item::Piece(b"more")];
     let mut written = Vec::new();
     items.iter().for_each(|item| item.write(&mut written));
-    let name = Name { slot: Slot(9999), index: 3 };
-    let header = Header { round: Round(1 << 40), name, sequence: 65_535, tick: 200 };
+    let name = ParcelId { slot: Slot(9999), index: 3 };
+    let header = Header { round: Round(1 << 40), name, sequence: 65_535, fraction: 200 };
     let identity = Identity::from_secret([1; 32]);
     let bytes = Parcel::sign(&[2; 32], &identity, header, &written).bytes;
 

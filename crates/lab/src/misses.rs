@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use murmuration_core::forecast::{Conditions, STRAGGLERS};
-use murmuration_core::params::{DEADLINE_ROUNDS, press_failure, presses, wave_rounds};
+use murmuration_core::params::{DEADLINE_ROUNDS, hedge_failure, hedges, wave_rounds};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -101,9 +101,9 @@ impl MissesArgs {
         let slowest = rounds.iter().map(|all| all[self.peers - 1] - all[0]);
         let conditions = self.conditions(loss);
         let after_wave: Vec<Millis> = after_wave.collect();
-        let one_press = press_failure(loss).powi(conditions.press_width() as i32);
+        let one_press = hedge_failure(loss).powi(conditions.hedge_width() as i32);
         let pressing =
-            |rounds| STRAGGLERS * one_press.powf(presses(rounds, conditions.trip_rounds()));
+            |rounds| STRAGGLERS * one_press.powf(hedges(rounds, conditions.trip_rounds()));
         Ok(Trial {
             pressing: Curve::new(after_wave.clone(), pressing),
             loss,

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
-    Barred, Certificate, Date, Decree, Gate, Peer, PeerId, Restart, Revocation, Roll, Survivor,
-    Time, Validity, World,
+    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Recovery, Revocation, Roll,
+    Survivor, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -26,14 +26,19 @@ impl OwnerKey {
     }
 
     /// Voids every certificate issued so far for `player`, once [`Node::enact`] is given this.
-    pub fn revoke(&self, world: &World, player: PeerId) -> Decree {
-        Decree::Revoke(Revocation::sign(world, &self.identity(), player, today()))
+    pub fn revoke(&self, world: &World, player: PeerId) -> OwnerCommand {
+        OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
     }
 
     /// Restarts `world` from the history of `longest`, once [`Node::enact`] is given this. All but
     /// the `survivors` are dismissed, and whatever only they delivered is lost.
-    pub fn restart(&self, world: &World, longest: &Survivor, survivors: &[Survivor]) -> Decree {
-        Decree::Restart(Restart::sign(world, &self.identity(), longest, survivors, today()))
+    pub fn restart(
+        &self,
+        world: &World,
+        longest: &Survivor,
+        survivors: &[Survivor],
+    ) -> OwnerCommand {
+        OwnerCommand::Recovery(Recovery::sign(world, &self.identity(), longest, survivors, today()))
     }
 }
 
@@ -52,7 +57,7 @@ impl Node {
 
     /// Puts an owner's decree into effect, and answers once this peer's history holds it. Call the
     /// roll at this same peer before a restart, so that it knows who has the history.
-    pub fn enact(&self, decree: Decree) -> Pending<Result<(), DecreeError>> {
+    pub fn enact(&self, decree: OwnerCommand) -> Pending<Result<(), DecreeError>> {
         let (reply, answer) = Pending::new(Err(DecreeError::Unknown));
         let _ = self.orders.send(Order::Errand(Errand::Enact(Box::new(decree), reply)));
         answer
@@ -62,7 +67,7 @@ impl Node {
 /// A request that is answered later.
 pub(crate) enum Errand {
     CallRoll(Sender<Result<Roll, Stopped>>),
-    Enact(Box<Decree>, Sender<Result<(), DecreeError>>),
+    Enact(Box<OwnerCommand>, Sender<Result<(), DecreeError>>),
 }
 
 /// The requests that are under way, each with when it began.

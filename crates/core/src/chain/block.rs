@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::parcel::{Item, Parcel, Set};
+use crate::chain::parcel::{Item, Parcel, ParcelSet};
 use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, Position, Round, Timestamp};
 
 /// The events that one round delivered. There may be none.
@@ -15,7 +15,7 @@ pub struct Block {
     round: Round,
     after: Position,
     pub(crate) chain: Hash,
-    pub(crate) set: Arc<Set>,
+    pub(crate) set: Arc<ParcelSet>,
     /// For each parcel of `set`, whether it counted or was void.
     pub(crate) counted: Vec<bool>,
     #[serde(skip)]
@@ -27,7 +27,7 @@ pub struct Block {
 
 /// What is written of a block. Its events follow from this.
 #[derive(Deserialize)]
-struct Stored(Round, Position, Hash, Arc<Set>, Vec<bool>);
+struct Stored(Round, Position, Hash, Arc<ParcelSet>, Vec<bool>);
 
 impl From<Stored> for Block {
     fn from(Stored(round, after, chain, set, counted): Stored) -> Self {
@@ -40,7 +40,7 @@ impl Block {
     #[cfg(feature = "lab")]
     pub fn of_payloads(round: Round, after: Position, payloads: &[&[u8]]) -> Self {
         use crate::chain::change::Slot;
-        use crate::chain::parcel::{Header, Name};
+        use crate::chain::parcel::{Header, ParcelId};
         let identity = crate::types::Identity::from_secret([7; 32]);
         let mut items = Vec::new();
         for payload in payloads {
@@ -49,9 +49,9 @@ impl Block {
             items.push(Item::Event(last, None));
         }
         let parcel = |(item, index): (&Item, u8)| {
-            let (name, mut bytes) = (Name { slot: Slot(0), index }, Vec::new());
+            let (name, mut bytes) = (ParcelId { slot: Slot(0), index }, Vec::new());
             item.write(&mut bytes);
-            let header = Header { round, name, sequence: index.into(), tick: 0 };
+            let header = Header { round, name, sequence: index.into(), fraction: 0 };
             Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
         };
         let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
@@ -69,7 +69,7 @@ impl Block {
     pub(crate) fn assemble(
         round: Round,
         after: Position,
-        set: Arc<Set>,
+        set: Arc<ParcelSet>,
         counted: Vec<bool>,
     ) -> Self {
         let parcels = set.parcels().iter().zip(&counted).filter(|(_, counted)| **counted);
@@ -104,9 +104,9 @@ impl Block {
 /// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
 /// Pieces that no event ends are dropped.
 fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
-    let (mut pieces, mut tick, mut sequence) = (Vec::new(), 0, 0);
+    let (mut pieces, mut fraction, mut sequence) = (Vec::new(), 0, 0);
     for parcel in parcels {
-        tick = parcel.header.tick.max(tick);
+        fraction = parcel.header.fraction.max(fraction);
         for item in parcel.items() {
             let (payload, key) = match item {
                 Item::Change(_) => continue,
@@ -123,7 +123,7 @@ fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, O
                 }
             };
             if payload.len() <= MAX_PAYLOAD_BYTES {
-                let timestamp = Timestamp(round.0 << 8 | u64::from(tick));
+                let timestamp = Timestamp(round.0 << 8 | u64::from(fraction));
                 let id = EventId { timestamp, broadcaster: parcel.author, sequence };
                 events.push((id, payload, key));
                 sequence += 1;

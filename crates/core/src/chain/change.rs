@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::pack;
 use crate::types::{
-    Certificate, Contact, Date, Hash, Identity, Mark, Revocation, Round, Signature,
+    Certificate, ChainHash, Contact, Date, Hash, Identity, Revocation, Round, Signature,
 };
 
 /// How long a signed application can be used.
@@ -32,8 +32,8 @@ pub enum Change {
     Renew(Box<Certificate>),
     /// The owner has revoked this player's certificate.
     Revoke(Box<Revocation>),
-    /// The owner restarts the world. From a member this does nothing.
-    Restart(Box<Resumption>),
+    /// The owner recovers the world. From a member this does nothing.
+    Recovery(Box<Resumption>),
     /// This juror of mine floods the world.
     Complain(Slot),
 }
@@ -67,13 +67,13 @@ impl Application {
     }
 }
 
-/// What a restart says.
+/// What a recovery says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resumption {
-    /// Of two restarts the later stands, so one that came to nothing cannot be used afterwards.
+    /// Of two recoveries the later stands, so one that came to nothing cannot be used afterwards.
     pub(crate) issued: Date,
     /// The chain of the round before.
-    pub(crate) chain: Mark,
+    pub(crate) chain: ChainHash,
     /// A bit for each slot that stays.
     pub(super) survivors: Vec<u8>,
 }

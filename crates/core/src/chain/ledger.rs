@@ -13,13 +13,14 @@ use crate::chain::block::Block;
 use crate::chain::change::{Change, Slot};
 use crate::chain::gate::Gate;
 use crate::chain::mutes::Mutes;
-use crate::chain::parcel::{Item, MAX_PARCEL_BYTES, Parcel, SUGGESTION_INDEX, Set};
-use crate::chain::recovery::{OWNER, Restart};
+use crate::chain::parcel::{Item, MAX_PARCEL_BYTES, Parcel, ParcelSet, SUGGESTION_INDEX};
+use crate::chain::recovery::{OWNER, Recovery};
 use crate::chain::roster::Roster;
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, Mark, PeerId, Position, Round, World,
+    Certificate, ChainHash, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, PeerId, Position, Round,
+    World,
 };
 
 /// The chain of every round that is a multiple of this is remembered, for peers that catch up.
@@ -115,12 +116,12 @@ pub(crate) struct Ledger {
     pub roster: Arc<Roster>,
     pub gate: Gate,
     pub mutes: Arc<Mutes>,
-    /// The owner's last restart.
-    pub restart: Option<Restart>,
+    /// The owner's last recovery.
+    pub recovery: Option<Recovery>,
     accounts: Vec<Account>,
     /// For each round that can be open. The last salt is the chain at `head`.
     terms: VecDeque<Terms>,
-    milestones: Arc<VecDeque<Mark>>,
+    milestones: Arc<VecDeque<ChainHash>>,
     /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
     /// ledger. Any later mark thus vouches for a checkpoint that a stranger supplied.
     #[serde(skip)]
@@ -140,7 +141,7 @@ impl Ledger {
             roster: Arc::new(Roster::founded(founders, seed)),
             gate: Gate::new(world),
             mutes: Arc::default(),
-            restart: None,
+            recovery: None,
             accounts: vec![Account::default(); founders.len()],
             terms: vec![terms; WINDOW as usize].into(),
             milestones: Arc::default(),
@@ -181,7 +182,7 @@ impl Ledger {
     }
 
     /// The chain after a recent round or a milestone.
-    pub fn mark(&self, round: Round) -> Option<Mark> {
+    pub fn chain_hash(&self, round: Round) -> Option<ChainHash> {
         let ago = self.head.0.checked_sub(round.0)?;
         if let Some(terms) = self.terms.iter().nth_back(ago as usize) {
             return Some(prefix(&terms.salt));
@@ -217,10 +218,10 @@ impl Ledger {
     }
 
     /// Delivers the next round, which was sealed with `set`.
-    pub fn apply(&mut self, set: Arc<Set>) -> Block {
+    pub fn apply(&mut self, set: Arc<ParcelSet>) -> Block {
         let (round, after) = (self.head + 1, self.position);
         self.gate.pass_round();
-        self.obey_restart(&set);
+        self.obey_recovery(&set);
         let salt: Hash = blake3::keyed_hash(&self.base, set.hash()).into();
         let counted = set.parcels().iter().map(|parcel| self.count(round, &salt, parcel)).collect();
         let mut block = Block::assemble(round, after, set.clone(), counted);
@@ -245,16 +246,16 @@ impl Ledger {
         block
     }
 
-    /// Dismisses the missing, if the set is the owner's restart of exactly this history.
-    fn obey_restart(&mut self, set: &Set) {
+    /// Dismisses the missing, if the set is the owner's recovery of exactly this history.
+    fn obey_recovery(&mut self, set: &ParcelSet) {
         if let [parcel] = set.parcels()
-            && let Some(restart) = Restart::of(parcel)
-            && (restart.after(), restart.terms.chain) == (self.head, prefix(self.chain()))
-            && restart.is_authentic(&self.world, self.gate.owner)
+            && let Some(recovery) = Recovery::of(parcel)
+            && (recovery.after(), recovery.terms.chain) == (self.head, prefix(self.chain()))
+            && recovery.is_authentic(&self.world, self.gate.owner)
         {
             Arc::make_mut(&mut self.roster)
-                .dismiss_all(self.head + 1, |slot, _| !restart.keeps(slot));
-            self.restart = Some(restart);
+                .dismiss_all(self.head + 1, |slot, _| !recovery.keeps(slot));
+            self.recovery = Some(recovery);
         }
     }
 
@@ -297,12 +298,12 @@ impl Ledger {
         if !self.mutes.is_empty() {
             Arc::make_mut(&mut self.mutes).expire(self.head);
         }
-        let mark = prefix(self.chain());
+        let chain_hash = prefix(self.chain());
         let milestones = Arc::make_mut(&mut self.milestones);
         if milestones.len() == MAX_MILESTONES {
             milestones.pop_front();
         }
-        milestones.push_back(mark);
+        milestones.push_back(chain_hash);
         let due = CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64;
         if self.head.since(self.checkpoint.0) >= CHECKPOINT_ROUNDS
             || self.bytes.saturating_sub(self.checkpoint.2) >= due.max(MIN_CHECKPOINT_BYTES)

@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, Set};
+use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::types::{Hash, PeerId, Round};
 
 /// How many parcels one generation of the memo holds: several seconds of a busy world.
@@ -110,7 +110,7 @@ impl Shared {
     }
 
     /// Applies the next round's sealed set to `ledger`.
-    pub(crate) fn apply(&self, ledger: &mut Arc<Ledger>, set: Arc<Set>) -> Arc<Block> {
+    pub(crate) fn apply(&self, ledger: &mut Arc<Ledger>, set: Arc<ParcelSet>) -> Arc<Block> {
         if self.nearby.is_none() {
             return Arc::new(Arc::make_mut(ledger).apply(set));
         }

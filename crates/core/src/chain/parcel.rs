@@ -32,14 +32,14 @@ pub(crate) const MAX_PARTS: usize = 16;
 
 /// What a parcel is called within its round. Only its own publisher can make two with one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Name {
+pub struct ParcelId {
     /// The publisher.
     pub slot: Slot,
     /// How many parcels it had already stamped for this round.
     pub index: u8,
 }
 
-impl Name {
+impl ParcelId {
     /// About how much the publisher has stamped for the round, if this parcel has so many `bytes`.
     pub(crate) fn claim(self, bytes: usize) -> u64 {
         bytes as u64 * if self.index < SUGGESTION_INDEX { u64::from(self.index) + 1 } else { 1 }
@@ -47,7 +47,7 @@ impl Name {
 }
 
 /// The attempt that a parcel is a suggestion for, if it is one.
-pub(crate) fn attempt_of(name: Name) -> Option<usize> {
+pub(crate) fn attempt_of(name: ParcelId) -> Option<usize> {
     Some(usize::from(name.index.checked_sub(SUGGESTION_INDEX)?) / MAX_PARTS + 1)
 }
 
@@ -57,11 +57,11 @@ pub struct Header {
     /// The only round that can deliver it.
     pub round: Round,
     /// Its name there.
-    pub name: Name,
+    pub name: ParcelId,
     /// Counts the publisher's parcels, so that none is delivered after a missing one.
     pub sequence: u16,
     /// When in the round it was published, in 256ths.
-    pub tick: u8,
+    pub fraction: u8,
 }
 
 impl Header {
@@ -73,9 +73,9 @@ impl Header {
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             round: Round(input.number()?),
-            name: Name { slot: Slot(input.number()?), index: input.byte()? },
+            name: ParcelId { slot: Slot(input.number()?), index: input.byte()? },
             sequence: input.short()?,
-            tick: input.byte()?,
+            fraction: input.byte()?,
         })
     }
 }
@@ -144,7 +144,7 @@ impl Parcel {
         put_number(&mut bytes, header.name.slot.0.into());
         bytes.push(header.name.index);
         bytes.extend_from_slice(&header.sequence.to_le_bytes());
-        bytes.push(header.tick);
+        bytes.push(header.fraction);
         bytes.extend_from_slice(items);
         let signature = identity.sign(&statement(world, &bytes));
         bytes.extend_from_slice(signature.0.as_flattened());
@@ -219,12 +219,12 @@ impl From<Parcel> for (PeerId, Bytes) {
 /// Parcels of one round, in their one canonical order. This is what peers vote on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<Arc<Parcel>>", into = "Vec<Arc<Parcel>>")]
-pub(crate) struct Set {
+pub(crate) struct ParcelSet {
     parcels: Vec<Arc<Parcel>>,
     hash: Hash,
 }
 
-impl Set {
+impl ParcelSet {
     /// The digest of the empty set in every round, which costs no bytes to send.
     pub const EMPTY: Digest = Digest([0; 16]);
 
@@ -246,18 +246,18 @@ impl Set {
     }
 
     /// Each parcel's name, and its version under `salt`.
-    pub fn entries(&self, salt: u32) -> Vec<(Name, u8)> {
+    pub fn entries(&self, salt: u32) -> Vec<(ParcelId, u8)> {
         self.parcels.iter().map(|parcel| (parcel.header.name, parcel.version(salt))).collect()
     }
 
     /// The parcels with this name: one at most, unless their publisher cheats.
-    pub fn named(&self, name: Name) -> impl Iterator<Item = &Arc<Parcel>> {
+    pub fn named(&self, name: ParcelId) -> impl Iterator<Item = &Arc<Parcel>> {
         let start = self.parcels.partition_point(|parcel| parcel.header.name < name);
         self.parcels[start..].iter().take_while(move |parcel| parcel.header.name == name)
     }
 }
 
-impl From<Vec<Arc<Parcel>>> for Set {
+impl From<Vec<Arc<Parcel>>> for ParcelSet {
     fn from(mut parcels: Vec<Arc<Parcel>>) -> Self {
         parcels.sort_unstable_by(|a, b| (a.header.name, &a.hash).cmp(&(b.header.name, &b.hash)));
         parcels.dedup_by(|a, b| a.hash == b.hash);
@@ -266,8 +266,8 @@ impl From<Vec<Arc<Parcel>>> for Set {
     }
 }
 
-impl From<Set> for Vec<Arc<Parcel>> {
-    fn from(set: Set) -> Self {
+impl From<ParcelSet> for Vec<Arc<Parcel>> {
+    fn from(set: ParcelSet) -> Self {
         set.parcels
     }
 }

@@ -1,9 +1,9 @@
 //! The owner's way out for a world that has lost too many voters for good.
 //!
-//! A [`Restart`] names the end of the survivors' longest history, and the survivors. It takes the
+//! A [`Recovery`] names the end of the survivors' longest history, and the survivors. It takes the
 //! place of the next round's vote, as that round's only parcel, and dismisses everyone else. Like
 //! any dismissal that takes effect a window later, so the rounds in between are declared empty.
-//! They are exactly the rounds in which a ballot can have been cast before the restart: no old
+//! They are exactly the rounds in which a ballot can have been cast before the recovery: no old
 //! ballot can count afterwards, and votes need no epoch.
 //!
 //! Being a parcel, it is logged, chained and replayed like any other.
@@ -14,10 +14,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::change::{Change, Resumption, Slot};
-use crate::chain::parcel::{Header, Item, Name, Parcel};
+use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
 use crate::params::WINDOW;
 use crate::types::codec::text_form;
-use crate::types::{Date, Hash, Identity, Mark, PeerId, Position, Revocation, Round, World};
+use crate::types::{ChainHash, Date, Hash, Identity, PeerId, Position, Revocation, Round, World};
 
 /// The slot under which the owner signs. No member ever has it.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
@@ -26,16 +26,16 @@ const MAX_SLOTS: u32 = 8000;
 
 /// Something that the owner has signed, for any peer to put into effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Decree {
+pub enum OwnerCommand {
     /// A player is thrown out.
     Revoke(Revocation),
     /// The world goes on without its missing members.
-    Restart(Restart),
+    Recovery(Recovery),
 }
 
-text_form!(Decree, "decree");
+text_form!(OwnerCommand, "decree");
 
-/// Why a peer did not take a decree. Nothing changed.
+/// Why a peer did not take an owner command. Nothing changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
     /// The signature is wrong.
@@ -47,7 +47,7 @@ pub enum Rejected {
     /// The peer cannot publish.
     #[error("this peer is not live; use another, or try again when it is")]
     NotLive,
-    /// The world needs no restart, as far as this peer can tell.
+    /// The world needs no recovery, as far as this peer can tell.
     #[error("this peer is not holding, or has moved on since the roll call; nothing was restarted")]
     NotHolding,
 }
@@ -55,7 +55,7 @@ pub enum Rejected {
 /// The owner's signed order to go on from one history with some of the members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Parcel", into = "Parcel")]
-pub struct Restart {
+pub struct Recovery {
     pub(crate) parcel: Arc<Parcel>,
     pub(crate) terms: Resumption,
 }
@@ -72,11 +72,11 @@ pub struct Survivor {
     /// The last position in that round.
     pub position: Position,
     /// The start of the hash of its whole history.
-    pub chain: Mark,
+    pub chain: ChainHash,
 }
 
-impl Restart {
-    /// Restarts the world from the history of `longest`, with `survivors` as its members.
+impl Recovery {
+    /// Recovers the world from the history of `longest`, with `survivors` as its members.
     pub fn sign(
         world: &World,
         owner: &Identity,
@@ -92,20 +92,20 @@ impl Restart {
         }
         let terms = Resumption { issued: now, chain: longest.chain, survivors: bits };
         let mut items = Vec::new();
-        Item::Change(Change::Restart(Box::new(terms.clone()))).write(&mut items);
-        let name = Name { slot: OWNER, index: 0 };
-        let header = Header { round: longest.head + 1, name, sequence: 0, tick: 0 };
+        Item::Change(Change::Recovery(Box::new(terms.clone()))).write(&mut items);
+        let name = ParcelId { slot: OWNER, index: 0 };
+        let header = Header { round: longest.head + 1, name, sequence: 0, fraction: 0 };
         Self { parcel: Arc::new(Parcel::sign(&world.id(), owner, header, &items)), terms }
     }
 
-    /// The restart in `bytes`, if that is what they are. Its signature is not checked.
+    /// The recovery in `bytes`, if that is what they are. Its signature is not checked.
     pub(crate) fn parse(owner: PeerId, bytes: Bytes) -> Option<Self> {
         Self::of(&Arc::new(Parcel::parse(owner, bytes).ok()?))
     }
 
     pub(crate) fn of(parcel: &Arc<Parcel>) -> Option<Self> {
         match (parcel.header.name.slot == OWNER).then(|| parcel.items().next())?? {
-            Item::Change(Change::Restart(terms)) => {
+            Item::Change(Change::Recovery(terms)) => {
                 Some(Self { parcel: parcel.clone(), terms: *terms })
             }
             _ => None,
@@ -131,15 +131,15 @@ impl Restart {
     }
 }
 
-impl TryFrom<Parcel> for Restart {
+impl TryFrom<Parcel> for Recovery {
     type Error = &'static str;
     fn try_from(parcel: Parcel) -> Result<Self, Self::Error> {
         Self::of(&Arc::new(parcel)).ok_or("not a restart")
     }
 }
 
-impl From<Restart> for Parcel {
-    fn from(restart: Restart) -> Self {
-        Arc::unwrap_or_clone(restart.parcel)
+impl From<Recovery> for Parcel {
+    fn from(recovery: Recovery) -> Self {
+        Arc::unwrap_or_clone(recovery.parcel)
     }
 }

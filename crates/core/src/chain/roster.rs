@@ -255,7 +255,7 @@ impl Roster {
                     self.dismiss_barred(gate, round);
                 }
             }
-            Change::Restart(_) | Change::Complain(_) => {}
+            Change::Recovery(_) | Change::Complain(_) => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round, voters),
             Change::Move(addr, relay) => {
                 let contact = &mut self.member_mut(author)?.contact;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 
 use crate::chain::change::Slot;
-use crate::chain::parcel::{MAX_PARCEL_BYTES, Name, Parcel, Set, attempt_of};
+use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, ParcelSet, attempt_of};
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::types::{Round, Time};
@@ -22,9 +22,9 @@ const REMEMBERED_REQUESTS: f32 = 64.0;
 
 pub(crate) struct Pool {
     round: Round,
-    entries: HashMap<Name, Entry, FixedState>,
+    entries: HashMap<ParcelId, Entry, FixedState>,
     /// Second versions of names, which only a cheater makes: the proof, and what a vote needs.
-    rivals: Vec<Arc<Parcel>>,
+    equivocations: Vec<Arc<Parcel>>,
     requests: Vec<Request>,
     /// When each parcel came.
     arrivals: Vec<Time>,
@@ -66,7 +66,7 @@ impl Entry {
 }
 
 struct Request {
-    name: Name,
+    name: ParcelId,
     from: LinkId,
     tries: u8,
     /// A far link's offer waits a little, in case a near one follows.
@@ -89,7 +89,7 @@ impl Pool {
         Self {
             round,
             entries,
-            rivals: vec![],
+            equivocations: vec![],
             requests: vec![],
             arrivals: vec![],
             bytes: 0,
@@ -126,15 +126,15 @@ impl Pool {
     }
 
     /// The first version of every parcel that is not set aside.
-    pub fn snapshot(&self) -> Set {
+    pub fn snapshot(&self) -> ParcelSet {
         let kept = self.entries.values().filter(|entry| !entry.aside);
         kept.filter_map(|entry| entry.parcel.clone()).collect::<Vec<_>>().into()
     }
 
     /// The share of the punctual publishers whose parcels a set leaves out, barred ones apart.
-    pub fn slighted_share(&self, set: &Set) -> f64 {
+    pub fn slighted_share(&self, set: &ParcelSet) -> f64 {
         let punctual = self.entries.iter().filter(|(_, entry)| entry.punctual && !entry.aside);
-        let publishers = |names: &mut dyn Iterator<Item = &Name>| {
+        let publishers = |names: &mut dyn Iterator<Item = &ParcelId>| {
             BTreeSet::from_iter(names.map(|name| name.slot)).len() as f64
         };
         let names = punctual.map(|(name, _)| name);
@@ -143,18 +143,18 @@ impl Pool {
     }
 
     /// The parcel with a name and a version under `salt`.
-    fn find(&self, (name, version): (Name, u8), salt: u32) -> Option<&Arc<Parcel>> {
+    fn find(&self, (name, version): (ParcelId, u8), salt: u32) -> Option<&Arc<Parcel>> {
         self.versions(name).find(|parcel| parcel.version(salt) == version)
     }
 
     /// The set of these names and versions, if the pool has them all.
-    pub fn gather(&self, entries: &[(Name, u8)], salt: u32) -> Option<Set> {
+    pub fn gather(&self, entries: &[(ParcelId, u8)], salt: u32) -> Option<ParcelSet> {
         let parcels = entries.iter().map(|&entry| self.find(entry, salt).cloned());
-        parcels.collect::<Option<Vec<_>>>().map(Set::from)
+        parcels.collect::<Option<Vec<_>>>().map(ParcelSet::from)
     }
 
     /// The names of those that it lacks.
-    pub fn lacking(&self, entries: &[(Name, u8)], salt: u32) -> impl Iterator<Item = Name> {
+    pub fn lacking(&self, entries: &[(ParcelId, u8)], salt: u32) -> impl Iterator<Item = ParcelId> {
         entries
             .iter()
             .filter(move |&&entry| self.find(entry, salt).is_none())
@@ -162,7 +162,7 @@ impl Pool {
     }
 
     /// Leaves parcels out of snapshots, going by name and size, and stops asking for such.
-    pub fn set_aside(&mut self, net: &mut Net, barred: impl Fn(Name, usize) -> bool) {
+    pub fn set_aside(&mut self, net: &mut Net, barred: impl Fn(ParcelId, usize) -> bool) {
         let mut unwanted = Vec::new();
         for (&name, entry) in &mut self.entries {
             match &entry.parcel {
@@ -180,7 +180,7 @@ impl Pool {
     }
 
     /// Leaves one parcel out of snapshots.
-    pub fn set_aside_one(&mut self, name: Name) {
+    pub fn set_aside_one(&mut self, name: ParcelId) {
         self.entries.entry(name).and_modify(|entry| entry.aside = true);
     }
 
@@ -192,7 +192,7 @@ impl Pool {
     }
 
     /// Ends the request for a parcel, if there is one, because `from` has sent it.
-    pub fn answered(&mut self, net: &mut Net, name: Name, from: Option<LinkId>) {
+    pub fn answered(&mut self, net: &mut Net, name: ParcelId, from: Option<LinkId>) {
         if self.entries.get_mut(&name).is_some_and(|entry| std::mem::take(&mut entry.requested)) {
             let place = self.requests.iter().position(|request| request.name == name);
             let request = self.requests.swap_remove(place.expect("it was requested"));
@@ -202,20 +202,22 @@ impl Pool {
 
     /// Every parcel, in no particular order.
     pub fn parcels(&self) -> impl Iterator<Item = &Arc<Parcel>> {
-        self.entries.values().filter_map(|entry| entry.parcel.as_ref()).chain(&self.rivals)
+        self.entries.values().filter_map(|entry| entry.parcel.as_ref()).chain(&self.equivocations)
     }
 
-    pub fn versions(&self, name: Name) -> impl Iterator<Item = &Arc<Parcel>> {
+    pub fn versions(&self, name: ParcelId) -> impl Iterator<Item = &Arc<Parcel>> {
         let first = self.entries.get(&name).and_then(|entry| entry.parcel.as_ref());
-        first.into_iter().chain(self.rivals.iter().filter(move |rival| rival.header.name == name))
+        first
+            .into_iter()
+            .chain(self.equivocations.iter().filter(move |other| other.header.name == name))
     }
 
     /// The links that need not be told of a parcel.
-    pub fn holders(&self, name: Name) -> &[LinkId] {
+    pub fn holders(&self, name: ParcelId) -> &[LinkId] {
         self.entries.get(&name).map_or(&[], Entry::holders)
     }
 
-    pub fn examine(&mut self, name: Name, bytes: &[u8], from: LinkId) -> Novelty {
+    pub fn examine(&mut self, name: ParcelId, bytes: &[u8], from: LinkId) -> Novelty {
         let (known, needed) = self.entries.get_mut(&name).map_or((false, false), |entry| {
             entry.add_holder(from);
             (entry.parcel.is_some(), entry.needed)
@@ -252,7 +254,7 @@ impl Pool {
             entry.parcel = Some(parcel);
             (entry.aside, entry.punctual) = (attempt_of(name).is_some(), !self.closing);
         } else {
-            self.rivals.push(parcel);
+            self.equivocations.push(parcel);
         }
         self.answered(net, name, from);
         first
@@ -262,7 +264,7 @@ impl Pool {
     pub fn offered(
         &mut self,
         net: &mut Net,
-        name: Name,
+        name: ParcelId,
         from: LinkId,
         wanted: impl FnOnce() -> bool,
     ) {
@@ -298,13 +300,13 @@ impl Pool {
     }
 
     /// Asks for a version of a parcel that a vote needs and that `holders` should have.
-    pub fn need(&mut self, net: &mut Net, name: Name, holders: &[LinkId]) {
+    pub fn need(&mut self, net: &mut Net, name: ParcelId, holders: &[LinkId]) {
         if self.entries.len() < 4 * MAX_PARCELS {
             self.request(net, name, holders).needed = true;
         }
     }
 
-    fn request(&mut self, net: &mut Net, name: Name, holders: &[LinkId]) -> &mut Entry {
+    fn request(&mut self, net: &mut Net, name: ParcelId, holders: &[LinkId]) -> &mut Entry {
         let entry = self.entries.entry(name).or_default();
         if entry.parcel.is_some() {
             entry.holder_count = 0; // They have the other version.
@@ -355,7 +357,7 @@ fn delay(net: &Net, from: LinkId) -> Duration {
     net[from].distance().saturating_sub(net.nearby + net.round / 2) / 2
 }
 
-fn ask(net: &mut Net, round: Round, name: Name, from: LinkId, tries: u8) -> Request {
+fn ask(net: &mut Net, round: Round, name: ParcelId, from: LinkId, tries: u8) -> Request {
     let slack = net.round / 3 + net.backlog();
     let link = &mut net[from];
     link.owed += 1;

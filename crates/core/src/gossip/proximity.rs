@@ -23,7 +23,7 @@ const TRIAL: Duration = Duration::from_secs(3);
 /// How many peers one search tries.
 const TRIES: usize = 4;
 
-pub(crate) struct Scout {
+pub(crate) struct Proximity {
     due: Time,
     pause: Duration,
     /// How many near sources it lacked at the last search.
@@ -41,7 +41,7 @@ fn neighbours(net: &Net) -> impl Iterator<Item = &Link> + Clone {
     alive.filter(move |link| link.distance() <= bound)
 }
 
-impl Scout {
+impl Proximity {
     pub fn new(now: Time) -> Self {
         Self { due: now + PAUSE.0, pause: PAUSE.0, lacked: usize::MAX, asked: None }
     }
@@ -71,7 +71,7 @@ impl Scout {
         let near: Vec<PeerId> = near.iter().map(|link| link.peer).collect();
         self.asked = net.rng.choice(near);
         if let Some(peer) = self.asked {
-            return net.tell(peer, None, Message::AskNeighbours);
+            return net.send_message(peer, None, Message::AskNeighbours);
         }
         let slots = ledger.roster.draw(net.rng.u64(..), head + 1).take(2 * TRIES);
         let members = slots.filter_map(|slot| ledger.roster.member(slot));
@@ -79,7 +79,7 @@ impl Scout {
     }
 
     /// Takes the answer of a link that was asked whom it is near.
-    pub fn hear(
+    pub fn on_neighbours(
         &mut self,
         net: &mut Net,
         ledger: &Ledger,
@@ -104,9 +104,9 @@ fn try_out(net: &mut Net, me: PeerId, contacts: impl Iterator<Item = Contact>, m
 
 /// Tells a peer of some near links that take listeners.
 pub(crate) fn answer(net: &mut Net, to: PeerId) {
-    let open = neighbours(net).filter(|link| !link.pulse.flags.full && link.peer != to);
+    let open = neighbours(net).filter(|link| !link.heartbeat.flags.full && link.peer != to);
     let mut peers: Vec<PeerId> = open.map(|link| link.peer).collect();
     net.rng.shuffle(&mut peers);
     peers.truncate(2 * TRIES);
-    net.tell(to, None, Message::Neighbours(peers));
+    net.send_message(to, None, Message::Neighbours(peers));
 }

@@ -1,6 +1,6 @@
 //! Getting each parcel to every peer, in about one copy each.
 //!
-//! EpTO throws balls at random bins until all are almost surely full, and most balls land in a full
+//! EpTO pushes balls at random bins until all are almost surely full, and most balls land in a full
 //! bin. Here a parcel is pushed only while most bins are empty. From then on a peer announces the
 //! names of its new parcels to a few *listeners*, each of which chose it as one of its nearest
 //! *sources*, and parcels go on request. [`super::repair`] fetches whatever that misses.
@@ -67,7 +67,7 @@ impl Stream {
     }
 }
 
-pub(crate) struct Spread {
+pub(crate) struct Gossip {
     /// Live links that can relay, nearest first.
     relays: Vec<LinkId>,
     listeners: Vec<LinkId>,
@@ -87,14 +87,14 @@ pub(crate) struct Spread {
 
 /// What asking a link for something costs in time, allowing for the requests that it fails.
 pub(crate) fn cost(link: &Link) -> Duration {
-    let slow = Duration::from_secs_f64(ANSWER_BYTES / unpack_rate(link.pulse.uplink).max(1.0));
+    let slow = Duration::from_secs_f64(ANSWER_BYTES / unpack_rate(link.heartbeat.uplink).max(1.0));
     let doubt = Duration::from_secs(link.doubt.into());
     link.distance().mul_f32(1.0 + 4.0 * link.failure_share) + slow + doubt
 }
 
 /// The same for a large object, which a link serves from a part of its uplink.
 pub(crate) fn bulk_cost(link: &Link) -> Duration {
-    cost(link) + Duration::from_secs_f64(BULK_BYTES / unpack_rate(link.pulse.uplink).max(1.0))
+    cost(link) + Duration::from_secs_f64(BULK_BYTES / unpack_rate(link.heartbeat.uplink).max(1.0))
 }
 
 /// How long the fewest copies of a peer's own bytes take, with room left for its other traffic.
@@ -107,7 +107,7 @@ pub(crate) fn least_copies(net: &Net) -> usize {
     net.links().take(LEAST_COPIES).count()
 }
 
-impl Spread {
+impl Gossip {
     pub fn new(now: Time) -> Self {
         Self {
             relays: Vec::new(),
@@ -157,14 +157,14 @@ impl Spread {
             && let Some(parcel) = self.own.pop_front()
         {
             self.own_sent_at = self.own_sent_at.max(net.now) + own_time(net, parcel.bytes.len());
-            self.throw(net, &parcel, voters);
+            self.push(net, &parcel, voters);
         }
     }
 
     /// Starts a parcel of this peer's own on its way.
-    pub fn throw(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
+    pub fn push(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
         self.new_bytes.add(parcel);
-        self.push(net, Ball { parcel, reach: params::balls(voters), voters }, usize::MAX, &[]);
+        self.push_ball(net, Ball { parcel, reach: params::balls(voters), voters }, usize::MAX, &[]);
         // Those pushed to hear of it too, since nobody else may be there to repair a loss.
         self.announce(net, parcel, &[]);
     }
@@ -188,13 +188,19 @@ impl Spread {
             * (net.round * USAGE_ROUNDS as u32).as_secs_f64()
             * FIRST_HAND_SHARE;
         let widest = first_hand.map_or(usize::MAX, |usage| (share / usage as f64) as usize);
-        let mut have = self.push(net, ball, widest.max(2 * LEAST_COPIES), holders);
+        let mut have = self.push_ball(net, ball, widest.max(2 * LEAST_COPIES), holders);
         have.extend(holders);
         self.announce(net, ball.parcel, &have);
     }
 
-    /// Throws a ball at up to `widest` relays, and shares the rest of its reach among them.
-    fn push(&mut self, net: &mut Net, ball: Ball, widest: usize, skip: &[LinkId]) -> Vec<LinkId> {
+    /// Pushes a ball at up to `widest` relays, and shares the rest of its reach among them.
+    fn push_ball(
+        &mut self,
+        net: &mut Net,
+        ball: Ball,
+        widest: usize,
+        skip: &[LinkId],
+    ) -> Vec<LinkId> {
         let room =
             RELAY_BACKLOG.saturating_sub(net.backlog()).as_secs_f64() * net.uplink.bytes_per_s();
         let room = ((room / 2.0) as usize / (ball.parcel.bytes.len() + PACKET_OVERHEAD_BYTES))
@@ -203,7 +209,7 @@ impl Spread {
         let others: Vec<LinkId> = others.collect();
         let fanout = ball.reach.min(room).min(widest).min(others.len());
         // Announcements stay mostly within a region, so the pushes must reach every region. The
-        // nearest relays will do for the last throw, or if each will throw to all of its links.
+        // nearest relays will do for the last push, or if each will push to all of its links.
         let is_last = ball.reach <= params::LAST_REACH;
         let scatter = !is_last && (widest < ball.reach.min(room) || ball.reach < fanout * JURY);
         let (span, start) = if scatter {
@@ -248,7 +254,7 @@ impl Spread {
             *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
         }
 
-        let level = |link: &Link| link.alive && link.pulse.head + WINDOW / 2 > head;
+        let level = |link: &Link| link.alive && link.heartbeat.head + WINDOW / 2 > head;
         let mut near: Vec<_> = net
             .links()
             .filter(|(_, link)| level(link))
@@ -257,7 +263,7 @@ impl Spread {
         near.sort_unstable();
         // Anyone can become a guest, so pushes go only to links of this peer's own choosing.
         let chosen = near.iter().map(|&(_, id)| id).filter(|&id| net[id].is_needed(net.now, head));
-        let uplink = |id| unpack_rate(net[id].pulse.uplink);
+        let uplink = |id| unpack_rate(net[id].heartbeat.uplink);
         let usual = quantile(chosen.clone().map(uplink), 0.5).unwrap_or(0.0);
         self.planned_bytes_per_s =
             self.bytes_per_s.all.max((usual / 16.0).min(PLANNED_BYTES_PER_S));
@@ -269,7 +275,7 @@ impl Spread {
     }
 
     fn choose_sources(&self, net: &mut Net, mut near: Vec<(Duration, LinkId)>) {
-        near.retain(|&(_, id)| net[id].pulse.flags.announcing || !net[id].pulse.flags.full);
+        near.retain(|&(_, id)| net[id].heartbeat.flags.announcing || !net[id].heartbeat.flags.full);
         // A change of source loses announcements, so a new one must be clearly better.
         near.sort_by_key(|&(cost, id)| if net[id].source { cost * 3 / 4 } else { cost });
         // One source is far away, so that a parcel finds a region that every push missed.
@@ -291,7 +297,7 @@ impl Spread {
     fn admit_listeners(&mut self, net: &mut Net) {
         self.max_listeners =
             params::listeners(net.uplink.bytes_per_s() / self.planned_bytes_per_s.max(1.0));
-        let asking = net.links().filter(|(_, link)| link.alive && link.pulse.flags.listening);
+        let asking = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.listening);
         let mut asking: Vec<_> =
             asking.map(|(id, link)| (!link.listener, link.distance(), id)).collect();
         asking.sort_unstable();

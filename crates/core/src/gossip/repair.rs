@@ -1,13 +1,14 @@
 //! Finding out which parcels stand behind another peer's digest, and fetching them.
 //!
-//! This is the last resort of the spread, and the one that the bound on misses rests on. It asks
+//! This is the last resort of gossip, and the one that the bound on misses rests on. It asks
 //! jurors, which are drawn uniformly, and asks others each time until it has the set. If a sealed
-//! set is slow to come, it also *presses*: each round it asks a few more, and waits for none of them.
+//! set is slow to come, it also *hedges*: each round it asks a few more, and waits for none of
+//! them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::chain::parcel::{Name, Set};
+use crate::chain::parcel::{ParcelId, ParcelSet};
 use crate::gossip::pool::{MAX_PARCELS, Pool};
 use crate::gossip::push::cost;
 use crate::net::Net;
@@ -20,34 +21,34 @@ use crate::wire::{ListPart, Message};
 /// As many entries as always fit one datagram.
 const ENTRIES_PER_PART: usize = 210;
 /// After this many requests for one list, each waits twice as long as the last. A peer that kept
-/// asking would stay over its ration for good, so the longest wait outlasts any debt.
+/// asking would stay over its rate limit for good, so the longest wait outlasts any debt.
 const QUICK_ASKS: u8 = 8;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
 /// A long list is fetched in runs of this many, so that no one holder's uplink sets the pace.
 const NAMES_PER_HOLDER: usize = 16;
 
 /// A parcel's name and version.
-type Entry = (Name, u8);
+type Entry = (ParcelId, u8);
 
 /// The sets that a peer has for one round, and the ones that it is after.
-pub(crate) struct Lists {
+pub(crate) struct Repair {
     round: Round,
     /// The round's salt for digests.
     salt: Hash,
     /// This peer's own salt for versions. It is the same in all lists, so that they compare.
     version_salt: u32,
-    sets: Vec<(Digest, Arc<Set>)>,
+    sets: Vec<(Digest, Arc<ParcelSet>)>,
     asked: Vec<Listing>,
     /// The size of the pool when its digest was last worked out.
     compared_at: Option<usize>,
-    /// When it found that it lacks the sealed set, and for how many rounds since it has pressed.
-    pressed: Option<(Time, u32)>,
+    /// When it found that it lacks the sealed set, and for how many rounds since it has hedged.
+    hedged: Option<(Time, u32)>,
 }
 
 struct Listing {
     digest: Digest,
     from: LinkId,
-    /// Which request for the list this is, from 1. Zero if it was made in pressing.
+    /// Which request for the list this is, from 1. Zero if it was made in hedging.
     asks: u8,
     deadline: Time,
     parts: Vec<Option<Vec<Entry>>>,
@@ -56,7 +57,7 @@ struct Listing {
 }
 
 impl Listing {
-    fn is_pressed(&self) -> bool {
+    fn is_hedged(&self) -> bool {
         self.asks == 0
     }
 
@@ -66,7 +67,7 @@ impl Listing {
     }
 }
 
-impl Lists {
+impl Repair {
     pub fn new(round: Round, salt: Hash, version_salt: u32) -> Self {
         Self {
             round,
@@ -75,15 +76,15 @@ impl Lists {
             sets: vec![],
             asked: vec![],
             compared_at: None,
-            pressed: None,
+            hedged: None,
         }
     }
 
-    pub fn get(&self, digest: Digest) -> Option<&Arc<Set>> {
+    pub fn get(&self, digest: Digest) -> Option<&Arc<ParcelSet>> {
         self.sets.iter().find(|(known, _)| *known == digest).map(|(_, set)| set)
     }
 
-    pub fn keep(&mut self, set: Arc<Set>) -> Digest {
+    pub fn keep(&mut self, set: Arc<ParcelSet>) -> Digest {
         let digest = set.digest(&self.salt);
         if self.get(digest).is_none() {
             self.sets.push((digest, set));
@@ -105,7 +106,7 @@ impl Lists {
         digest: Digest,
         holders: &[LinkId],
     ) -> bool {
-        if digest == Set::EMPTY {
+        if digest == ParcelSet::EMPTY {
             self.keep(Arc::new(Vec::new().into()));
         }
         if self.get(digest).is_none()
@@ -135,9 +136,9 @@ impl Lists {
         let news = |l: &&mut Listing| l.digest == digest && l.matched_at != Some(pool.count());
         let Some(listing) = self.asked.get_mut(place).filter(news) else { return false };
         let Some(entries) = listing.entries().map(Vec::from_iter) else { return false };
-        let (from, pressed) = (listing.from, listing.is_pressed());
+        let (from, hedged) = (listing.from, listing.is_hedged());
         match listing.matched_at.replace(pool.count()) {
-            None if pressed => self.insist(net, pool, &entries, from),
+            None if hedged => self.insist(net, pool, &entries, from),
             None => self.fetch(net, pool, &entries, from, holders),
             Some(_) => {}
         }
@@ -146,8 +147,8 @@ impl Lists {
             self.keep(Arc::new(set));
             return true;
         }
-        // Among so many that are pressed there is often a liar, who must not void the rest.
-        if !pressed {
+        // Among so many that are hedged there is often a liar, who must not void the rest.
+        if !hedged {
             self.reset(net);
             net.counters.dropped_forged += 1;
             if let Some(link) = net.get_mut(from) {
@@ -158,15 +159,15 @@ impl Lists {
     }
 
     /// Asks more holders for a sealed set that is overdue, once a round until the deadline.
-    pub fn press(&mut self, net: &mut Net, digest: Digest, holders: &[LinkId], voters: usize) {
-        let (since, rounds) = self.pressed.get_or_insert((net.now, params::PRESS_AFTER_ROUNDS));
+    pub fn hedge(&mut self, net: &mut Net, digest: Digest, holders: &[LinkId], voters: usize) {
+        let (since, rounds) = self.hedged.get_or_insert((net.now, params::HEDGE_AFTER_ROUNDS));
         if *rounds >= params::DEADLINE_ROUNDS || net.now.since(*since) < net.round * *rounds {
             return;
         }
         *rounds = net.now.since(*since).div_duration_f64(net.round) as u32 + 1;
         let loss = holders.iter().map(|&id| net[id].loss() / holders.len() as f64).sum();
         let longest = holders.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
-        let width = params::press_width(voters, loss, longest.div_duration_f64(net.round));
+        let width = params::hedge_width(voters, loss, longest.div_duration_f64(net.round));
         for &from in net.rng.choose_multiple(holders, width) {
             self.request(net, digest, from, 0);
         }
@@ -180,7 +181,7 @@ impl Lists {
         holders: &[LinkId],
         idle: bool,
     ) -> Option<&mut Listing> {
-        let ours = |listing: &Listing| listing.digest == digest && !listing.is_pressed();
+        let ours = |listing: &Listing| listing.digest == digest && !listing.is_hedged();
         let place = self.asked.iter().position(ours);
         let stale = |listing: &Listing| {
             net.now >= listing.deadline && (idle || listing.entries().is_none())
@@ -199,14 +200,14 @@ impl Lists {
 
     fn request(&mut self, net: &mut Net, digest: Digest, from: LinkId, asks: u8) {
         let (peer, route) = (net[from].peer, net[from].route);
-        net.tell(peer, route, Message::AskList(self.round, digest, self.version_salt));
+        net.send_message(peer, route, Message::AskList(self.round, digest, self.version_salt));
         let wait = net[from].distance() * 5 / 4 + net.round / 2;
         let backoff = wait * (1 << asks.saturating_sub(QUICK_ASKS).min(10));
         let (deadline, parts) = (net.now + backoff.min(LONGEST_BACKOFF).max(wait), Vec::new());
         self.asked.push(Listing { digest, from, asks, deadline, parts, matched_at: None });
     }
 
-    pub fn hear(&mut self, from: LinkId, list: ListPart) {
+    pub fn on_list(&mut self, from: LinkId, list: ListPart) {
         let ours = |listing: &&mut Listing| {
             (listing.digest, listing.from) == (list.digest, from)
                 && listing.parts.get(usize::from(list.part)).is_none_or(Option::is_none)
@@ -232,7 +233,7 @@ impl Lists {
         from: LinkId,
         holders: &[LinkId],
     ) {
-        let names: Vec<Name> = pool.lacking(entries, self.version_salt).collect();
+        let names: Vec<ParcelId> = pool.lacking(entries, self.version_salt).collect();
         let mut first = Some(from).filter(|&from| net.get(from).is_some());
         for some in names.chunks(NAMES_PER_HOLDER) {
             let mut any = || net.rng.choice(holders).copied();
@@ -247,7 +248,7 @@ impl Lists {
 
     /// Asks one holder for the first few entries that the pool lacks, whoever else was asked.
     fn insist(&self, net: &mut Net, pool: &mut Pool, entries: &[Entry], from: LinkId) {
-        let most = if net.get(from).is_some() { params::PRESSED_PARCELS } else { 0 };
+        let most = if net.get(from).is_some() { params::HEDGED_PARCELS } else { 0 };
         for name in Vec::from_iter(pool.lacking(entries, self.version_salt).take(most)) {
             pool.need(net, name, &[from]);
             let link = &mut net[from];
@@ -260,11 +261,18 @@ impl Lists {
 }
 
 /// Answers a request for the list of `set`.
-pub(crate) fn send(net: &mut Net, to: PeerId, round: Round, digest: Digest, salt: u32, set: &Set) {
+pub(crate) fn send(
+    net: &mut Net,
+    to: PeerId,
+    round: Round,
+    digest: Digest,
+    salt: u32,
+    set: &ParcelSet,
+) {
     let entries = set.entries(salt);
     let parts = entries.len().div_ceil(ENTRIES_PER_PART) as u8;
     for (entries, part) in entries.chunks(ENTRIES_PER_PART).zip(0..parts) {
         let list = ListPart { round, digest, salt, part, parts, entries: entries.to_vec() };
-        net.tell(to, None, Message::List(list));
+        net.send_message(to, None, Message::List(list));
     }
 }

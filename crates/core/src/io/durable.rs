@@ -13,7 +13,7 @@ use crate::types::{LogIndex, Position, Round};
 const MAX_UNSYNCED: u64 = 1024;
 
 /// Something that may happen only once the records before it are synced.
-pub(crate) enum Sequel {
+pub(crate) enum AfterSync {
     Output(Output),
     /// The peer may act on this.
     Noted(Arc<Note>),
@@ -23,7 +23,7 @@ pub(crate) enum Sequel {
 pub(crate) struct Log {
     appended: LogIndex,
     synced: LogIndex,
-    waiting: VecDeque<(LogIndex, Sequel)>,
+    waiting: VecDeque<(LogIndex, AfterSync)>,
     /// The round and position that the game has been given.
     delivered: (Round, Position),
 }
@@ -41,13 +41,13 @@ impl Log {
     /// Appends a record, and arranges what follows from it.
     pub fn append(&mut self, net: &mut Net, record: Record) {
         self.appended = self.appended + 1;
-        let sequel = match &record {
+        let after_sync = match &record {
             Record::Checkpoint(_) => None,
-            Record::Note(note) => Some(Sequel::Noted(note.clone())),
-            Record::Block(block) => Some(Sequel::Output(Output::Deliver(block.clone()))),
-            Record::Gap(gap) => Some(Sequel::Output(Output::Gap(*gap))),
+            Record::Note(note) => Some(AfterSync::Noted(note.clone())),
+            Record::Block(block) => Some(AfterSync::Output(Output::Deliver(block.clone()))),
+            Record::Gap(gap) => Some(AfterSync::Output(Output::Gap(*gap))),
         };
-        self.waiting.extend(sequel.map(|sequel| (self.appended, sequel)));
+        self.waiting.extend(after_sync.map(|after_sync| (self.appended, after_sync)));
         net.outputs.push_back(Output::Append(record));
     }
 
@@ -56,7 +56,7 @@ impl Log {
         if self.is_synced() {
             net.outputs.push_back(output);
         } else {
-            self.waiting.push_back((self.appended, Sequel::Output(output)));
+            self.waiting.push_back((self.appended, AfterSync::Output(output)));
         }
     }
 
@@ -69,13 +69,13 @@ impl Log {
     }
 
     /// Takes the news of a sync. Call it until it returns nothing.
-    pub fn release(&mut self, through: LogIndex) -> Option<Sequel> {
+    pub fn release(&mut self, through: LogIndex) -> Option<AfterSync> {
         assert!(through <= self.appended, "a driver syncs only what was appended");
         self.synced = self.synced.max(through);
-        let (_, sequel) = self.waiting.pop_front_if(|(index, _)| *index <= through)?;
-        if let Sequel::Output(Output::Deliver(block)) = &sequel {
+        let (_, after_sync) = self.waiting.pop_front_if(|(index, _)| *index <= through)?;
+        if let AfterSync::Output(Output::Deliver(block)) = &after_sync {
             self.delivered = (block.round(), block.after() + block.events().len() as u64);
         }
-        Some(sequel)
+        Some(after_sync)
     }
 }

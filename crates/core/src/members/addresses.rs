@@ -19,10 +19,10 @@ const CONTACTS_PER_MESSAGE: usize = 14;
 const TURN_US: u64 = 2_500_000;
 
 #[derive(Default)]
-pub(crate) struct Whereabouts {
+pub(crate) struct AddressHints {
     /// For links alone, which bounds it.
     rumours: BTreeMap<PeerId, Rumour>,
-    tell_at: Time,
+    send_at: Time,
 }
 
 struct Rumour {
@@ -33,15 +33,15 @@ struct Rumour {
     listed: Option<Contact>,
 }
 
-impl Whereabouts {
+impl AddressHints {
     /// The contacts that a peer is started with are its first rumours.
     pub fn new(contacts: &[Contact]) -> Self {
         let rumour =
             |&contact: &Contact| (contact.id, Rumour { contact, first_hand: false, listed: None });
-        Self { rumours: contacts.iter().map(rumour).collect(), tell_at: Time(0) }
+        Self { rumours: contacts.iter().map(rumour).collect(), send_at: Time(0) }
     }
 
-    pub fn hear(&mut self, net: &Net, from: PeerId, contacts: &[Contact]) {
+    pub fn on_hints(&mut self, net: &Net, from: PeerId, contacts: &[Contact]) {
         for &contact in contacts {
             let first_hand = contact.id == from;
             if net.find(contact.id).is_some_and(|id| first_hand || !net[id].alive) {
@@ -66,7 +66,7 @@ impl Whereabouts {
             news.extend(confirmed.then_some(rumour.contact));
             current
         });
-        if net.now < self.tell_at {
+        if net.now < self.send_at {
             return;
         }
         let passed_on = if stalled > net.patience(15, 100) { CONTACTS_PER_MESSAGE - 1 } else { 0 };
@@ -75,11 +75,11 @@ impl Whereabouts {
         if news.is_empty() {
             return;
         }
-        self.tell_at = net.now + net.patience(20, 100);
+        self.send_at = net.now + net.patience(20, 100);
         let listeners: Vec<_> =
             net.links().filter(|(_, link)| link.alive).map(|(id, _)| id).collect();
         for id in listeners {
-            net.tell(net[id].peer, net[id].route, Message::Whereabouts(news.clone()));
+            net.send_message(net[id].peer, net[id].route, Message::AddressHints(news.clone()));
         }
     }
 }

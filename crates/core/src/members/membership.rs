@@ -55,7 +55,7 @@ impl Membership {
             .links
             .iter()
             .map(|&id| &net[id])
-            .filter(|link| link.alive && link.pulse.flags.voting);
+            .filter(|link| link.alive && link.heartbeat.flags.voting);
         let sponsors: Vec<Contact> = willing.filter_map(|link| link.route).collect();
         if let Some(sponsor) = net.rng.choice(sponsors) {
             let application =

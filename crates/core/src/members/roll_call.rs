@@ -1,4 +1,4 @@
-//! A roll call: asking every member how far its history goes, before a restart.
+//! A roll call: asking every member how far its history goes, before a recovery.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,7 +41,7 @@ impl RollCall {
         Message::Present(ledger.head, ledger.position, prefix(ledger.chain()))
     }
 
-    pub fn hear(&mut self, ledger: &Ledger, id: PeerId, message: &Message) {
+    pub fn on_message(&mut self, ledger: &Ledger, id: PeerId, message: &Message) {
         if let Message::Present(head, position, chain) = *message
             && let Some((Slot(slot), member)) = ledger.roster.find(id)
             && member.until.is_none()
@@ -57,7 +57,7 @@ impl RollCall {
         if net.now < self.ask_at {
             return None;
         }
-        self.hear(ledger, me, &Self::answer(ledger));
+        self.on_message(ledger, me, &Self::answer(ledger));
         if self.passes == PASSES {
             let survivors = self.answers.values().copied().collect();
             return Some(Roll { members: ledger.roster.staying(), survivors });

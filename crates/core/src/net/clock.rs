@@ -84,7 +84,7 @@ impl Clock {
         }
     }
 
-    /// The clock as a pulse carries it.
+    /// The clock as a heartbeat carries it.
     pub fn pack(&self, now: Time, head: Round) -> u16 {
         ((self.logical(now) - self.start_of(head)) * 256 / self.round_us).clamp(0, 0xffff) as u16
     }

@@ -2,7 +2,7 @@
 //!
 //! A peer that gets its turns late is slow in ways that round trips do not show. Were it to go on
 //! as usual, its rounds would be contested and its events stamped again, which costs more time
-//! still. So it signs and pulses less often, distrusts its own measurements, and admits fewer
+//! still. So it signs and heartbeats less often, distrusts its own measurements, and admits fewer
 //! events if the world falls behind all the same. None of this happens on a machine with time to
 //! spare. The constants are from the trials in `journal/47-starvation.md`.
 
@@ -22,12 +22,12 @@ const NOTICEABLE: Duration = Duration::from_millis(5);
 const EASY_ROUNDS: u64 = 14;
 
 #[derive(Default)]
-pub(crate) struct Strain {
+pub(crate) struct CpuLag {
     wait: Duration,
     pressure: f64,
 }
 
-impl Strain {
+impl CpuLag {
     /// Takes a tick that came `late`, and `apart` from the one before, with rounds `unsealed`.
     pub fn note(&mut self, late: Duration, apart: Duration, unsealed: u64) {
         let late = late.saturating_sub(PUNCTUAL).min(4 * self.wait + SURPRISE);

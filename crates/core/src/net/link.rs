@@ -2,26 +2,27 @@
 
 use std::time::Duration;
 
-use crate::chain::parcel::Name;
+use crate::chain::parcel::ParcelId;
 use crate::net::uplink::Echo;
 use crate::types::{Contact, PeerId, Round, Time};
-use crate::wire::Pulse;
+use crate::wire::Heartbeat;
 
-/// The unit of the timers in a pulse.
+/// The unit of the timers in a heartbeat.
 const QUARTER_MS: u64 = 250;
 /// The least delays are taken over one to two of these. That follows a change of route, and two
 /// timers drift apart by only a few milliseconds in that time.
 const FLOOR_SPAN: Duration = Duration::from_secs(5);
-/// The timers in a pulse wrap after 16 s, so an echo is trusted for a quarter of that.
+/// The timers in a heartbeat wrap after 16 s, so an echo is trusted for a quarter of that.
 const ECHO_LIFE: Duration = Duration::from_secs(4);
 /// What a round trip is taken to be until it is measured: about the longest on the internet.
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// A longer run of missing pulses is a restart or a cut, and says nothing about loss.
+/// A longer run of missing heartbeats is a restart or a cut, and says nothing about loss.
 const MAX_SKIPPED: u8 = 16;
-/// Loss is an average over about this many pulses.
-const REMEMBERED_PULSES: f32 = 64.0;
+/// Loss is an average over about this many heartbeats.
+const REMEMBERED_HEARTBEATS: f32 = 64.0;
 
-/// Pulses that were sent this many times further apart than they came, and this much more, were held up.
+/// Heartbeats that were sent this many times further apart than they came, and this much more, were
+/// held up.
 const BUNCHED: (u32, Duration) = (8, Duration::from_millis(15));
 
 /// A link's place in its table. It is used again once the link is closed.
@@ -36,13 +37,13 @@ pub(crate) struct Link {
     pub juror_through: Round,
     /// It is wanted as a source until then, juror or not.
     pub kept_until: Time,
-    /// Whether its last pulse is recent.
+    /// Whether its last heartbeat is recent.
     pub alive: bool,
     pub opened: Time,
     /// When it last came alive.
     revived: Time,
-    /// Its last pulse, with no digest abbreviated.
-    pub pulse: Pulse,
+    /// Its last heartbeat, with no digest abbreviated.
+    pub heartbeat: Heartbeat,
     pub heard: Option<Time>,
     /// When it last said that it votes.
     pub voted: Time,
@@ -67,25 +68,25 @@ pub(crate) struct Link {
     pub round_trip: Option<Duration>,
     /// The least delays out and back.
     floors: Option<[Floor; 2]>,
-    /// An earlier pulse's timer and arrival, to compare the paces of the two timers.
+    /// An earlier heartbeat's timer and arrival, to compare the paces of the two timers.
     pace_from: Option<(u16, Time)>,
-    pulses_sent: u8,
-    pulses_missed: u8,
-    /// How many pulses were lately lost each way, for each that arrived.
+    heartbeats_sent: u8,
+    heartbeats_missed: u8,
+    /// How many heartbeats were lately lost each way, for each that arrived.
     loss_odds: f32,
-    /// The probe that the next pulse goes behind, or 0.
+    /// The probe that the next heartbeat goes behind, or 0.
     pub probing: u8,
-    pub pulsed: Option<Time>,
+    pub heartbeat_sent_at: Option<Time>,
     pub flushed: Time,
     /// Frames waiting for company in one datagram.
     pub outbox: Vec<u8>,
-    pub haves: Vec<(Round, Name)>,
-    pub wants: Vec<(Round, Name)>,
+    pub haves: Vec<(Round, ParcelId)>,
+    pub wants: Vec<(Round, ParcelId)>,
     /// What is waiting should not wait for company.
     pub urgent: bool,
 }
 
-/// What a pulse showed about the path and the timers.
+/// What a heartbeat showed about the path and the timers.
 pub(crate) struct Sample {
     pub echo: Option<Echo>,
     /// How fast the other peer's timer runs against ours.
@@ -131,7 +132,7 @@ impl Link {
             alive: false,
             opened: now,
             revived: now,
-            pulse: Pulse::default(),
+            heartbeat: Heartbeat::default(),
             heard: None,
             voted: now,
             accusable: now,
@@ -146,11 +147,11 @@ impl Link {
             round_trip: None,
             floors: None,
             pace_from: None,
-            pulses_sent: 0,
-            pulses_missed: 0,
+            heartbeats_sent: 0,
+            heartbeats_missed: 0,
             loss_odds: 0.0,
             probing: 0,
-            pulsed: None,
+            heartbeat_sent_at: None,
             flushed: Time(0),
             outbox: Vec::new(),
             haves: Vec::new(),
@@ -182,20 +183,21 @@ impl Link {
         !(self.outbox.is_empty() && self.haves.is_empty() && self.wants.is_empty())
     }
 
-    /// Fills in the parts of a pulse that belong to this link.
-    pub fn address(&mut self, now: Time, pulse: &mut Pulse) {
-        self.pulses_sent = self.pulses_sent.wrapping_add(1);
-        pulse.probe.asks = std::mem::take(&mut self.probing);
-        pulse.probe.answers = if self.pulsed < self.heard { self.pulse.probe.asks } else { 0 };
-        self.pulsed = Some(now);
-        pulse.number = self.pulses_sent;
-        pulse.missed = self.pulses_missed;
-        pulse.sent = quarters(now);
+    /// Fills in the parts of a heartbeat that belong to this link.
+    pub fn address(&mut self, now: Time, heartbeat: &mut Heartbeat) {
+        self.heartbeats_sent = self.heartbeats_sent.wrapping_add(1);
+        heartbeat.probe.asks = std::mem::take(&mut self.probing);
+        heartbeat.probe.answers =
+            if self.heartbeat_sent_at < self.heard { self.heartbeat.probe.asks } else { 0 };
+        self.heartbeat_sent_at = Some(now);
+        heartbeat.number = self.heartbeats_sent;
+        heartbeat.missed = self.heartbeats_missed;
+        heartbeat.sent = quarters(now);
         let recent = self.heard.filter(|&heard| now.since(heard) < ECHO_LIFE);
-        pulse.echo =
-            recent.map(|heard| self.pulse.sent.wrapping_add(quarters(Time(now.0 - heard.0))));
-        pulse.flags.listening = self.source;
-        pulse.flags.announcing = self.listener;
+        heartbeat.echo =
+            recent.map(|heard| self.heartbeat.sent.wrapping_add(quarters(Time(now.0 - heard.0))));
+        heartbeat.flags.listening = self.source;
+        heartbeat.flags.announcing = self.listener;
     }
 
     /// Whether its least delays are known well enough to measure against.
@@ -203,45 +205,48 @@ impl Link {
         self.alive && self.floors.is_some() && now.since(self.revived) > Duration::from_secs(1)
     }
 
-    /// Whether its last pulse should be answered without waiting for the next regular one.
+    /// Whether its last heartbeat should be answered without waiting for the next regular one.
     pub fn awaits_answer(&self) -> bool {
-        (self.pulse.echo.is_none() || self.pulse.probe.asks != 0) && self.pulsed < self.heard
+        (self.heartbeat.echo.is_none() || self.heartbeat.probe.asks != 0)
+            && self.heartbeat_sent_at < self.heard
     }
 
-    /// Whether a later pulse has overtaken this one. After a silence it is a restart instead.
-    pub fn is_overtaken(&self, pulse: &Pulse) -> bool {
-        self.alive && self.pulse.number.wrapping_sub(pulse.number) < 4
+    /// Whether a later heartbeat has overtaken this one. After a silence it is a restart instead.
+    pub fn is_overtaken(&self, heartbeat: &Heartbeat) -> bool {
+        self.alive && self.heartbeat.number.wrapping_sub(heartbeat.number) < 4
     }
 
-    /// Takes in a new pulse.
-    pub fn hear(&mut self, now: Time, pulse: Pulse) -> Sample {
-        let mut sample = Sample { pace: self.pace(now, pulse.sent), echo: None };
-        let skipped = pulse.number.wrapping_sub(self.pulse.number).wrapping_sub(1);
+    /// Takes in a new heartbeat.
+    pub fn on_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) -> Sample {
+        let mut sample = Sample { pace: self.pace(now, heartbeat.sent), echo: None };
+        let skipped = heartbeat.number.wrapping_sub(self.heartbeat.number).wrapping_sub(1);
         if self.heard.is_some() && skipped < MAX_SKIPPED {
-            self.pulses_missed = self.pulses_missed.wrapping_add(skipped);
-            let lost = skipped + pulse.missed.wrapping_sub(self.pulse.missed).min(MAX_SKIPPED);
-            self.loss_odds += (f32::from(lost) / 2.0 - self.loss_odds) / REMEMBERED_PULSES;
+            self.heartbeats_missed = self.heartbeats_missed.wrapping_add(skipped);
+            let lost =
+                skipped + heartbeat.missed.wrapping_sub(self.heartbeat.missed).min(MAX_SKIPPED);
+            self.loss_odds += (f32::from(lost) / 2.0 - self.loss_odds) / REMEMBERED_HEARTBEATS;
         }
         if !self.alive {
             (self.floors, self.revived) = (None, now); // Its timer may have started again.
         }
-        let round_trip = pulse.echo.map(|echo| quarters(now).wrapping_sub(echo));
+        let round_trip = heartbeat.echo.map(|echo| quarters(now).wrapping_sub(echo));
         if let Some(round_trip) = round_trip.filter(|&quarters| span(quarters) < ECHO_LIFE) {
-            let missed = if self.alive { pulse.missed.wrapping_sub(self.pulse.missed) } else { 0 };
-            if pulse.probe.answers == 0 {
+            let missed =
+                if self.alive { heartbeat.missed.wrapping_sub(self.heartbeat.missed) } else { 0 };
+            if heartbeat.probe.answers == 0 {
                 self.smooth(span(round_trip));
             }
-            let back = quarters(now).wrapping_sub(pulse.sent);
+            let back = quarters(now).wrapping_sub(heartbeat.sent);
             let readings = [round_trip.wrapping_sub(back), back];
             let first = || readings.map(|least| Floor { young: least, old: least, since: now });
             let floors = self.floors.get_or_insert_with(first);
             let [out, back] = [0, 1].map(|way| floors[way].excess(now, readings[way]));
-            sample.echo = Some(Echo { out, back, missed, probe: pulse.probe.answers });
+            sample.echo = Some(Echo { out, back, missed, probe: heartbeat.probe.answers });
         }
-        if pulse.flags.voting {
+        if heartbeat.flags.voting {
             self.voted = now;
         }
-        (self.pulse, self.heard, self.alive) = (pulse, Some(now), true);
+        (self.heartbeat, self.heard, self.alive) = (heartbeat, Some(now), true);
         sample
     }
 
@@ -256,9 +261,9 @@ impl Link {
     }
 
     fn pace(&mut self, now: Time, sent: u16) -> Option<f64> {
-        // The first pulses on a link have waited for its handshake, and so seem to come too fast.
-        // So do those that waited out a pause of this process, and then come all at once.
-        let apart = span(sent.wrapping_sub(self.pulse.sent));
+        // The first heartbeats on a link have waited for its handshake, and so seem to come too
+        // fast. So do those that waited out a pause of this process, and then come all at once.
+        let apart = span(sent.wrapping_sub(self.heartbeat.sent));
         if !self.is_timed(now) || apart > self.silence(now) * BUNCHED.0 + BUNCHED.1 {
             self.pace_from = None;
             return None;

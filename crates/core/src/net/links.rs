@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use crate::chain::parcel::Name;
+use crate::chain::parcel::ParcelId;
 use crate::io::output::Output;
-use crate::net::cpu_lag::Strain;
+use crate::net::cpu_lag::CpuLag;
 use crate::net::link::{Link, LinkId};
 use crate::net::uplink::{PACKET_OVERHEAD_BYTES, Uplink};
 use crate::types::codec::prefix;
@@ -33,7 +33,7 @@ pub(crate) struct Net {
     /// The round trip to a typical source.
     pub nearby: Duration,
     pub uplink: Uplink,
-    pub strain: Strain,
+    pub cpu_lag: CpuLag,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
     links: Vec<Option<Link>>,
@@ -65,7 +65,7 @@ impl Net {
             rng: fastrand::Rng::with_seed(seed),
             nearby: Duration::ZERO,
             uplink: Uplink::new(now),
-            strain: Strain::default(),
+            cpu_lag: CpuLag::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
             links: Vec::new(),
@@ -173,7 +173,7 @@ impl Net {
         self.uplink.probe_is_due(self.now) && 2 * timed.count() > links.len()
     }
 
-    /// Measures the uplink, if that is due. Each of `links` must be sent a pulse next.
+    /// Measures the uplink, if that is due. Each of `links` must be sent a heartbeat next.
     pub fn probe(&mut self, links: &[LinkId]) {
         if !self.probe_is_due(links) {
             return;
@@ -205,11 +205,11 @@ impl Net {
     fn post_names(
         &mut self,
         id: LinkId,
-        list: fn(&mut Link) -> &mut Vec<(Round, Name)>,
-        frame: fn(Round, Vec<Name>) -> Frame<'static>,
+        list: fn(&mut Link) -> &mut Vec<(Round, ParcelId)>,
+        frame: fn(Round, Vec<ParcelId>) -> Frame<'static>,
     ) {
         let mut names = std::mem::take(list(&mut self[id]));
-        names.sort_unstable_by_key(|&(round, Name { slot, index })| {
+        names.sort_unstable_by_key(|&(round, ParcelId { slot, index })| {
             u128::from(round.0) << 64 | u128::from(slot.0) << 8 | u128::from(index)
         });
         for part in names.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(NAMES_PER_FRAME)) {
@@ -228,7 +228,7 @@ impl Net {
     }
 
     /// Sends a message at once, to a peer that need not be a link.
-    pub fn tell(&mut self, to: PeerId, route: Option<Contact>, message: Message) {
+    pub fn send_message(&mut self, to: PeerId, route: Option<Contact>, message: Message) {
         let mut datagram = Vec::new();
         Frame::Message(message).write(&mut datagram);
         self.uplink.charge(self.now, datagram.len());
@@ -236,7 +236,7 @@ impl Net {
     }
 
     pub fn ask(&mut self, whom: Contact, message: Message) {
-        self.tell(whom.id, Some(whom).filter(|whom| *whom != unrouted(whom.id)), message);
+        self.send_message(whom.id, Some(whom).filter(|whom| *whom != unrouted(whom.id)), message);
     }
 
     fn emit(&mut self, to: PeerId, route: Option<Contact>, datagram: Vec<u8>) {

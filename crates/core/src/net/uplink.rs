@@ -2,12 +2,12 @@
 //!
 //! Nothing waits here. The uplink keeps a model of the queue in the player's modem, and each kind
 //! of traffic stops when that queue is longer than it deserves: catch-up first, then pushes,
-//! then answers. Pulses and announcements always go.
+//! then answers. Heartbeats and announcements always go.
 //!
 //! The rate is measured before it is needed. Now and then the peer sends a burst of padding with
-//! its pulses right behind, and sees how much later they arrive. Between such probes it only lowers
-//! the rate, when the way out is slower than the way back on nearly every link. A queue at its own
-//! modem does that; a busy processor or a longer route slows both ways alike.
+//! its heartbeats right behind, and sees how much later they arrive. Between such probes it only
+//! lowers the rate, when the way out is slower than the way back on nearly every link. A queue at
+//! its own modem does that; a busy processor or a longer route slows both ways alike.
 
 use std::time::Duration;
 
@@ -36,19 +36,19 @@ const PROBE_SPAN_S: f64 = 0.04;
 const PROBE_ERROR_S: f64 = 0.005;
 /// The pause between probes doubles from the first to the second.
 const PROBE_PAUSE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
-/// A probe's number takes half a byte of a pulse, where zero means none.
+/// A probe's number takes half a byte of a heartbeat, where zero means none.
 const MAX_PROBE_NUMBER: u8 = 15;
 /// A review waits for enough echoes to have a quartile, and keeps a bounded number.
 const LEAST_ECHOES: usize = 8;
 const MAX_ECHOES: usize = 1024;
 
-/// What one of a juror's pulses showed.
+/// What one of a juror's heartbeats showed.
 #[derive(Clone, Copy)]
 pub(crate) struct Echo {
     /// The delays out and back, above their least.
     pub out: Duration,
     pub back: Duration,
-    /// How many more of our pulses went missing.
+    /// How many more of our heartbeats went missing.
     pub missed: u8,
     /// The probe that it answers, or 0.
     pub probe: u8,
@@ -77,7 +77,7 @@ pub(crate) struct Uplink {
 struct Window {
     start: Time,
     bytes: usize,
-    pulses: u32,
+    heartbeats: u32,
     echoes: Vec<Echo>,
 }
 
@@ -86,7 +86,7 @@ struct Probe {
     /// When the next is sent or, if one is out, when its answers are counted.
     due: Time,
     pause: Duration,
-    /// While one is out: how many pulses went behind it, and their echoes.
+    /// While one is out: how many heartbeats went behind it, and their echoes.
     answers: Option<(usize, Vec<Echo>)>,
     /// What the last one found. It takes two to lower the rate.
     found: f64,
@@ -129,8 +129,8 @@ impl Uplink {
         self.window.bytes += bytes;
     }
 
-    pub fn note_pulse(&mut self) {
-        self.window.pulses += 1;
+    pub fn note_heartbeat(&mut self) {
+        self.window.heartbeats += 1;
     }
 
     /// Takes a juror's echo.
@@ -158,10 +158,10 @@ impl Uplink {
             return;
         }
         let fresh = Window { start: now, ..Window::default() };
-        let Window { bytes, pulses, echoes, .. } = std::mem::replace(&mut self.window, fresh);
+        let Window { bytes, heartbeats, echoes, .. } = std::mem::replace(&mut self.window, fresh);
         let sent = bytes as f64 / span.as_secs_f64();
         let missed: u32 = echoes.iter().map(|echo| u32::from(echo.missed.min(4))).sum();
-        let loss = (f64::from(missed) / f64::from(pulses.max(1))).min(0.6);
+        let loss = (f64::from(missed) / f64::from(heartbeats.max(1))).min(0.6);
         // When every modem overflows the way back is slow too, and only the losses tell.
         let slow = |way: fn(&Echo) -> Duration| {
             quantile(echoes.iter().map(way), 0.25)
@@ -202,21 +202,21 @@ impl Uplink {
         now >= self.probe.due && self.probe.answers.is_none()
     }
 
-    /// Numbers a probe, and says how much padding to send ahead of this many pulses.
-    pub fn start_probe(&mut self, now: Time, pulses: usize) -> (u8, usize) {
+    /// Numbers a probe, and says how much padding to send ahead of this many heartbeats.
+    pub fn start_probe(&mut self, now: Time, heartbeats: usize) -> (u8, usize) {
         self.probe_number = self.probe_number % MAX_PROBE_NUMBER + 1;
         (self.probe.answers, self.probe.due) =
-            (Some((pulses, Vec::new())), now + PROBE_PAUSE.0 / 5);
+            (Some((heartbeats, Vec::new())), now + PROBE_PAUSE.0 / 5);
         (self.probe_number, self.probe.bytes)
     }
 
     fn review_probe(&mut self, now: Time) {
         let probe = &mut self.probe;
-        let over = |(pulses, echoes): &mut (usize, Vec<_>)| {
-            now >= probe.due || 4 * echoes.len() >= 3 * *pulses
+        let over = |(heartbeats, echoes): &mut (usize, Vec<_>)| {
+            now >= probe.due || 4 * echoes.len() >= 3 * *heartbeats
         };
-        let Some((pulses, echoes)) = probe.answers.take_if(over) else { return };
-        if 3 * echoes.len() < pulses {
+        let Some((heartbeats, echoes)) = probe.answers.take_if(over) else { return };
+        if 3 * echoes.len() < heartbeats {
             // It overflowed the queue, or else the links are gone and the next probe will tell.
             let most = (probe.bytes as f64 / PROBE_SPAN_S).max(self.bytes_per_s / 4.0);
             self.bytes_per_s = self.bytes_per_s.min(most);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crate::net::Net;
 use crate::order::jury::Jury;
 use crate::params::WINDOW;
-use crate::store::record::Memo;
+use crate::store::record::NoteKind;
 use crate::types::Round;
 use crate::vote::{EXACT_VOTERS, witnessed};
 
@@ -49,8 +49,8 @@ impl Fence {
     }
 
     /// What a checkpoint must carry on.
-    pub fn note(&self) -> Option<Memo> {
-        self.memory.map(Memo::Memory)
+    pub fn note(&self) -> Option<NoteKind> {
+        self.memory.map(NoteKind::Memory)
     }
 
     pub fn noted(&mut self) {
@@ -87,10 +87,11 @@ impl Fence {
         jury: &Jury,
         clock: Option<Round>,
         stalled: Duration,
-    ) -> Option<Memo> {
+    ) -> Option<NoteKind> {
         let clock = clock?;
         let presumed = *self.presumed.get_or_insert(clock + WINDOW);
-        let others_vote = jury.has_quorum(false, |id| net[id].alive && net[id].pulse.flags.voting);
+        let others_vote =
+            jury.has_quorum(false, |id| net[id].alive && net[id].heartbeat.flags.voting);
         if others_vote && self.last.is_none() {
             self.last = Some(clock.max(foremost_clock(net, jury)) + WINDOW);
         }
@@ -115,8 +116,9 @@ impl Fence {
 
 /// The latest round that more jurors' clocks have reached than liars could make up.
 fn foremost_clock(net: &Net, jury: &Jury) -> Round {
-    let pulses = jury.links.iter().filter(|&&id| net[id].alive).map(|&id| &net[id].pulse);
-    let mut clocks: Vec<_> = pulses.map(|pulse| pulse.head + u64::from(pulse.clock >> 8)).collect();
+    let heartbeats = jury.links.iter().filter(|&&id| net[id].alive).map(|&id| &net[id].heartbeat);
+    let mut clocks: Vec<_> =
+        heartbeats.map(|heartbeat| heartbeat.head + u64::from(heartbeat.clock >> 8)).collect();
     clocks.sort_unstable();
     let believed = |(_, agree): &(_, usize)| witnessed(*agree, 0, jury.links.len(), jury.voters);
     clocks.into_iter().rev().zip(1..).find(believed).map_or(Round(0), |(clock, _)| clock)

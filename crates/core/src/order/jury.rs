@@ -88,11 +88,11 @@ impl Clerk {
         let young = net.patience(15, 100);
         let present = |&&id: &&LinkId| {
             let link = &net[id];
-            (link.alive && link.pulse.flags.voting && !link.differs)
+            (link.alive && link.heartbeat.flags.voting && !link.differs)
                 || net.now.since(link.opened) < young
         };
         let least = if stalled > net.patience(10, 50) { JURY - 3 } else { LEAST_PRESENT };
-        let ahead = next.links.iter().filter(|&&id| net[id].pulse.head > head).count();
+        let ahead = next.links.iter().filter(|&&id| net[id].heartbeat.head > head).count();
         // One that is replaying stands still for a while too, and has enough to do.
         let rounds = if unaided {
             10

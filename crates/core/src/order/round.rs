@@ -2,16 +2,16 @@
 //!
 //! As in EpTO, age says that a round's events have almost surely arrived. The vote of
 //! [`crate::vote`] then checks that before anything is delivered. This file feeds that vote with
-//! the jurors' pulses, and makes sure that a ballot and the parcels behind it are on disk before
-//! anyone hears of it.
+//! the jurors' heartbeats, and makes sure that a ballot and the parcels behind it are on disk
+//! before anyone hears of it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::ledger::{Ledger, Terms};
-use crate::chain::parcel::{Parcel, Set};
+use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::gossip::pool::Pool;
-use crate::gossip::repair::Lists;
+use crate::gossip::repair::Repair;
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::order::jury::Jury;
@@ -32,7 +32,7 @@ const DESPERATE_ATTEMPT: usize = 6;
 pub(crate) struct Open {
     pub round: Round,
     pub pool: Pool,
-    pub lists: Lists,
+    pub repair: Repair,
     pub jury: Jury,
     salt: Hash,
     /// When this peer's clock passed the round's end.
@@ -41,7 +41,7 @@ pub(crate) struct Open {
     seats: Vec<Seat>,
     claims: u64,
     /// A bit for each seat that may have changed since.
-    stirred: u64,
+    dirty: u64,
     pub sealed: Option<Digest>,
     /// This peer has become sure of what it had already said that it was ready for.
     pub newly_sure: bool,
@@ -80,13 +80,13 @@ impl Open {
         Self {
             round,
             pool: Pool::new(round, max_bytes, net.rng.u64(..)),
-            lists: Lists::new(round, terms.salt, net.rng.u32(..)),
+            repair: Repair::new(round, terms.salt, net.rng.u32(..)),
             jury: Jury::default(),
             salt: terms.salt,
             ended: None,
             seats: Vec::new(),
             claims: 0,
-            stirred: 0,
+            dirty: 0,
             sealed: None,
             newly_sure: false,
             voter: Voter::default(),
@@ -104,7 +104,7 @@ impl Open {
     /// Takes back what this peer wrote before a restart.
     pub fn recover(&mut self, net: &mut Net, note: &Ballots) {
         for set in &note.sets {
-            self.lists.keep(set.clone());
+            self.repair.keep(set.clone());
             for parcel in set.parcels() {
                 if self.pool.versions(parcel.header.name).all(|known| known.hash != parcel.hash) {
                     self.pool.insert(net, parcel.clone(), None);
@@ -121,14 +121,14 @@ impl Open {
     }
 
     /// The sealed set, once this peer has all of it.
-    pub fn outcome(&self) -> Option<&Arc<Set>> {
-        self.lists.get(self.sealed?)
+    pub fn outcome(&self) -> Option<&Arc<ParcelSet>> {
+        self.repair.get(self.sealed?)
     }
 
     /// Whether there is more to agree on than that nothing happened.
     pub fn has_substance(&self) -> bool {
         let digest = self.sealed.or(self.favourite);
-        self.pool.count() > 0 || digest.is_some_and(|digest| digest != Set::EMPTY)
+        self.pool.count() > 0 || digest.is_some_and(|digest| digest != ParcelSet::EMPTY)
     }
 
     pub fn attempt(&self) -> usize {
@@ -149,20 +149,20 @@ impl Open {
 
     pub fn synced(&mut self, note: &Ballots) {
         self.said.clone_from(&note.voter);
-        self.stirred |= u64::from(self.jury.seats_self() || self.said.current().commit.is_some());
+        self.dirty |= u64::from(self.jury.seats_self() || self.said.current().commit.is_some());
     }
 
     /// Has the next tally look at one juror's vote again, or at all.
-    pub fn stir(&mut self, juror: Option<LinkId>) {
+    pub fn mark_dirty(&mut self, juror: Option<LinkId>) {
         let seat = |id| {
             self.jury.links.iter().position(|&other| other == id).map_or(0, |place| 1 << place)
         };
-        self.stirred |= juror.map_or(u64::MAX, seat);
+        self.dirty |= juror.map_or(u64::MAX, seat);
     }
 
     /// Whether [`Open::advance`] could have anything to do.
     pub fn is_under_way(&self) -> bool {
-        self.ended.is_some() || self.stirred != 0 || self.sealed.is_some() || self.pool.is_waiting()
+        self.ended.is_some() || self.dirty != 0 || self.sealed.is_some() || self.pool.is_waiting()
     }
 
     /// Takes every step that is due. Returns a note to append, if the ballots changed.
@@ -178,8 +178,8 @@ impl Open {
         }
         let voting = licence.vote && self.jury.slot.is_some();
         // A peer that may only now vote has yet to act on what it heard before.
-        self.stirred |= u64::from(voting != std::mem::replace(&mut self.voting, voting));
-        if self.sealed.is_none() && (self.stirred != 0 || self.waiting_since.is_some()) {
+        self.dirty |= u64::from(voting != std::mem::replace(&mut self.voting, voting));
+        if self.sealed.is_none() && (self.dirty != 0 || self.waiting_since.is_some()) {
             self.tally(net, Licence { vote: voting, ..licence });
         }
         if let Some(digest) = self.sealed.or(self.favourite).filter(|_| licence.fetch) {
@@ -201,10 +201,11 @@ impl Open {
         // On a network that is slower than its round trips suggest, parcels are still pouring in.
         let pouring = self.pool.mostly_arrived().is_some_and(|then| net.now.since(then) < age / 5);
         let grace = if pouring { 2 * stable_age } else { grace };
-        if let Some(favourite) = self.favourite.filter(|&digest| self.lists.get(digest).is_some()) {
+        if let Some(favourite) = self.favourite.filter(|&digest| self.repair.get(digest).is_some())
+        {
             self.voter.hold(favourite);
         } else if age >= stable_age + grace {
-            self.voter.hold(self.lists.keep(Arc::new(self.pool.snapshot())));
+            self.voter.hold(self.repair.keep(Arc::new(self.pool.snapshot())));
         }
     }
 
@@ -213,19 +214,19 @@ impl Open {
         let counts = |vote: &&Vote| {
             vote.round == self.round && (vote.sealed || usize::from(vote.attempt) == self.attempt())
         };
-        net[id].pulse.votes.iter().find(counts).filter(|_| !net[id].differs)
+        net[id].heartbeat.votes.iter().find(counts).filter(|_| !net[id].differs)
     }
 
     fn tally(&mut self, net: &mut Net, licence: Licence) {
-        let (size, stirred) = (self.jury.links.len(), std::mem::take(&mut self.stirred));
+        let (size, dirty) = (self.jury.links.len(), std::mem::take(&mut self.dirty));
         let mut seats = std::mem::take(&mut self.seats);
         seats.resize(size + usize::from(self.jury.seats_self()), Seat::default());
-        for place in bits(stirred).take_while(|&place| place < size) {
+        for place in bits(dirty).take_while(|&place| place < size) {
             let id = self.jury.links[place];
             let (vote, link) = (self.vote_of(net, id), &net[id]);
             let ballot = vote.map(|vote| vote.ballot).unwrap_or_default();
             let claim = u64::from(vote.is_some_and(|vote| vote.sealed));
-            let expected = link.alive && link.pulse.flags.voting && link.doubt == 0;
+            let expected = link.alive && link.heartbeat.flags.voting && link.doubt == 0;
             seats[place] = Seat { ballot, expected };
             self.claims = self.claims & !(1 << place) | claim << place;
         }
@@ -278,7 +279,7 @@ impl Open {
         let verdict = voter.consider(seats, self.jury.benches(), impatient);
         let after = self.voter.current();
         if after.sure && !before.sure && self.said.current().ready.is_some() {
-            (self.newly_sure, self.stirred) = (true, self.stirred | 1);
+            (self.newly_sure, self.dirty) = (true, self.dirty | 1);
         }
         let failing =
             dissent || after.commit == Some(Stance::Unsure) || matches!(verdict, Verdict::Retry(_));
@@ -312,19 +313,19 @@ impl Open {
     fn retry(&mut self, net: &mut Net, lean: Option<Digest>, licence: Licence) {
         let next = match lean {
             Some(digest) => self.obtain(net, digest).then_some(digest),
-            None if self.is_desperate(net) => Some(self.lists.keep(Arc::new(Vec::new().into()))),
+            None if self.is_desperate(net) => Some(self.repair.keep(Arc::new(Vec::new().into()))),
             None if self.tiebreak.attempt() <= self.attempt() => None,
             None => {
                 let spread = licence.stable_age.max(net.patience(1, 20));
                 let set = self.tiebreak.choose(net.now, &self.pool, spread, licence.unsettled);
-                set.map(|set| self.lists.keep(set))
+                set.map(|set| self.repair.keep(set))
             }
         };
         if let Some(digest) = next {
             net.counters.contested_rounds += u64::from(self.attempt() == 0);
             self.voter.retry(digest);
-            self.lists.reset(net);
-            (self.waiting_since, self.favourite, self.stirred) = (None, None, u64::MAX);
+            self.repair.reset(net);
+            (self.waiting_since, self.favourite, self.dirty) = (None, None, u64::MAX);
         }
     }
 
@@ -354,7 +355,7 @@ impl Open {
             return Vec::new();
         };
         let set = self.worth_suggesting(net, licence);
-        let digest = self.lists.keep(set.clone());
+        let digest = self.repair.keep(set.clone());
         let mut parcels = self.tiebreak.sign(ledger, me, (self.round, slot), (digest, &set));
         // One from before a restart may have come back.
         parcels.retain(|parcel| self.pool.versions(parcel.header.name).next().is_none());
@@ -364,7 +365,7 @@ impl Open {
         parcels
     }
 
-    fn worth_suggesting(&mut self, net: &mut Net, licence: Licence) -> Arc<Set> {
+    fn worth_suggesting(&mut self, net: &mut Net, licence: Licence) -> Arc<ParcelSet> {
         // One that is late seconds another, or voters would differ on whether its own came in time.
         self.tiebreak.look(net, &mut self.pool, &self.salt);
         let seconded = self.tiebreak.first_fair(&self.pool, licence.unsettled);
@@ -374,23 +375,24 @@ impl Open {
             // A parcel that was merely late should get in. After that, agreeing matters more.
             _ => self.favourite.filter(|_| self.attempt() > 0),
         };
-        let set = seconded.or_else(|| self.lists.get(bound?).cloned());
+        let set = seconded.or_else(|| self.repair.get(bound?).cloned());
         set.unwrap_or_else(|| Arc::new(self.pool.snapshot()))
     }
 
     fn obtain(&mut self, net: &mut Net, digest: Digest) -> bool {
-        if self.lists.get(digest).is_some() {
+        if self.repair.get(digest).is_some() {
             return true;
         }
         let holds = |vote: &Vote| vote.round == self.round && vote.ballot.hold == Some(digest);
         let holders = self.jury.links.iter().copied();
-        let holders: Vec<_> =
-            holders.filter(|&id| net[id].alive && net[id].pulse.votes.iter().any(holds)).collect();
+        let holders: Vec<_> = holders
+            .filter(|&id| net[id].alive && net[id].heartbeat.votes.iter().any(holds))
+            .collect();
         let holders = trusted(holders, |&id| net[id].doubt > 0);
-        let here = self.lists.obtain(net, &mut self.pool, digest, &holders);
+        let here = self.repair.obtain(net, &mut self.pool, digest, &holders);
         // A peer that waits for many parcels is overloaded rather than unlucky.
-        if !here && self.sealed.is_some() && self.pool.awaited() <= params::PRESSED_PARCELS {
-            self.lists.press(net, digest, &holders, self.jury.voters);
+        if !here && self.sealed.is_some() && self.pool.awaited() <= params::HEDGED_PARCELS {
+            self.repair.hedge(net, digest, &holders, self.jury.voters);
         }
         here
     }
@@ -425,7 +427,8 @@ impl Open {
         let mut holds = Vec::from_iter(holds);
         holds.sort_unstable();
         holds.dedup();
-        let sets = holds.into_iter().filter_map(|digest| self.lists.get(digest).cloned()).collect();
+        let sets =
+            holds.into_iter().filter_map(|digest| self.repair.get(digest).cloned()).collect();
         Ballots { round: self.round, voter: self.noted.clone(), sets }
     }
 }

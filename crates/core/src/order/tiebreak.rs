@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{
-    Header, Item, MAX_PARTS, Name, Parcel, SUGGESTION_INDEX, Set, attempt_of,
+    Header, Item, MAX_PARTS, Parcel, ParcelId, ParcelSet, SUGGESTION_INDEX, attempt_of,
 };
 use crate::gossip::pool::Pool;
 use crate::net::Net;
@@ -46,7 +46,7 @@ struct Part {
     digest: Digest,
     parts: u8,
     /// Each parcel's name, and a byte of its hash that is salted with the digest.
-    entries: Vec<(Name, u8)>,
+    entries: Vec<(ParcelId, u8)>,
 }
 
 /// One peer's view of the suggestions for its next attempt.
@@ -65,13 +65,13 @@ pub(crate) struct Tiebreak {
 struct Suggestion {
     author: Slot,
     /// Its digest and entries, once all its parts are here.
-    list: Option<(Digest, Vec<(Name, u8)>)>,
+    list: Option<(Digest, Vec<(ParcelId, u8)>)>,
     /// The set, once all its parcels are here too. Nothing if it turned out to be false.
-    set: Option<Option<Arc<Set>>>,
+    set: Option<Option<Arc<ParcelSet>>>,
 }
 
-fn name_of(slot: Slot, attempt: usize, part: usize) -> Name {
-    Name { slot, index: SUGGESTION_INDEX + ((attempt - 1) * MAX_PARTS + part) as u8 }
+fn name_of(slot: Slot, attempt: usize, part: usize) -> ParcelId {
+    ParcelId { slot, index: SUGGESTION_INDEX + ((attempt - 1) * MAX_PARTS + part) as u8 }
 }
 
 /// Who may suggest a set for an attempt at an open round, in order.
@@ -115,16 +115,16 @@ impl Tiebreak {
     }
 
     /// The first suggestion that it has in full and that slights nobody.
-    pub fn first_fair(&self, pool: &Pool, unsettled: bool) -> Option<Arc<Set>> {
+    pub fn first_fair(&self, pool: &Pool, unsettled: bool) -> Option<Arc<ParcelSet>> {
         self.sets().find(|set| self.is_fair(set, pool, unsettled))
     }
 
-    fn sets(&self) -> impl Iterator<Item = Arc<Set>> {
+    fn sets(&self) -> impl Iterator<Item = Arc<ParcelSet>> {
         self.suggestions.iter().filter_map(|suggestion| suggestion.set.clone().flatten())
     }
 
     /// Peers are `unsettled` while they may differ on who is barred.
-    fn is_fair(&self, set: &Set, pool: &Pool, unsettled: bool) -> bool {
+    fn is_fair(&self, set: &ParcelSet, pool: &Pool, unsettled: bool) -> bool {
         let excused = if unsettled { EXCUSED_SHARE } else { 0.0 };
         self.attempt >= UNCRITICAL_ATTEMPT || pool.slighted_share(set) <= excused
     }
@@ -135,7 +135,7 @@ impl Tiebreak {
         ledger: &Ledger,
         identity: &Identity,
         (round, slot): (Round, Slot),
-        (digest, set): (Digest, &Set),
+        (digest, set): (Digest, &ParcelSet),
     ) -> Vec<Arc<Parcel>> {
         let entries = set.entries(version_salt(digest));
         let parts = entries.len().div_ceil(ENTRIES_PER_PART).max(1);
@@ -145,7 +145,7 @@ impl Tiebreak {
             let mut items = Vec::new();
             Item::Piece(&pack(&Part { digest, parts: parts as u8, entries })).write(&mut items);
             let name = name_of(slot, self.attempt, part);
-            let header = Header { round, name, sequence: 0, tick: 0 };
+            let header = Header { round, name, sequence: 0, fraction: 0 };
             Arc::new(Parcel::sign(&ledger.world, identity, header, &items))
         };
         (0..parts).filter(|_| parts <= MAX_PARTS).map(sign).collect()
@@ -185,7 +185,7 @@ impl Tiebreak {
         pool: &Pool,
         spread: Duration,
         unsettled: bool,
-    ) -> Option<Arc<Set>> {
+    ) -> Option<Arc<ParcelSet>> {
         let needed_since = *self.needed_since.get_or_insert(now);
         let overdue = self.first_ready.is_some_and(|first| now.since(first) >= spread);
         let given_up = now.since(needed_since) >= spread * (2 + self.attempt as u32);
@@ -205,7 +205,7 @@ impl Tiebreak {
 }
 
 /// The digest and entries of a suggestion, if all its parts are in the pool.
-fn read(pool: &Pool, author: Slot, attempt: usize) -> Option<(Digest, Vec<(Name, u8)>)> {
+fn read(pool: &Pool, author: Slot, attempt: usize) -> Option<(Digest, Vec<(ParcelId, u8)>)> {
     let part = |index| {
         let parcel = pool.versions(name_of(author, attempt, index)).next()?;
         let Item::Piece(bytes) = parcel.items().next()? else { return None };
@@ -246,8 +246,12 @@ mod tests {
             let ledger = Ledger::founded(&World::new(founders[0].id), &founders, &[0; 32]);
             let (mut net, mut pool) = (Net::new(Time(0), SPREAD, 0), Pool::new(ROUND, 1 << 20, 0));
             for slot in slots {
-                let header =
-                    Header { round: ROUND, name: Name { slot, index: 0 }, sequence: 0, tick: 0 };
+                let header = Header {
+                    round: ROUND,
+                    name: ParcelId { slot, index: 0 },
+                    sequence: 0,
+                    fraction: 0,
+                };
                 pool.closing = slot.0 == 11;
                 pool.insert(
                     &mut net,
@@ -259,9 +263,9 @@ mod tests {
         }
 
         /// Hears the one drawn in this `place` suggest the first `count` parcels.
-        fn hear(&mut self, place: usize, count: usize, false_digest: Option<Digest>) {
+        fn on_suggestion(&mut self, place: usize, count: usize, false_digest: Option<Digest>) {
             let salt = self.ledger.terms(ROUND).unwrap().salt;
-            let set = Set::from(self.pool.snapshot().parcels()[..count].to_vec());
+            let set = ParcelSet::from(self.pool.snapshot().parcels()[..count].to_vec());
             let slot = self.tiebreak.suggestions[place].author;
             let named = (false_digest.unwrap_or(set.digest(&salt)), &set);
             for parcel in self.tiebreak.sign(&self.ledger, &identity(slot), (ROUND, slot), named) {
@@ -281,9 +285,9 @@ mod tests {
     #[test]
     fn a_voter_waits_a_while_for_the_first_by_lot() {
         let mut voter = Voter::new();
-        voter.hear(1, 11, None);
+        voter.on_suggestion(1, 11, None);
         assert_eq!([0, 1].map(|spreads| voter.choice(spreads, false)), [None, Some(11)]);
-        voter.hear(0, 12, None);
+        voter.on_suggestion(0, 12, None);
         assert_eq!(voter.choice(1, false), Some(12));
     }
 
@@ -296,17 +300,17 @@ mod tests {
     #[test]
     fn a_censor_and_a_false_digest_are_passed_over() {
         let mut voter = Voter::new();
-        voter.hear(0, 10, None);
-        voter.hear(1, 12, Some(Digest([7; 16])));
-        voter.hear(2, 11, None);
+        voter.on_suggestion(0, 10, None);
+        voter.on_suggestion(1, 12, Some(Digest([7; 16])));
+        voter.on_suggestion(2, 11, None);
         assert_eq!(voter.choice(0, false), Some(11));
     }
 
     #[test]
     fn while_bars_spread_a_few_may_be_left_out_but_not_many() {
         let mut voter = Voter::new();
-        voter.hear(0, 7, None);
-        voter.hear(1, 10, None);
+        voter.on_suggestion(0, 7, None);
+        voter.on_suggestion(1, 10, None);
         assert_eq!(voter.choice(0, true), Some(10));
     }
 }

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Name, Parcel, Set};
+use crate::chain::parcel::{Parcel, ParcelId, ParcelSet};
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::order::round::Open;
 use crate::params::{FOLLOW_ROUNDS, WINDOW};
 use crate::types::Round;
 use crate::vote::{Ballot, Digest, Stance};
-use crate::wire::{Pulse, Vote, abbreviated};
+use crate::wire::{Heartbeat, Vote, abbreviated};
 
 /// How many sealed rounds stay in memory for links that are a little behind.
 const RECENT_ROUNDS: usize = 48;
-/// Leaves room in a datagram for the rest of a pulse.
+/// Leaves room in a datagram for the rest of a heartbeat.
 const VOTE_BYTES: usize = 1100;
 
 pub(crate) struct Window {
@@ -34,7 +34,7 @@ pub(crate) struct Recent {
     /// Whether the sealed set is the one that this peer first held.
     held: bool,
     /// The parcels that came too late and have been reported.
-    pub late: Vec<Name>,
+    pub late: Vec<ParcelId>,
 }
 
 impl Window {
@@ -86,7 +86,7 @@ impl Window {
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
         done.pool.abandon(net);
-        let digest = done.lists.keep(block.set.clone());
+        let digest = done.repair.keep(block.set.clone());
         let held = done.first_hold() == Some(digest);
         let left_out = |parcel: &&Arc<Parcel>| block.set.named(parcel.header.name).next().is_none();
         let late: Vec<_> = if held && done.pool.count() == block.set.parcels().len() {
@@ -103,23 +103,24 @@ impl Window {
     }
 
     /// The set with this digest, if this peer has it.
-    pub fn set(&self, round: Round, digest: Digest) -> Option<&Arc<Set>> {
+    pub fn set(&self, round: Round, digest: Digest) -> Option<&Arc<ParcelSet>> {
         match self.recent(round) {
             Some(recent) => (recent.digest == digest).then_some(&recent.block.set),
-            None => self.open(round)?.lists.get(digest),
+            None => self.open(round)?.repair.get(digest),
         }
     }
 
     /// The parcels of this name.
-    pub fn parcels(&self, round: Round, name: Name) -> impl Iterator<Item = &Arc<Parcel>> {
+    pub fn parcels(&self, round: Round, name: ParcelId) -> impl Iterator<Item = &Arc<Parcel>> {
         let sealed =
             self.recent(round).into_iter().flat_map(move |recent| recent.block.set.named(name));
         sealed.chain(self.open(round).into_iter().flat_map(move |open| open.pool.versions(name)))
     }
 
-    /// Spells out the digests that a link abbreviated, and stirs the rounds in which it has news.
-    pub fn hear(&mut self, from: LinkId, pulse: &mut Pulse, before: &[Vote]) {
-        pulse.votes.retain_mut(|vote| {
+    /// Spells out the digests that a link abbreviated, and marks dirty the rounds in which it has
+    /// news.
+    pub fn on_heartbeat(&mut self, from: LinkId, heartbeat: &mut Heartbeat, before: &[Vote]) {
+        heartbeat.votes.retain_mut(|vote| {
             if let Some(short) = vote.ballot.hold.filter(|&digest| digest == abbreviated(digest)) {
                 let Some(full) =
                     self.first_hold(vote.round).filter(|&own| abbreviated(own) == short)
@@ -133,7 +134,7 @@ impl Window {
                 vote.ballot = Ballot::sealed(digest);
             }
             if let Some(open) = self.open_mut(vote.round).filter(|_| !before.contains(vote)) {
-                open.stir(Some(from));
+                open.mark_dirty(Some(from));
             }
             true
         });
@@ -152,11 +153,11 @@ impl Window {
         self.open.iter().rfind(spoken).map_or(self.head, |open| open.round)
     }
 
-    /// The votes that a link needs, going by its last pulse.
+    /// The votes that a link needs, going by its last heartbeat.
     pub fn votes_for(&self, net: &Net, id: LinkId, last_spoken: Round) -> Vec<Vote> {
         let link = &net[id];
         let (their_head, heard) = if link.alive {
-            (link.pulse.head, &link.pulse.votes[..])
+            (link.heartbeat.head, &link.heartbeat.votes[..])
         } else {
             (self.head, &[][..])
         };
@@ -174,7 +175,7 @@ impl Window {
             let their_hold = their_first.and_then(|vote| vote.ballot.hold);
             let mut say = |attempt: usize, sealed, mut ballot: Ballot| {
                 if let Some(full) =
-                    their_hold.filter(|&d| ballot.hold == Some(d) && d != Set::EMPTY)
+                    their_hold.filter(|&d| ballot.hold == Some(d) && d != ParcelSet::EMPTY)
                 {
                     ballot = respelt(ballot, full, abbreviated(full));
                 }

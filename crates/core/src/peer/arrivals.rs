@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Peer;
-use crate::chain::parcel::{Header, Name, Parcel};
+use crate::chain::parcel::{Header, Parcel, ParcelId};
 use crate::net::link::LinkId;
 use crate::types::Round;
 
@@ -27,7 +27,7 @@ pub(super) struct Arrivals {
 enum Arrival {
     /// Where its parcel is in `parcels`.
     Ball(Range<usize>),
-    Have(Round, Vec<Name>),
+    Have(Round, Vec<ParcelId>),
 }
 
 impl Peer {
@@ -38,28 +38,28 @@ impl Peer {
     }
 
     /// An announcement waits too, or it would have us ask for a parcel that is waiting.
-    pub(super) fn queue_have(&mut self, from: LinkId, round: Round, names: Vec<Name>) {
+    pub(super) fn queue_have(&mut self, from: LinkId, round: Round, names: Vec<ParcelId>) {
         self.queue(from, Arrival::Have(round, names));
     }
 
     fn queue(&mut self, from: LinkId, arrival: Arrival) {
         self.arrivals.frames.push((from, arrival));
         if self.arrivals.frames.len() >= MAX_WAITING {
-            self.hear_arrivals();
+            self.on_arrivals();
         }
         self.tick_soon();
     }
 
     /// Comes first in a tick, before any link can be closed.
-    pub(super) fn hear_arrivals(&mut self) {
+    pub(super) fn on_arrivals(&mut self) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
         let authentic = self.check_together(&arrivals);
         for (from, arrival) in arrivals.frames.drain(..) {
             match arrival {
                 Arrival::Ball(at) => {
-                    self.hear_ball(from, 0, &arrivals.parcels[at], &authentic);
+                    self.on_ball(from, 0, &arrivals.parcels[at], &authentic);
                 }
-                Arrival::Have(round, names) => self.hear_have(from, round, &names),
+                Arrival::Have(round, names) => self.on_have(from, round, &names),
             }
         }
         arrivals.parcels.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{End, Peer, Replica};
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Set;
+use crate::chain::parcel::ParcelSet;
 use crate::net::Net;
 use crate::params::{FOLLOW_ROUNDS, WINDOW};
 use crate::sync::catchup::Progress;
@@ -25,7 +25,7 @@ impl Replica {
     /// Nobody can be past what the only voter has said, unless its disk is an old copy.
     fn notice_old_disk(&mut self, net: &Net) {
         if self.window.next().jury.is_alone()
-            && let Some(furthest) = net.links().map(|(_, link)| link.pulse.head).max()
+            && let Some(furthest) = net.links().map(|(_, link)| link.heartbeat.head).max()
             && furthest > self.window.last_spoken()
         {
             self.head_elsewhere = self.head_elsewhere.max(furthest);
@@ -42,9 +42,9 @@ impl Replica {
 
     /// Whether this peer alone decided the next round, and can have decided it so. Were its disk
     /// right after all, a follower's lie could then change nothing that anyone has delivered.
-    fn could_have_sealed(&self, me: PeerId, set: &Set) -> bool {
+    fn could_have_sealed(&self, me: PeerId, set: &ParcelSet) -> bool {
         let (ledger, next) = (&self.ledger, self.window.next());
-        let held = next.first_hold().map(|digest| next.lists.get(digest).map(|held| held.hash()));
+        let held = next.first_hold().map(|digest| next.repair.get(digest).map(|held| held.hash()));
         ledger.voters() == 1
             && ledger.roster.find(me).is_some_and(|(_, me)| me.is_active(next.round))
             && held.is_none_or(|hash| hash == Some(set.hash()))
@@ -55,9 +55,9 @@ impl Replica {
 /// too: all those of the next one may have gone. Those well behind can say nothing either way.
 fn jurors_ahead(net: &Net, head: Round) -> Vec<Contact> {
     let jurors = net.links().map(|(_, link)| link).filter(|link| {
-        link.alive && link.juror_through > head && link.pulse.head + FOLLOW_ROUNDS >= head
+        link.alive && link.juror_through > head && link.heartbeat.head + FOLLOW_ROUNDS >= head
     });
-    let ahead = jurors.clone().filter(|link| link.pulse.head > head);
+    let ahead = jurors.clone().filter(|link| link.heartbeat.head > head);
     let ahead: Vec<Contact> = ahead.filter_map(|link| link.route).collect();
     if 3 * ahead.len() > 2 * jurors.count() { ahead } else { Vec::new() }
 }
@@ -65,7 +65,7 @@ fn jurors_ahead(net: &Net, head: Round) -> Vec<Contact> {
 impl Peer {
     /// Starts a replay if the world is too far ahead to follow round by round.
     pub(super) fn look_ahead(&mut self) {
-        let decreed = self.restart_panel();
+        let commanded = self.recovery_panel();
         let net = &mut self.net;
         let Some(replica) = &mut self.replica else {
             let panel = self.guides.panel(net, &[], self.catchup.is_under_way(net));
@@ -83,10 +83,10 @@ impl Peer {
         }
         let chosen = self.choose_panel(jurors, lag);
         let Some(replica) = &mut self.replica else { return };
-        if let Some(panel) = chosen.as_ref().filter(|_| decreed.is_none()) {
+        if let Some(panel) = chosen.as_ref().filter(|_| commanded.is_none()) {
             replica.head_elsewhere = replica.head_elsewhere.max(panel.head);
         }
-        self.catchup.pursue(&mut self.net, decreed.or(chosen), Some(&replica.ledger));
+        self.catchup.pursue(&mut self.net, commanded.or(chosen), Some(&replica.ledger));
     }
 
     /// Whom to replay from, if anyone: a guide, or the `jurors` that are `lag` rounds ahead.
@@ -138,7 +138,7 @@ impl Peer {
         }
     }
 
-    fn deliver_stage(&mut self, after: Round, sets: Vec<Arc<Set>>, trust: Trust) {
+    fn deliver_stage(&mut self, after: Round, sets: Vec<Arc<ParcelSet>>, trust: Trust) {
         // The head may have moved by itself meanwhile.
         let done = self.replica.as_ref().map_or(0, |replica| replica.ledger.head.since(after));
         for set in sets.into_iter().skip(done as usize) {

@@ -38,30 +38,32 @@ impl Peer {
         for open in replica.window.rounds_mut() {
             // Who is alive, or on another chain, may be about to change too.
             if self.clerk.draw(net, ledger, open.round, &mut open.jury) || open.ended.is_some() {
-                open.stir(None);
+                open.mark_dirty(None);
             }
         }
-        // A link is taken for dead once it has missed about five pulses, or four if it is idle.
+        // A link is taken for dead once it has missed about five heartbeats, or four if it is idle.
         let (busy_wait, idle_wait) =
-            (net.patience(5, 50) + net.strain.turns(4), net.patience(20, 25));
+            (net.patience(5, 50) + net.cpu_lag.turns(4), net.patience(20, 25));
         for id in net.places() {
             let Some(link) = net.get_mut(id) else { continue };
-            let wait = if link.pulse.flags.busy { busy_wait } else { idle_wait };
+            let wait = if link.heartbeat.flags.busy { busy_wait } else { idle_wait };
             link.alive = link.heard.is_some_and(|heard| now.since(heard) < wait);
             if let Some((round, claimed)) = link.claim.take_if(|(round, _)| *round <= ledger.head) {
-                link.differs = ledger.mark(round).map_or(link.differs, |mark| mark[..2] != claimed);
+                link.differs = ledger
+                    .chain_hash(round)
+                    .map_or(link.differs, |chain_hash| chain_hash[..2] != claimed);
             }
-            let needs_us = link.pulse.flags.needs_you && link.silence(now) < idle_wait;
+            let needs_us = link.heartbeat.flags.needs_you && link.silence(now) < idle_wait;
             if !link.is_needed(now, ledger.head) && !needs_us {
                 net.close(id);
             }
         }
-        self.whereabouts.review(net, &ledger.roster, self.membership.contact, stalled);
-        self.spread.review(net, ledger.head);
-        self.scout.review(net, ledger, self.me, self.catchup.is_busy());
-        self.admission.review(net, ledger.head, self.spread.bytes_per_s());
-        self.rations.review(net, self.spread.bytes_per_s().all);
-        self.conduct.review(net, ledger, self.spread.bytes_per_s());
+        self.address_hints.review(net, &ledger.roster, self.membership.contact, stalled);
+        self.gossip.review(net, ledger.head);
+        self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
+        self.admission.review(net, ledger.head, self.gossip.bytes_per_s());
+        self.rate_limits.review(net, self.gossip.bytes_per_s().all);
+        self.flood_guard.review(net, ledger, self.gossip.bytes_per_s());
     }
 
     /// Whether more jurors are on another chain than liars could make up.
@@ -84,7 +86,7 @@ impl Peer {
         }
         let jury = &replica.window.next().jury;
         let timed =
-            |link: &Link| link.alive && link.pulse.flags.on_time && link.round_trip.is_some();
+            |link: &Link| link.alive && link.heartbeat.flags.on_time && link.round_trip.is_some();
         let jurors = jury.links.iter().map(|&id| &net[id]).filter(|link| timed(link));
         let heard = jury.has_quorum(true, |id| timed(&net[id]));
         replica
@@ -98,11 +100,11 @@ impl Peer {
             .unwrap_or(far * 2)
             / 2;
         self.times.stable_age =
-            params::stable_age(jury.voters, net.round, far, near) + net.strain.turns(1);
-        let heads = jurors.map(|link| link.pulse.head);
+            params::stable_age(jury.voters, net.round, far, near) + net.cpu_lag.turns(1);
+        let heads = jurors.map(|link| link.heartbeat.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);
-        if net.strain.is_felt() && net.uplink.is_probed() {
+        if net.cpu_lag.is_felt() && net.uplink.is_probed() {
             net.uplink.forget_delays(net.now);
         }
         net.uplink.review(net.now);
@@ -143,7 +145,7 @@ impl Peer {
         if live {
             changes.extend(self.membership.own_change(net, ledger, &self.identity));
             changes.extend(
-                jury.slot.into_iter().flat_map(|me| self.conduct.complaints(net, ledger, me)),
+                jury.slot.into_iter().flat_map(|me| self.flood_guard.complaints(net, ledger, me)),
             );
         }
         for change in changes {
@@ -180,7 +182,7 @@ impl Peer {
     fn lingers(&mut self) -> bool {
         let dismissed = *self.times.dismissed.get_or_insert(self.net.now);
         let waits = |(_, link): (_, &Link)| {
-            link.alive && link.pulse.flags.needs_you && link.pulse.flags.voting
+            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.voting
         };
         self.net.now.since(dismissed) < self.net.patience(20, 50) && self.net.links().any(waits)
     }

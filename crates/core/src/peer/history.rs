@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use super::{End, Peer, Replica};
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Set;
+use crate::chain::parcel::ParcelSet;
 use crate::net::clock::Clock;
 use crate::order::fence::Fence;
 use crate::order::window::Window;
 use crate::peer::config::RecoverError;
-use crate::store::record::{Checkpoint, Memo, Record};
+use crate::store::record::{Checkpoint, NoteKind, Record};
 use crate::types::{Gap, Hash};
 
 /// A round's pool holds several times what an honest world admits in a round.
@@ -57,7 +57,7 @@ impl Peer {
             self.log.append(&mut self.net, Record::Gap(gap));
         }
         let replica = self.replica.as_mut().expect("just adopted");
-        let mut notes: Vec<&Memo> = checkpoint.notes.iter().collect();
+        let mut notes: Vec<&NoteKind> = checkpoint.notes.iter().collect();
         for record in rest {
             match record {
                 Record::Block(stored) => {
@@ -82,18 +82,18 @@ impl Peer {
     }
 
     /// Takes back what this peer had said, and which of its calls were open.
-    fn recover_notes(&mut self, notes: &[&Memo]) {
+    fn recover_notes(&mut self, notes: &[&NoteKind]) {
         let replica = self.replica.as_mut().expect("the ledger is recovered first");
         let mut memory = None;
         for note in notes {
             match note {
-                Memo::Ballots(ballots) => {
+                NoteKind::Ballots(ballots) => {
                     if let Some(open) = replica.window.open_mut(ballots.round) {
                         open.recover(&mut self.net, ballots);
                     }
                 }
-                Memo::Memory(round) => memory = memory.or(Some(*round)),
-                Memo::Key(open) => self.publisher.keys.reopen(*open),
+                NoteKind::Memory(round) => memory = memory.or(Some(*round)),
+                NoteKind::Key(open) => self.publisher.keys.reopen(*open),
             }
         }
         self.fence = Fence::unknown(memory);
@@ -105,14 +105,14 @@ impl Peer {
     /// Delivers every round at the head that is sealed and here in full.
     pub(super) fn deliver_sealed(&mut self) {
         while !self.log.is_backed_up() {
-            let decreed = self.decreed_set();
+            let commanded = self.commanded_set();
             let voted = || self.replica.as_ref()?.window.next().outcome().cloned();
-            let Some(set) = decreed.or_else(voted).filter(|_| self.end.is_none()) else { return };
+            let Some(set) = commanded.or_else(voted).filter(|_| self.end.is_none()) else { return };
             self.deliver(set);
         }
     }
 
-    pub(super) fn deliver(&mut self, set: Arc<Set>) {
+    pub(super) fn deliver(&mut self, set: Arc<ParcelSet>) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         let (slot, round) = (replica.window.next().jury.slot, replica.ledger.head + 1);
         net.counters.muted_rounds +=
@@ -122,7 +122,8 @@ impl Peer {
         self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
         self.late += replica.window.slide(net, &replica.ledger, block);
         self.times.progress = net.now;
-        if replica.ledger.restart.as_ref().is_some_and(|it| it.after() + 1 == replica.ledger.head) {
+        if replica.ledger.recovery.as_ref().is_some_and(|it| it.after() + 1 == replica.ledger.head)
+        {
             // The owner has given up whatever was sealed beyond here.
             replica.head_elsewhere = replica.ledger.head;
         }
@@ -133,8 +134,9 @@ impl Peer {
 
     pub(super) fn write_checkpoint(&mut self, lost: Option<Gap>) {
         let Some(replica) = &self.replica else { return };
-        let notes = replica.window.rounds().filter_map(|open| open.whole_note().map(Memo::Ballots));
-        let keys = self.publisher.keys.open.values().copied().map(Memo::Key);
+        let notes =
+            replica.window.rounds().filter_map(|open| open.whole_note().map(NoteKind::Ballots));
+        let keys = self.publisher.keys.open.values().copied().map(NoteKind::Key);
         let notes = notes.chain(self.fence.note()).chain(keys).collect();
         let checkpoint = Checkpoint {
             ledger: self.shared.checkpoint(replica.ledger.clone()),

@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use super::Peer;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Header, Name, PARCEL_OVERHEAD_BYTES, Parcel, attempt_of};
+use crate::chain::parcel::{Header, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId, attempt_of};
 use crate::gossip::pool::Novelty;
-use crate::gossip::push::{ANSWER_BACKLOG, Ball, SPARE_BACKLOG, Spread};
+use crate::gossip::push::{ANSWER_BACKLOG, Ball, Gossip, SPARE_BACKLOG};
 use crate::net::link::LinkId;
 use crate::order::tiebreak;
 use crate::params;
 use crate::types::{PeerId, Round, Time};
 use crate::vote::EXACT_VOTERS;
-use crate::wire::{Frame, Message, Pulse};
+use crate::wire::{Frame, Heartbeat, Message};
 
 /// How many late parcels of one round are checked and reported.
 const MAX_LATE: usize = 256;
 
 /// Whether a parcel of an open round can have this name, when this peer is at this attempt.
-fn may_exist(ledger: &Ledger, (round, attempt): (Round, usize), name: Name) -> bool {
+fn may_exist(ledger: &Ledger, (round, attempt): (Round, usize), name: ParcelId) -> bool {
     match attempt_of(name) {
         Some(next) => {
             next <= attempt + 2 && tiebreak::suggesters(ledger, round, next).contains(&name.slot)
@@ -43,31 +43,31 @@ impl Peer {
         for frame in Frame::parse(bytes) {
             match (frame, link) {
                 (Err(_), _) => self.net.counters.dropped_malformed += 1,
-                (Ok(Frame::Pulse(pulse)), _) => {
-                    self.proclaim(from, &pulse);
-                    link = self.hear_pulse(from, link, pulse);
+                (Ok(Frame::Heartbeat(heartbeat)), _) => {
+                    self.proclaim(from, &heartbeat);
+                    link = self.on_heartbeat(from, link, heartbeat);
                 }
-                (Ok(Frame::Message(message)), _) => self.hear_message(from, link, message),
+                (Ok(Frame::Message(message)), _) => self.on_message(from, link, message),
                 (Ok(Frame::Ball(0, parcel)), Some(link)) => self.queue_ball(link, parcel),
                 (Ok(Frame::Ball(reach, parcel)), Some(link)) => {
-                    self.hear_ball(link, reach, parcel, &[])
+                    self.on_ball(link, reach, parcel, &[])
                 }
                 (Ok(Frame::Have(round, names)), Some(link)) => self.queue_have(link, round, names),
-                (Ok(Frame::Want(round, names)), Some(link)) => self.hear_want(link, round, names),
+                (Ok(Frame::Want(round, names)), Some(link)) => self.on_want(link, round, names),
                 (Ok(Frame::Padding(_)), _) | (Ok(_), None) => {}
             }
         }
     }
 
-    fn hear_pulse(
+    fn on_heartbeat(
         &mut self,
         from: PeerId,
         link: Option<LinkId>,
-        mut pulse: Pulse,
+        mut heartbeat: Heartbeat,
     ) -> Option<LinkId> {
         let (replica, net) = (self.replica.as_mut()?, &mut self.net);
         let (now, head) = (net.now, replica.ledger.head);
-        if link.is_none() && !pulse.flags.needs_you {
+        if link.is_none() && !heartbeat.flags.needs_you {
             return None;
         }
         let Some(id) = link.or_else(|| net.welcome(from, head)) else {
@@ -75,18 +75,19 @@ impl Peer {
             return None;
         };
         let link = &mut net[id];
-        if link.is_overtaken(&pulse) {
+        if link.is_overtaken(&heartbeat) {
             return Some(id);
         }
-        replica.window.hear(id, &mut pulse, &link.pulse.votes);
-        if link.claim.is_none_or(|(round, _)| round > pulse.head) {
-            link.claim = Some((pulse.head, pulse.mark));
+        replica.window.on_heartbeat(id, &mut heartbeat, &link.heartbeat.votes);
+        if link.claim.is_none_or(|(round, _)| round > heartbeat.head) {
+            link.claim = Some((heartbeat.head, heartbeat.chain_hash));
         }
-        let sample = link.hear(now, pulse);
+        let sample = link.on_heartbeat(now, heartbeat);
         let delay = link.round_trip.unwrap_or_default() / 2;
-        link.clock_offset = replica.clock.offset_of(now, link.pulse.head, link.pulse.clock, delay);
+        link.clock_offset =
+            replica.clock.offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
         if link.juror_through > head {
-            if let Some(pace) = sample.pace.filter(|_| !net.strain.is_felt()) {
+            if let Some(pace) = sample.pace.filter(|_| !net.cpu_lag.is_felt()) {
                 self.timer.note_pace(pace);
             }
             if let Some(echo) = sample.echo {
@@ -98,7 +99,7 @@ impl Peer {
     }
 
     /// `authentic` are parcels whose signatures have been checked already.
-    pub(super) fn hear_ball(
+    pub(super) fn on_ball(
         &mut self,
         from: LinkId,
         reach: u32,
@@ -111,7 +112,7 @@ impl Peer {
             return;
         };
         if replica.window.open(round).is_none() {
-            return self.hear_late(round, name, bytes);
+            return self.on_late(round, name, bytes);
         }
         if !self.screen(from, header, bytes) {
             return;
@@ -145,8 +146,8 @@ impl Peer {
         let first_hand =
             ledger.roster.active(name.slot, round).is_some_and(|it| it.contact.id == sender);
         let barred = !needed
-            && ((first_hand && self.conduct.shuns(ledger, round, name, bytes.len()))
-                || self.conduct.bars(ledger, round, name, bytes.len()));
+            && ((first_hand && self.flood_guard.shuns(ledger, round, name, bytes.len()))
+                || self.flood_guard.bars(ledger, round, name, bytes.len()));
         if barred {
             open.pool.answered(net, name, None);
         }
@@ -172,13 +173,13 @@ impl Peer {
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
             // An honest peer may suggest twice, if it restarts in between.
-            if attempt_of(name).is_none() && self.conduct.convict(&mut replica.window, parcel) {
-                Spread::expose(net, replica.window.parcels(round, name));
+            if attempt_of(name).is_none() && self.flood_guard.convict(&mut replica.window, parcel) {
+                Gossip::expose(net, replica.window.parcels(round, name));
             }
-        } else if self.conduct.bars(ledger, round, name, parcel.bytes.len()) {
+        } else if self.flood_guard.bars(ledger, round, name, parcel.bytes.len()) {
             open.pool.set_aside_one(name);
         } else {
-            self.conduct.weigh(ledger, parcel, false);
+            self.flood_guard.weigh(ledger, parcel, false);
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.
@@ -188,7 +189,7 @@ impl Peer {
                 params::priced_reach(reach, open.jury.voters)
             };
             if copies > 0
-                && !self.rations.pushes.grant(
+                && !self.rate_limits.pushes.grant(
                     net,
                     sender,
                     copies.saturating_mul(parcel.bytes.len()),
@@ -197,12 +198,12 @@ impl Peer {
                 reach = 0;
             }
             let ball = Ball { parcel, reach, voters: open.jury.voters };
-            self.spread.relay(net, ball, first_hand, open.pool.holders(name));
+            self.gossip.relay(net, ball, first_hand, open.pool.holders(name));
         }
     }
 
     /// A parcel for a round that has been sealed is dropped, and reported if the round lacks it.
-    fn hear_late(&mut self, round: Round, name: Name, bytes: &[u8]) {
+    fn on_late(&mut self, round: Round, name: ParcelId, bytes: &[u8]) {
         let Some(replica) = &mut self.replica else { return };
         let Some(recent) = replica.window.recent_mut(round) else { return };
         if recent.block.set.named(name).next().is_some() || recent.late.contains(&name) {
@@ -219,7 +220,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn hear_have(&mut self, from: LinkId, round: Round, names: &[Name]) {
+    pub(super) fn on_have(&mut self, from: LinkId, round: Round, names: &[ParcelId]) {
         let Some(replica) = &mut self.replica else { return };
         let Some(open) = replica.window.open_mut(round).filter(|open| open.outcome().is_none())
         else {
@@ -232,7 +233,7 @@ impl Peer {
         for &name in names {
             let possible = || {
                 may_exist(ledger, (round, attempt), name)
-                    && !self.conduct.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
+                    && !self.flood_guard.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
             };
             open.pool.offered(&mut self.net, name, from, possible);
         }
@@ -240,13 +241,13 @@ impl Peer {
         self.tick_soon();
     }
 
-    fn hear_want(&mut self, from: LinkId, round: Round, mut names: Vec<Name>) {
+    fn on_want(&mut self, from: LinkId, round: Round, mut names: Vec<ParcelId>) {
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
-        let versions = |&name: &Name| replica.window.parcels(round, name);
+        let versions = |&name: &ParcelId| replica.window.parcels(round, name);
         let bytes = names.iter().flat_map(versions).map(|parcel| parcel.bytes.len()).sum();
-        let (asker, rations) = (net[from].peer, &mut self.rations);
-        let urgent = rations.urgent.covers(net.now, asker, bytes);
-        if !rations.requests.grant(net, asker, bytes) {
+        let (asker, rate_limits) = (net[from].peer, &mut self.rate_limits);
+        let urgent = rate_limits.urgent.covers(net.now, asker, bytes);
+        if !rate_limits.requests.grant(net, asker, bytes) {
             return;
         }
         names.sort_unstable();
@@ -262,36 +263,47 @@ impl Peer {
         self.tick_soon();
     }
 
-    fn hear_message(&mut self, from: PeerId, link: Option<LinkId>, message: Message) {
+    fn on_message(&mut self, from: PeerId, link: Option<LinkId>, message: Message) {
         match message {
             Message::Directions(directions) => {
                 // A contact that is behind this peer is no more use than a silent one.
                 if self.replica.as_ref().is_none_or(|own| own.ledger.head <= directions.head) {
-                    self.guides.hear(self.net.now, self.me, from, &directions);
+                    self.guides.on_directions(self.net.now, self.me, from, &directions);
                 }
             }
-            Message::Mark(..) | Message::Chunk(_) | Message::Missing(_) | Message::Snapshots(_) => {
+            Message::ChainHash(..)
+            | Message::Chunk(_)
+            | Message::Missing(_)
+            | Message::Snapshots(_) => {
                 if let Some(search) = &mut self.search {
-                    search.hear(&mut self.net, from, &message);
+                    search.on_message(&mut self.net, from, &message);
                 }
-                self.catchup.hear(&mut self.net, from, &message);
+                self.catchup.on_message(&mut self.net, from, &message);
             }
-            Message::Present(..) => self.hear_present(from, &message),
-            Message::Restart(parcel) => self.hear_restart(from, parcel),
-            Message::Whereabouts(contacts) => self.whereabouts.hear(&self.net, from, &contacts),
+            Message::Present(..) => self.on_present(from, &message),
+            Message::Recovery(parcel) => self.on_recovery(from, parcel),
+            Message::AddressHints(contacts) => {
+                self.address_hints.on_hints(&self.net, from, &contacts)
+            }
             Message::Neighbours(peers) => {
                 if let Some(replica) = &self.replica {
-                    self.scout.hear(&mut self.net, &replica.ledger, self.me, from, &peers);
+                    self.proximity.on_neighbours(
+                        &mut self.net,
+                        &replica.ledger,
+                        self.me,
+                        from,
+                        &peers,
+                    );
                 }
             }
             Message::List(list) => {
                 if let (Some(replica), Some(link)) = (&mut self.replica, link)
                     && let Some(open) = replica.window.open_mut(list.round)
                 {
-                    open.lists.hear(link, list);
+                    open.repair.on_list(link, list);
                 }
             }
-            request => self.hear_request(from, request),
+            request => self.on_request(from, request),
         }
         self.tick_soon();
     }

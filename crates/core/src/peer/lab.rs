@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Peer, Replica};
 use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Name, Parcel, Set, attempt_of};
+use crate::chain::parcel::{Parcel, ParcelId, ParcelSet, attempt_of};
 use crate::net::clock::ClockJump;
 use crate::order::tiebreak::Tiebreak;
 use crate::store::record::{Checkpoint, Record};
@@ -48,14 +48,14 @@ impl Peer {
     pub fn suggest(
         &self,
         round: Round,
-        name: Name,
+        name: ParcelId,
         keep: impl Fn(&Parcel) -> bool,
     ) -> Vec<Arc<Parcel>> {
         let sign = || {
             let Replica { ledger, window, .. } = self.replica.as_ref()?;
             let mut parcels = window.open(round)?.pool.snapshot().parcels().to_vec();
             parcels.retain(|parcel| keep(parcel));
-            let set = Set::from(parcels);
+            let set = ParcelSet::from(parcels);
             let named = (set.digest(&ledger.terms(round)?.salt), &set);
             let tiebreak = Tiebreak::new(ledger, round, attempt_of(name)?);
             Some(tiebreak.sign(ledger, &self.identity, (round, name.slot), named))

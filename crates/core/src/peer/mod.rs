@@ -3,7 +3,7 @@
 //! This file has the calls that a driver makes. The rest is by occasion:
 //!
 //! - a datagram comes: [`inbound`], with [`arrivals`] and [`requests`];
-//! - time passes: [`tick`], with [`pulse`] and, once a round, [`chores`];
+//! - time passes: [`tick`], with [`heartbeat`] and, once a round, [`chores`];
 //! - the head moves: [`history`], or [`behind`] if the world has gone ahead;
 //! - the driver asks: [`status`], [`snapshots`] and [`owner`].
 
@@ -31,24 +31,24 @@ use crate::chain::gate::Gate;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
-use crate::gossip::proximity::Scout;
-use crate::gossip::push::Spread;
-use crate::io::durable::{Log, Sequel};
+use crate::gossip::proximity::Proximity;
+use crate::gossip::push::Gossip;
+use crate::io::durable::{AfterSync, Log};
 use crate::io::output::Output;
-use crate::members::addresses::Whereabouts;
+use crate::members::addresses::AddressHints;
 use crate::members::membership::Membership;
 use crate::net::Net;
 use crate::net::clock::{Clock, Timer};
-use crate::net::rate_limit::Rations;
+use crate::net::rate_limit::RateLimits;
 use crate::order::fence::Fence;
 use crate::order::jury::Clerk;
 use crate::order::window::Window;
 use crate::peer::config::{Config, RecoverError};
 use crate::publish::admission::Admission;
-use crate::publish::flood::Conduct;
+use crate::publish::flood::FloodGuard;
 use crate::publish::publisher::{Publisher, stamped_bytes};
-use crate::store::idempotency::Keys;
-use crate::store::record::{Memo, Record};
+use crate::store::idempotency::IdempotencyKeys;
+use crate::store::record::{NoteKind, Record};
 use crate::sync::catchup::Catchup;
 use crate::sync::snapshot::Search;
 use crate::sync::transfer::Server;
@@ -82,25 +82,25 @@ pub struct Peer {
     clerk: Clerk,
     fence: Fence,
     arrivals: arrivals::Arrivals,
-    spread: Spread,
-    scout: Scout,
+    gossip: Gossip,
+    proximity: Proximity,
     admission: Admission,
-    conduct: Conduct,
-    rations: Rations,
+    flood_guard: FloodGuard,
+    rate_limits: RateLimits,
     publisher: Publisher,
     membership: Membership,
     catchup: Catchup,
     /// The head that the last stage left, if the head had not been moving by itself.
     replayed: Option<Round>,
     guides: Guides,
-    whereabouts: Whereabouts,
+    address_hints: AddressHints,
     server: Server,
     search: Option<Search>,
     /// The position that the game last asked for a snapshot from.
     snapshot_wanted: Option<Position>,
     errands: owner::Errands,
     /// Reads of the log on behalf of peers that asked for an old mark.
-    mark_reads: Vec<(Ticket, PeerId)>,
+    chain_hash_reads: Vec<(Ticket, PeerId)>,
     tickets: u64,
     times: tick::Times,
     cadence: heartbeat::Cadence,
@@ -153,22 +153,22 @@ impl Peer {
             clerk: Clerk::new(&identity),
             fence: Fence::unknown(None),
             arrivals: arrivals::Arrivals::default(),
-            spread: Spread::new(now),
-            scout: Scout::new(now),
+            gossip: Gossip::new(now),
+            proximity: Proximity::new(now),
             admission: Admission::new(&world),
-            conduct: Conduct::new(&world),
-            rations: Rations::new(),
-            publisher: Publisher::new(identity.clone(), Keys::new(me, &world)),
+            flood_guard: FloodGuard::new(&world),
+            rate_limits: RateLimits::new(),
+            publisher: Publisher::new(identity.clone(), IdempotencyKeys::new(me, &world)),
             membership: Membership::new(Contact { id: me, addr, relay }),
             catchup: Catchup::new(world.id(), shared.clone()),
-            whereabouts: Whereabouts::new(&contacts),
+            address_hints: AddressHints::new(&contacts),
             replayed: None,
             guides: Guides::new(contacts),
             server: Server::default(),
             search: None,
             snapshot_wanted: None,
             errands: owner::Errands::default(),
-            mark_reads: Vec::new(),
+            chain_hash_reads: Vec::new(),
             tickets: 0,
             times: tick::Times::new(now),
             cadence: heartbeat::Cadence::new(now),
@@ -218,7 +218,7 @@ impl Peer {
         };
         let clock = replica.clock.read(self.net.now);
         let queued = self.publisher.queue_bytes();
-        let own = |slot| self.conduct.best_allowance(&replica.ledger, clock.0, slot);
+        let own = |slot| self.flood_guard.best_allowance(&replica.ledger, clock.0, slot);
         let allowance = replica.window.next().jury.slot.map_or(usize::MAX, own);
         if stamped_bytes(payload.len()) > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 50 });
@@ -232,8 +232,10 @@ impl Peer {
             if queued == 0 { PARCEL_OVERHEAD_BYTES } else { payload.len() / 8 + ITEM_OVERHEAD };
         self.admission.admit(&mut self.net, clock.0, payload.len() + overhead)?;
         if let Some(key) = key {
-            self.log
-                .append(&mut self.net, Memo::Key(self.publisher.keys.open(key, clock.0)).into());
+            self.log.append(
+                &mut self.net,
+                NoteKind::Key(self.publisher.keys.open(key, clock.0)).into(),
+            );
         }
         self.publisher.call(clock, ticket, payload, key);
         self.times.next_tick = self.net.now;
@@ -267,10 +269,10 @@ impl Peer {
     /// The first `through` records appended since this peer started are durable.
     pub fn handle_synced(&mut self, now: Time, through: LogIndex) {
         self.wake(now);
-        while let Some(sequel) = self.log.release(through) {
-            match sequel {
-                Sequel::Output(output) => self.net.outputs.push_back(output),
-                Sequel::Noted(note) => self.noted(&note.0),
+        while let Some(after_sync) = self.log.release(through) {
+            match after_sync {
+                AfterSync::Output(output) => self.net.outputs.push_back(output),
+                AfterSync::Noted(note) => self.noted(&note.0),
             }
         }
     }
@@ -279,7 +281,7 @@ impl Peer {
     pub fn handle_read(&mut self, now: Time, ticket: Ticket, records: Vec<Record>) {
         self.wake(now);
         self.server.read(&self.shared, ticket, &records);
-        self.answer_old_mark(ticket, &records);
+        self.answer_old_chain_hash(ticket, &records);
         self.tick_soon();
     }
 

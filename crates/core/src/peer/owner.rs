@@ -1,6 +1,6 @@
-//! Putting the owner's decrees into effect: revocations, and the restart of a holding world.
+//! Putting the owner's commands into effect: revocations, and the recovery of a holding world.
 //!
-//! A peer passes a restart on only once it has applied it, and so can serve the history that it
+//! A peer passes a recovery on only once it has applied it, and so can serve the history that it
 //! names. One that names a history which nobody has thus goes no further than the owner's own peer.
 
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use bytes::Bytes;
 use super::{End, Peer};
 use crate::chain::change::Change;
 use crate::chain::gate::Gate;
-use crate::chain::parcel::Set;
-use crate::chain::recovery::{Decree, Rejected, Restart};
+use crate::chain::parcel::ParcelSet;
+use crate::chain::recovery::{OwnerCommand, Recovery, Rejected};
 use crate::gossip::push::ANSWER_BACKLOG;
 use crate::members::roll_call::{Roll, RollCall};
 use crate::params::WINDOW;
@@ -20,10 +20,11 @@ use crate::sync::catchup::MAX_STAGE_ROUNDS;
 use crate::sync::trust::{Panel, Trust};
 use crate::types::codec::prefix;
 use crate::types::{Contact, PeerId, Phase, Revocation, Time};
-use crate::wire::{Message, Pulse};
+use crate::wire::{Heartbeat, Message};
 
-/// A restart whose history cannot be fetched in this time is forgotten, until it is heard of again.
-const RESTART_PATIENCE: Duration = Duration::from_secs(30);
+/// A recovery whose history cannot be fetched in this time is forgotten, until it is heard of
+/// again.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_SERVERS: usize = 8;
 const MAX_REVOCATIONS: usize = 64;
 
@@ -36,12 +37,12 @@ pub(super) struct Errands {
     /// Published again now and then, until the ledger has them.
     revocations: Vec<Revocation>,
     publish_at: Time,
-    restart: Option<Impending>,
+    recovery: Option<Impending>,
 }
 
-/// An authentic restart that this peer's history has yet to reach.
+/// An authentic recovery that this peer's history has yet to reach.
 struct Impending {
-    restart: Restart,
+    recovery: Recovery,
     servers: Vec<Contact>,
     until: Time,
 }
@@ -68,31 +69,36 @@ impl Peer {
         self.errands.roll.as_ref()
     }
 
-    /// Starts to put a decree into effect. [`has_enacted`](Self::has_enacted) says when it is.
-    pub fn enact(&mut self, now: Time, decree: &Decree) -> Result<(), Rejected> {
+    /// Starts to put an owner command into effect. [`has_enacted`](Self::has_enacted) says when it
+    /// is.
+    pub fn enact(&mut self, now: Time, command: &OwnerCommand) -> Result<(), Rejected> {
         self.wake(now);
         let (phase, world) = (self.phase(self.net.now).0, self.world.id());
-        match decree {
-            _ if self.has_enacted(decree) => {}
-            Decree::Revoke(_) if !self.world.certified => return Err(Rejected::NoCertificates),
-            Decree::Revoke(revocation) if revocation.is_authentic(&world, self.world.owner) => {
+        match command {
+            _ if self.has_enacted(command) => {}
+            OwnerCommand::Revoke(_) if !self.world.certified => {
+                return Err(Rejected::NoCertificates);
+            }
+            OwnerCommand::Revoke(revocation)
+                if revocation.is_authentic(&world, self.world.owner) =>
+            {
                 if phase != Phase::Live || self.errands.revocations.len() == MAX_REVOCATIONS {
                     return Err(Rejected::NotLive);
                 }
                 self.errands.revocations.push(*revocation);
                 self.errands.publish_at = Time(0);
             }
-            Decree::Restart(restart) if restart.is_authentic(&world, self.world.owner) => {
+            OwnerCommand::Recovery(recovery) if recovery.is_authentic(&world, self.world.owner) => {
                 let ledger = self.replica.as_ref().map(|replica| &replica.ledger);
-                let fits = ledger.is_some_and(|ledger| ledger.head <= restart.after());
-                if phase != Phase::Holding || self.end.is_some() || !fits || !self.is_news(restart)
+                let fits = ledger.is_some_and(|ledger| ledger.head <= recovery.after());
+                if phase != Phase::Holding || self.end.is_some() || !fits || !self.is_news(recovery)
                 {
                     return Err(Rejected::NotHolding);
                 }
                 let survivors = self.errands.roll.iter().flat_map(|roll| &roll.survivors);
-                let longest = survivors.filter(|survivor| survivor.chain == restart.terms.chain);
+                let longest = survivors.filter(|survivor| survivor.chain == recovery.terms.chain);
                 let servers: Vec<_> = longest.map(|survivor| survivor.id).collect();
-                self.expect(restart.clone(), &servers);
+                self.expect(recovery.clone(), &servers);
             }
             _ => return Err(Rejected::Forged),
         }
@@ -100,16 +106,19 @@ impl Peer {
         Ok(())
     }
 
-    /// Whether this peer's history holds a decree.
-    pub fn has_enacted(&self, decree: &Decree) -> bool {
-        self.replica.as_ref().is_some_and(|replica| match (decree, &replica.ledger.restart) {
-            (Decree::Revoke(revocation), _) => replica.ledger.gate.has_revoked(revocation),
-            (Decree::Restart(restart), Some(last)) => last.parcel.hash == restart.parcel.hash,
-            (Decree::Restart(_), None) => false,
+    /// Whether this peer's history holds an owner command.
+    pub fn has_enacted(&self, command: &OwnerCommand) -> bool {
+        self.replica.as_ref().is_some_and(|replica| match (command, &replica.ledger.recovery) {
+            (OwnerCommand::Revoke(revocation), _) => replica.ledger.gate.has_revoked(revocation),
+            (OwnerCommand::Recovery(recovery), Some(last)) => {
+                last.parcel.hash == recovery.parcel.hash
+            }
+            (OwnerCommand::Recovery(_), None) => false,
         })
     }
 
-    /// Moves the roll call along, publishes revocations until they are sealed, and ends a stale restart.
+    /// Moves the roll call along, publishes revocations until they are sealed, and ends a stale
+    /// recovery.
     pub(super) fn run_errands(&mut self) {
         let (errands, net) = (&mut self.errands, &mut self.net);
         let Some(replica) = &self.replica else {
@@ -131,57 +140,57 @@ impl Peer {
                     .change(replica.clock.read(net.now), Change::Revoke(Box::new(revocation)));
             }
         }
-        errands.restart.take_if(|impending| impending.until <= net.now);
+        errands.recovery.take_if(|impending| impending.until <= net.now);
     }
 
-    pub(super) fn hear_present(&mut self, from: PeerId, message: &Message) {
+    pub(super) fn on_present(&mut self, from: PeerId, message: &Message) {
         if let (Some(call), Some(replica)) = (&mut self.errands.roll_call, &self.replica) {
-            call.hear(&replica.ledger, from, message);
+            call.on_message(&replica.ledger, from, message);
         }
     }
 
-    /// Tells of the last restart, now and then, if a pulse may come from a history without it.
-    pub(super) fn proclaim(&mut self, to: PeerId, pulse: &Pulse) {
+    /// Tells of the last recovery, now and then, if a heartbeat may come from a history without it.
+    pub(super) fn proclaim(&mut self, to: PeerId, heartbeat: &Heartbeat) {
         let Some(ledger) = self.replica.as_ref().map(|replica| &replica.ledger) else { return };
-        let Some(restart) = &ledger.restart else { return };
-        let unaware = pulse.head <= restart.after()
-            || match ledger.mark(pulse.head) {
-                Some(mark) => mark[..2] != pulse.mark,
-                None => !(ledger.head..ledger.head + WINDOW).contains(&pulse.head),
+        let Some(recovery) = &ledger.recovery else { return };
+        let unaware = heartbeat.head <= recovery.after()
+            || match ledger.chain_hash(heartbeat.head) {
+                Some(chain_hash) => chain_hash[..2] != heartbeat.chain_hash,
+                None => !(ledger.head..ledger.head + WINDOW).contains(&heartbeat.head),
             };
-        if unaware && pulse.number.is_multiple_of(2) && self.net.backlog() < ANSWER_BACKLOG {
-            self.net.tell(to, None, Message::Restart(restart.parcel.bytes.clone()));
+        if unaware && heartbeat.number.is_multiple_of(2) && self.net.backlog() < ANSWER_BACKLOG {
+            self.net.send_message(to, None, Message::Recovery(recovery.parcel.bytes.clone()));
         }
     }
 
-    pub(super) fn hear_restart(&mut self, from: PeerId, bytes: Bytes) {
-        let Some(restart) = Restart::parse(self.world.owner, bytes) else {
+    pub(super) fn on_recovery(&mut self, from: PeerId, bytes: Bytes) {
+        let Some(recovery) = Recovery::parse(self.world.owner, bytes) else {
             self.net.counters.dropped_malformed += 1;
             return;
         };
-        if !self.is_news(&restart) {
+        if !self.is_news(&recovery) {
             return;
         }
-        if !restart.is_authentic(&self.world.id(), self.world.owner) {
+        if !recovery.is_authentic(&self.world.id(), self.world.owner) {
             self.net.counters.dropped_forged += 1;
             return;
         }
-        self.expect(restart, &[from]);
+        self.expect(recovery, &[from]);
     }
 
-    /// Whether a restart is later than the last that was applied, and no older than the next.
-    fn is_news(&self, restart: &Restart) -> bool {
+    /// Whether a recovery is later than the last that was applied, and no older than the next.
+    fn is_news(&self, recovery: &Recovery) -> bool {
         let Some(replica) = &self.replica else { return false };
-        let (issued, next) = (restart.terms.issued, self.errands.restart.as_ref());
-        replica.ledger.restart.as_ref().is_none_or(|last| last.terms.issued < issued)
-            && next.is_none_or(|next| next.restart.terms.issued <= issued)
+        let (issued, next) = (recovery.terms.issued, self.errands.recovery.as_ref());
+        replica.ledger.recovery.as_ref().is_none_or(|last| last.terms.issued < issued)
+            && next.is_none_or(|next| next.recovery.terms.issued <= issued)
     }
 
-    fn expect(&mut self, restart: Restart, servers: &[PeerId]) {
+    fn expect(&mut self, recovery: Recovery, servers: &[PeerId]) {
         let Some(replica) = &self.replica else { return };
-        let (next, until) = (&mut self.errands.restart, self.net.now + RESTART_PATIENCE);
-        next.take_if(|next| next.restart.parcel.hash != restart.parcel.hash);
-        let next = next.get_or_insert(Impending { restart, servers: Vec::new(), until });
+        let (next, until) = (&mut self.errands.recovery, self.net.now + RECOVERY_PATIENCE);
+        next.take_if(|next| next.recovery.parcel.hash != recovery.parcel.hash);
+        let next = next.get_or_insert(Impending { recovery, servers: Vec::new(), until });
         for (_, member) in servers.iter().filter_map(|&id| replica.ledger.roster.find(id)) {
             if member.contact.id != self.me && !next.servers.contains(&member.contact) {
                 next.servers.insert(0, member.contact);
@@ -190,33 +199,33 @@ impl Peer {
         next.servers.truncate(MAX_SERVERS);
     }
 
-    /// Whom to fetch an impending restart's history from, if this peer lacks some of it.
-    pub(super) fn restart_panel(&self) -> Option<Panel> {
-        let Impending { restart, servers, .. } = self.errands.restart.as_ref()?;
-        let lag = restart.after().since(self.replica.as_ref()?.ledger.head);
+    /// Whom to fetch an impending recovery's history from, if this peer lacks some of it.
+    pub(super) fn recovery_panel(&self) -> Option<Panel> {
+        let Impending { recovery, servers, .. } = self.errands.recovery.as_ref()?;
+        let lag = recovery.after().since(self.replica.as_ref()?.ledger.head);
         // Further behind than one stage, a peer finds its way back as after any long absence.
         (1..=MAX_STAGE_ROUNDS).contains(&lag).then(|| Panel {
             members: servers.clone(),
-            head: restart.after(),
-            trust: Trust::Owner(restart.terms.chain),
+            head: recovery.after(),
+            trust: Trust::Owner(recovery.terms.chain),
         })
     }
 
     /// The next round's set, if the owner has decided it. A peer whose history is not the one that
     /// the owner chose stops here.
-    pub(super) fn decreed_set(&mut self) -> Option<Arc<Set>> {
+    pub(super) fn commanded_set(&mut self) -> Option<Arc<ParcelSet>> {
         let ledger = &self.replica.as_ref()?.ledger;
-        let due = |next: &mut Impending| next.restart.after() <= ledger.head;
-        if let Some(Impending { restart, .. }) = self.errands.restart.take_if(due)
-            && self.is_news(&restart)
+        let due = |next: &mut Impending| next.recovery.after() <= ledger.head;
+        if let Some(Impending { recovery, .. }) = self.errands.recovery.take_if(due)
+            && self.is_news(&recovery)
         {
-            if restart.after() == ledger.head && restart.terms.chain == prefix(ledger.chain()) {
-                return Some(Arc::new(vec![restart.parcel].into()));
+            if recovery.after() == ledger.head && recovery.terms.chain == prefix(ledger.chain()) {
+                return Some(Arc::new(vec![recovery.parcel].into()));
             }
             self.stop(End::Overruled);
             return None;
         }
-        let empty = ledger.restart.as_ref().is_some_and(|last| ledger.head < last.through());
+        let empty = ledger.recovery.as_ref().is_some_and(|last| ledger.head < last.through());
         empty.then(|| Arc::new(Vec::new().into()))
     }
 }

@@ -69,7 +69,7 @@ impl Peer {
                 Phase::Live,
                 "delivering, but its jurors have muted it for flooding; it can publish again within 3,000 rounds",
             ),
-            None if self.conduct.is_besieged(ledger) => {
+            None if self.flood_guard.is_throttled(ledger) => {
                 (Phase::Live, "delivering, and publishing little while the world is flooded")
             }
             None => (Phase::Live, "publishing and delivering"),

@@ -6,12 +6,12 @@ use super::Peer;
 use crate::net::Net;
 use crate::order::round::Licence;
 use crate::params::FOLLOW_ROUNDS;
-use crate::store::record::{Ballots, Memo};
+use crate::store::record::{Ballots, NoteKind};
 use crate::types::{Round, Time, World};
 use crate::vote::Stance;
 
-/// An idle world pulses this seldom, which keeps a peer under 100 kbit/s.
-pub(super) const IDLE_PULSE_ROUNDS: u32 = 5;
+/// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.
+pub(super) const IDLE_HEARTBEAT_ROUNDS: u32 = 5;
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
 /// A slow uplink stamps no further ahead than this, which is well inside the window.
@@ -61,7 +61,7 @@ impl Times {
     }
 
     pub fn note_traffic(&mut self, net: &Net) {
-        self.busy_until = self.busy_until.max(net.now + net.round * IDLE_PULSE_ROUNDS);
+        self.busy_until = self.busy_until.max(net.now + net.round * IDLE_HEARTBEAT_ROUNDS);
     }
 }
 
@@ -79,12 +79,12 @@ impl Peer {
         }
         let unsealed = self.replica.as_ref().map(|it| it.clock.read(now).0.since(it.ledger.head));
         let (late, apart) = (now.since(self.times.next_tick), now.since(self.times.last_tick));
-        self.net.strain.note(late, apart, unsealed.unwrap_or(0));
+        self.net.cpu_lag.note(late, apart, unsealed.unwrap_or(0));
         (self.times.last_tick, self.times.next_tick) = (now, now + self.net.round);
         if self.end.is_some() {
             return self.finish_leaving();
         }
-        self.hear_arrivals();
+        self.on_arrivals();
         if now >= self.times.next_chores {
             self.times.next_chores = now + self.net.round;
             self.chores();
@@ -95,12 +95,12 @@ impl Peer {
         self.vote();
         self.deliver_sealed();
         self.replay();
-        self.pulse();
+        self.heartbeat();
         self.flush();
         self.advance_search();
         self.server.serve(&mut self.net);
         self.times.next_tick = self.times.next_tick.min(self.times.next_chores);
-        let is_greeting = || self.net.links().any(|(_, link)| link.pulsed.is_none());
+        let is_greeting = || self.net.links().any(|(_, link)| link.heartbeat_sent_at.is_none());
         if self.is_busy() || self.catchup.is_busy() || self.server.is_busy() || is_greeting() {
             self.tick_soon();
         }
@@ -123,7 +123,7 @@ impl Peer {
             self.stamp();
             self.tick_at_rounds_end();
         }
-        self.spread.send_own(&mut self.net, voters);
+        self.gossip.send_own(&mut self.net, voters);
     }
 
     /// Signs what waits, if it is due and both the uplink and the jurors can take it.
@@ -131,22 +131,22 @@ impl Peer {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         // What a slow uplink would still be sending after the round's end goes in a later one.
         let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
-        let sending = self.spread.time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
+        let sending = self.gossip.time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
         let sent = replica.clock.read(net.now + sending + replica.clock.doubt(net.now));
         if let Some(stamp @ (round, _)) = self.publisher.due(sent)
-            && self.spread.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
-            && net.now.since(self.times.stamped) >= net.strain.turns(4)
+            && self.gossip.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
+            && net.now.since(self.times.stamped) >= net.cpu_lag.turns(4)
             && round <= self.times.open_elsewhere
             && let Some(open) = replica.window.open_mut(round)
             && let Some(slot) = open.jury.slot
-            && !self.conduct.should_rest(slot)
+            && !self.flood_guard.should_rest(slot)
         {
             self.times.stamped = net.now;
-            let allowance = self.conduct.own_allowance(&replica.ledger, round, slot);
+            let allowance = self.flood_guard.own_allowance(&replica.ledger, round, slot);
             for parcel in self.publisher.stamp(net, &replica.ledger, (slot, allowance), stamp) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.conduct.weigh(&replica.ledger, &parcel, true);
-                self.spread.publish(parcel);
+                self.flood_guard.weigh(&replica.ledger, &parcel, true);
+                self.gossip.publish(parcel);
             }
         }
     }
@@ -164,7 +164,7 @@ impl Peer {
     fn vote(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         let (head, current) = (replica.ledger.head, replica.clock.read(net.now).0);
-        self.conduct.watch(net, &mut replica.window, &replica.ledger, current);
+        self.flood_guard.watch(net, &mut replica.window, &replica.ledger, current);
         for open in replica.window.rounds_mut() {
             if open.round < current && open.ended.is_none() {
                 // A clock that jumped says nothing of how long the round has been over.
@@ -178,13 +178,13 @@ impl Peer {
                 vote: self.fence.may_vote(open.round),
                 fetch: open.round <= head + FOLLOW_ROUNDS || !self.catchup.is_busy(),
                 stable_age: self.times.stable_age,
-                unsettled: self.conduct.is_unsettled(&replica.ledger),
+                unsettled: self.flood_guard.is_unsettled(&replica.ledger),
             };
             if let Some(note) = open.advance(net, licence) {
-                self.log.append(net, Memo::Ballots(note).into());
+                self.log.append(net, NoteKind::Ballots(note).into());
             }
             for parcel in open.suggest(net, &replica.ledger, &self.identity, licence) {
-                self.spread.throw(net, &parcel, open.jury.voters);
+                self.gossip.push(net, &parcel, open.jury.voters);
             }
             if open.has_substance() {
                 self.times.note_traffic(net);
@@ -196,15 +196,15 @@ impl Peer {
     }
 
     /// Acts on a note that is now durable.
-    pub(super) fn noted(&mut self, memo: &Memo) {
-        match (memo, &self.replica) {
-            (Memo::Ballots(ballots), _) => self.say(ballots),
-            (Memo::Memory(_), _) => self.fence.noted(),
-            (Memo::Key(open), Some(replica)) => {
+    pub(super) fn noted(&mut self, kind: &NoteKind) {
+        match (kind, &self.replica) {
+            (NoteKind::Ballots(ballots), _) => self.say(ballots),
+            (NoteKind::Memory(_), _) => self.fence.noted(),
+            (NoteKind::Key(open), Some(replica)) => {
                 self.publisher.release(replica.clock.read(self.net.now), Some(open.key));
                 self.times.next_tick = self.net.now;
             }
-            (Memo::Key(_), None) => {}
+            (NoteKind::Key(_), None) => {}
         }
     }
 
@@ -216,13 +216,13 @@ impl Peer {
             return;
         };
         open.synced(note);
-        // A peer that is ready is usually sure a moment later, and one pulse can carry both.
+        // A peer that is ready is usually sure a moment later, and one heartbeat can carry both.
         let ballot = open.said(open.said_attempt()).unwrap_or_default();
         let nearly_sure =
             matches!(ballot.ready, Some(Stance::For(_))) && !ballot.sure && ballot.commit.is_none();
         let due = self.net.now + if nearly_sure { self.net.round / 2 } else { Duration::ZERO };
         self.cadence.note_news(due);
-        self.pulse();
+        self.heartbeat();
         self.flush();
         self.tick_soon();
     }

@@ -15,7 +15,7 @@ use crate::types::stats::quantile;
 use crate::types::{Refused, Round, World};
 
 /// The mean uplink must carry this many times the stream: its own share of the relaying, with
-/// headers, pulses and duplicates, and the share of the peers that are too weak.
+/// headers, heartbeats and duplicates, and the share of the peers that are too weak.
 const STREAMS_PER_UPLINK: f64 = 3.5;
 /// A busy machine can look like a narrow uplink. That alone must not shut a world.
 const LEAST_CAPACITY_BYTES_PER_S: f64 = 50e3;
@@ -61,17 +61,17 @@ impl Admission {
 
     pub fn review(&mut self, net: &Net, head: Round, bytes_per_s: Stream) {
         // Those that do not vote yet may not have measured their uplinks.
-        let voting = net.links().filter(|(_, link)| link.alive && link.pulse.flags.voting);
+        let voting = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.voting);
         let jurors = voting.filter(|(_, link)| link.juror_through > head);
         // Strong peers relay for weak ones, so the mean counts. A few boasters must not raise it.
-        let uplinks = jurors.map(|(_, link)| unpack_rate(link.pulse.uplink));
+        let uplinks = jurors.map(|(_, link)| unpack_rate(link.heartbeat.uplink));
         let usual = quantile(uplinks.clone(), 0.75).map(|most| {
             uplinks.clone().map(|rate| rate.min(most)).sum::<f64>() / uplinks.count() as f64
         });
         let carried =
             (usual.unwrap_or(f64::MAX) / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
         // Processors can be what is full.
-        let pressure = net.strain.pressure();
+        let pressure = net.cpu_lag.pressure();
         let least = if pressure > 0.0 { CROWDED + (FULL - CROWDED) * pressure } else { 0.0 };
         [self.load, self.light_load] = [bytes_per_s.all, bytes_per_s.firsts]
             .map(|stream| (stream / carried.min(self.world_bytes_per_s)).max(least));

@@ -2,18 +2,19 @@
 //!
 //! Two offences cost the world far more than they cost a cheater: signing two versions of a parcel,
 //! and publishing on when the world is full. The first can be proved, and a peer that has the proof
-//! bars the author. Against the second, a peer that sees its world swamped declares a *siege*, in
-//! which nobody may publish much more than it used to. Honest publishers keep to that, so whoever
-//! does not is a flooder, and its jurors have it [muted](crate::chain::mutes). That ends the siege.
+//! bars the author. Against the second, a peer that sees its world flooded declares a *throttle*,
+//! in which nobody may publish much more than it used to. Honest publishers keep to that, so
+//! whoever does not is a flooder, and its jurors have it [muted](crate::chain::mutes). That ends
+//! the throttle.
 //!
-//! Bars and sieges are this peer's own opinion and touch neither order nor safety: it still fetches
-//! and delivers whatever the vote seals. `journal/18-floods.md` has the measurements.
+//! Bars and throttles are this peer's own opinion and touch neither order nor safety: it still
+//! fetches and delivers whatever the vote seals. `journal/18-floods.md` has the measurements.
 
 use std::collections::BTreeMap;
 
 use crate::chain::change::{Change, Slot};
 use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
-use crate::chain::parcel::{Name, Parcel, attempt_of};
+use crate::chain::parcel::{Parcel, ParcelId, attempt_of};
 use crate::chain::roster::ACCUSATION_ROUNDS;
 use crate::gossip::push::Stream;
 use crate::net::Net;
@@ -25,17 +26,17 @@ use crate::publish::publisher::stamped_bytes;
 use crate::types::{MAX_PAYLOAD_BYTES, PeerId, Round, World};
 
 /// How long a proof of two versions bars their author: ten minutes of 100 ms rounds.
-const TWO_FACED_ROUNDS: u64 = 6000;
-/// A siege is enforced this long after the world was swamped, or after the last sealed complaint,
-/// which is time for a mute to begin. So all peers lift it together.
-const SIEGE_ROUNDS: u64 = WINDOW + 8;
-const LONGEST_SIEGE_ROUNDS: u64 = 300;
-/// More than peers differ by in that. Defiance counts until so long before the siege could first be
-/// lifted, and a publisher keeps to its allowance until so long after it has been.
-const SIEGE_MARGIN_ROUNDS: u64 = 8;
+const EQUIVOCATOR_ROUNDS: u64 = 6000;
+/// A throttle is enforced this long after the world was flooded, or after the last sealed
+/// complaint, which is time for a mute to begin. So all peers lift it together.
+const THROTTLE_ROUNDS: u64 = WINDOW + 8;
+const LONGEST_THROTTLE_ROUNDS: u64 = 300;
+/// More than peers differ by in that. Defiance counts until so long before the throttle could first
+/// be lifted, and a publisher keeps to its allowance until so long after it has been.
+const THROTTLE_MARGIN_ROUNDS: u64 = 8;
 /// It then goes on pacing itself while the world is full, with a large event once in this many rounds.
 const LARGE_EVENT_ROUNDS: u64 = 8;
-/// What any publisher may stamp for one round of a siege, besides a multiple of its usual rate.
+/// What any publisher may stamp for one round of a throttle, besides a multiple of its usual rate.
 const LIGHT_BYTES: u64 = 1000;
 /// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
 const GROWTH: (f64, f64) = (5.0, 10.0);
@@ -43,19 +44,19 @@ const GROWTH: (f64, f64) = (5.0, 10.0);
 const AIMED_LOAD: f64 = 0.7;
 /// It stops pacing itself below this one, when the queues are empty.
 const CALM_LOAD: f64 = 0.5;
-/// Each time that the world is swamped again the light allowance halves, down to one small event.
+/// Each time that the world is flooded again the light allowance halves, down to one small event.
 const MOST_HALVINGS: u32 = 2;
-/// A world is swamped once its rounds have held this much more than 1.25 times its capacity. An
+/// A world is flooded once its rounds have held this much more than 1.25 times its capacity. An
 /// honest burst overshoots by about half of that before admission bites.
-const LEAST_SWAMP_BYTES: u64 = 1 << 20;
+const LEAST_FLOOD_BYTES: u64 = 1 << 20;
 /// How long a peer that saw it warns its links.
 const WARNING_ROUNDS: u64 = 8;
 /// A publisher is greedy if it goes on at the second of these times the fair usage, and at more than
 /// a few small events in all. It holds itself to the first, in case it sees less load than others.
 const GREED: [f64; 2] = [2.0, 8.0];
 const LEAST_GREEDY_USAGE: [f64; 2] = [600.0, 1000.0];
-/// What a round of defying a siege counts against a publisher. A round of greed counts one, and any
-/// other takes one off.
+/// What a round of defying a throttle counts against a publisher. A round of greed counts one, and
+/// any other takes one off.
 const DEFIANCE: u64 = 4;
 /// What a peer counts against itself for a round of greed, so that it stops well before others mind.
 const OWN_GREED: u64 = 3;
@@ -65,28 +66,29 @@ const GUILTY: u64 = 6 * DEFIANCE;
 /// Jurors complain at random, so that the whole world sends about this many parcels a round.
 const COMPLAINTS_PER_ROUND: usize = 128;
 
-pub(crate) struct Conduct {
+pub(crate) struct FloodGuard {
     capacity_per_round: u64,
     /// The round under way. Offences count by this, since an offender picks its parcels' rounds.
     now: Round,
     /// The authors of two versions, and until when they are barred.
-    two_faced: BTreeMap<Slot, (PeerId, Round)>,
+    equivocators: BTreeMap<Slot, (PeerId, Round)>,
     /// The latest round in which it has found one.
     last_proof: Option<Round>,
-    /// How far the rounds up to this one were over capacity, since the last swamping.
+    /// How far the rounds up to this one were over capacity, since the last flooding.
     excess: (Round, u64),
-    /// The round in which this peer itself last saw the world swamped.
-    swamped: Option<Round>,
-    siege: Option<Siege>,
+    /// The round in which this peer itself last saw the world flooded.
+    flooded: Option<Round>,
+    throttle: Option<Throttle>,
     /// The stream over the world's capacity, and the usage that is greedy at that.
     load: f64,
     greedy_usage: [u64; 2],
     suspects: BTreeMap<Slot, Suspect>,
 }
 
-struct Siege {
-    /// The head at which the world was last swamped, and the last at which the siege is enforced.
-    swamped: Round,
+struct Throttle {
+    /// The head at which the world was last flooded, and the last at which the throttle is
+    /// enforced.
+    flooded: Round,
     end: Round,
     halvings: u32,
     /// What the busier publishers have stamped within their allowances. Going by sealed rounds
@@ -94,7 +96,7 @@ struct Siege {
     earned: BTreeMap<Slot, Usage>,
 }
 
-impl Siege {
+impl Throttle {
     /// What a publisher may stamp for a round if it is granted this many times its usual rate.
     fn allowance(&self, ledger: &Ledger, slot: Slot, times: f64) -> u64 {
         let earned = self.earned.get(&slot).copied().unwrap_or_default();
@@ -110,7 +112,7 @@ struct Suspect {
     count: u64,
     /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
     stamped: Round,
-    /// It has defied a siege. Mere greed is not shunned early, or it would stop showing.
+    /// It has defied a throttle. Mere greed is not shunned early, or it would stop showing.
     defiant: bool,
     /// The head from which this peer may complain of it again.
     next_complaint: Round,
@@ -130,42 +132,44 @@ impl Suspect {
     }
 }
 
-/// Whether many jurors have just seen the world swamped. They stop the flood, so a peer may never
+/// Whether many jurors have just seen the world flooded. They stop the flood, so a peer may never
 /// see all of it, and would then be taken for a flooder if it published as before.
 fn is_warned(net: &Net, jury: &Jury) -> bool {
-    let warnings = jury.links.iter().filter(|&&id| net[id].alive && net[id].pulse.flags.swamped);
+    let warnings =
+        jury.links.iter().filter(|&&id| net[id].alive && net[id].heartbeat.flags.flooded);
     3 * warnings.count() > jury.links.len()
 }
 
-impl Conduct {
+impl FloodGuard {
     pub fn new(world: &World) -> Self {
         let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
         Self {
             capacity_per_round: capacity,
             now: Round(0),
-            two_faced: BTreeMap::new(),
+            equivocators: BTreeMap::new(),
             last_proof: None,
             excess: (Round(0), 0),
-            swamped: None,
-            siege: None,
+            flooded: None,
+            throttle: None,
             load: 0.0,
             greedy_usage: [u64::MAX; 2],
             suspects: BTreeMap::new(),
         }
     }
 
-    /// The siege, if it is enforced or was within `margin` rounds.
-    fn siege(&self, ledger: &Ledger, margin: u64) -> Option<&Siege> {
-        self.siege.as_ref().filter(|siege| ledger.head <= siege.end + margin)
+    /// The throttle, if it is enforced or was within `margin` rounds.
+    fn throttle(&self, ledger: &Ledger, margin: u64) -> Option<&Throttle> {
+        self.throttle.as_ref().filter(|throttle| ledger.head <= throttle.end + margin)
     }
 
-    pub fn is_besieged(&self, ledger: &Ledger) -> bool {
-        self.siege(ledger, 0).is_some()
+    pub fn is_throttled(&self, ledger: &Ledger) -> bool {
+        self.throttle(ledger, 0).is_some()
     }
 
     /// What others let a publisher stamp for a round.
     fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> u64 {
-        let most = self.siege(ledger, 0).map(|siege| siege.allowance(ledger, slot, GROWTH.1));
+        let most =
+            self.throttle(ledger, 0).map(|throttle| throttle.allowance(ledger, slot, GROWTH.1));
         if ledger.mutes.covers(slot, round) { 0 } else { most.unwrap_or(u64::MAX) }
     }
 
@@ -174,12 +178,12 @@ impl Conduct {
         if ledger.mutes.covers(slot, round) {
             return 0;
         }
-        let Some(siege) = &self.siege else { return usize::MAX };
+        let Some(throttle) = &self.throttle else { return usize::MAX };
         let times = (AIMED_LOAD / self.load).powi(2).min(GROWTH.0);
-        let may_burst = self.siege(ledger, SIEGE_MARGIN_ROUNDS).is_none()
+        let may_burst = self.throttle(ledger, THROTTLE_MARGIN_ROUNDS).is_none()
             && (round + slot.0.into()).0.is_multiple_of(LARGE_EVENT_ROUNDS);
         let burst = if may_burst { stamped_bytes(MAX_PAYLOAD_BYTES) } else { 0 };
-        (siege.allowance(ledger, slot, times) as usize).max(burst)
+        (throttle.allowance(ledger, slot, times) as usize).max(burst)
     }
 
     /// The most that it will stamp for one of the next few rounds.
@@ -195,26 +199,27 @@ impl Conduct {
     }
 
     /// Whether a parcel of this name is barred if it has this many bytes.
-    pub fn bars(&self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+    pub fn bars(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
         attempt_of(name).is_none()
-            && (self.two_faced.get(&name.slot).is_some_and(|&(_, until)| round < until)
+            && (self.equivocators.get(&name.slot).is_some_and(|&(_, until)| round < until)
                 || name.claim(bytes) > self.allowance(ledger, round, name.slot))
     }
 
     /// Whether others may have barred a publisher that this peer has not.
     pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
-        self.is_besieged(ledger)
+        self.is_throttled(ledger)
             || self.last_proof.is_some_and(|round| ledger.head < round + WINDOW)
     }
 
     /// Whether to drop, unchecked, a parcel that a link hands over as its own.
-    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: Name, bytes: usize) -> bool {
+    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
         if attempt_of(name).is_some() {
             return false;
         }
-        let testing =
-            |siege: &Siege| ledger.head + SIEGE_MARGIN_ROUNDS < siege.swamped + SIEGE_ROUNDS;
-        if self.siege.as_ref().is_some_and(testing)
+        let testing = |throttle: &Throttle| {
+            ledger.head + THROTTLE_MARGIN_ROUNDS < throttle.flooded + THROTTLE_ROUNDS
+        };
+        if self.throttle.as_ref().is_some_and(testing)
             && !ledger.mutes.covers(name.slot, round)
             && name.claim(bytes) > self.allowance(ledger, round, name.slot)
         {
@@ -230,10 +235,10 @@ impl Conduct {
     /// Takes note of an authentic parcel that is not barred, and that may be this peer's `own`.
     pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel, own: bool) {
         let slot = parcel.header.name.slot;
-        if let Some(siege) = self.siege.as_mut().filter(|siege| siege.halvings == 0)
+        if let Some(throttle) = self.throttle.as_mut().filter(|throttle| throttle.halvings == 0)
             && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
         {
-            siege.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
+            throttle.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
         }
         let (most, weight) =
             if own { (self.greedy_usage[0], OWN_GREED) } else { (self.greedy_usage[1], 1) };
@@ -245,9 +250,9 @@ impl Conduct {
     /// Bars the author of a parcel that has two versions. Returns whether that is news.
     pub fn convict(&mut self, window: &mut Window, parcel: &Parcel) -> bool {
         let (round, slot) = (parcel.header.round, parcel.header.name.slot);
-        let news = self.two_faced.get(&slot).is_none_or(|&(_, until)| until <= round);
+        let news = self.equivocators.get(&slot).is_none_or(|&(_, until)| until <= round);
         if news {
-            self.two_faced.insert(slot, (parcel.author, round + TWO_FACED_ROUNDS));
+            self.equivocators.insert(slot, (parcel.author, round + EQUIVOCATOR_ROUNDS));
             self.last_proof = self.last_proof.max(Some(round));
         }
         for open in window.rounds_mut().filter(|_| news) {
@@ -256,7 +261,7 @@ impl Conduct {
         news
     }
 
-    /// Notices a swamped world. Call this in every tick: a flood fills a round in a moment.
+    /// Notices a flooded world. Call this in every tick: a flood fills a round in a moment.
     pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
         self.now = now;
         let (counted, mut excess) = self.excess;
@@ -269,32 +274,35 @@ impl Conduct {
                 self.excess = (open.round, excess);
             }
         }
-        if most > LEAST_SWAMP_BYTES.max(10 * self.capacity_per_round) {
-            self.swamped = Some(now);
+        if most > LEAST_FLOOD_BYTES.max(10 * self.capacity_per_round) {
+            self.flooded = Some(now);
         } else if !is_warned(net, &window.next().jury) {
             return;
-        } else if let Some(siege) = self.siege.as_mut().filter(|siege| ledger.head <= siege.end) {
-            siege.end = siege.end.max(ledger.head + SIEGE_ROUNDS);
-            siege.swamped = ledger.head;
+        } else if let Some(throttle) =
+            self.throttle.as_mut().filter(|throttle| ledger.head <= throttle.end)
+        {
+            throttle.end = throttle.end.max(ledger.head + THROTTLE_ROUNDS);
+            throttle.flooded = ledger.head;
             return;
         }
-        let halvings = self.siege(ledger, 0).map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
-        self.siege = Some(Siege {
-            swamped: ledger.head,
-            end: ledger.head + SIEGE_ROUNDS,
+        let halvings =
+            self.throttle(ledger, 0).map_or(0, |it| (it.halvings + 1).min(MOST_HALVINGS));
+        self.throttle = Some(Throttle {
+            flooded: ledger.head,
+            end: ledger.head + THROTTLE_ROUNDS,
             halvings,
             earned: BTreeMap::new(),
         });
         self.excess = (now.max(counted) + 1, 0);
-        net.counters.sieges += u64::from(halvings == 0);
+        net.counters.throttles += u64::from(halvings == 0);
         for open in window.rounds_mut() {
             let round = open.round;
             open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
         }
     }
 
-    pub fn was_just_swamped(&self) -> bool {
-        self.swamped.is_some_and(|then| self.now < then + WARNING_ROUNDS)
+    pub fn was_just_flooded(&self) -> bool {
+        self.flooded.is_some_and(|then| self.now < then + WARNING_ROUNDS)
     }
 
     /// Forgets what has run out, and slots that have changed hands. Call this once a round.
@@ -308,17 +316,21 @@ impl Conduct {
                 .clamp(LEAST_GREEDY_USAGE[by], LIGHT_USAGE + LEAST_GREEDY_USAGE[by]);
             light.max(GREED[by] * fair) as u64
         });
-        if let Some(siege) = self.siege.as_mut().filter(|it| ledger.mutes.last_complaint <= it.end)
+        if let Some(throttle) =
+            self.throttle.as_mut().filter(|it| ledger.mutes.last_complaint <= it.end)
         {
-            let prolonged = siege.end.max(ledger.mutes.last_complaint + SIEGE_ROUNDS);
-            siege.end = prolonged.min(siege.swamped + LONGEST_SIEGE_ROUNDS);
+            let prolonged = throttle.end.max(ledger.mutes.last_complaint + THROTTLE_ROUNDS);
+            throttle.end = prolonged.min(throttle.flooded + LONGEST_THROTTLE_ROUNDS);
         }
-        let pacing =
-            if self.load < CALM_LOAD { SIEGE_MARGIN_ROUNDS } else { LONGEST_SIEGE_ROUNDS / 2 };
-        self.siege.take_if(|siege| head > siege.end + pacing);
+        let pacing = if self.load < CALM_LOAD {
+            THROTTLE_MARGIN_ROUNDS
+        } else {
+            LONGEST_THROTTLE_ROUNDS / 2
+        };
+        self.throttle.take_if(|throttle| head > throttle.end + pacing);
         self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
         if head.0.is_multiple_of(WINDOW) {
-            self.two_faced.retain(|&slot, &mut (author, until)| {
+            self.equivocators.retain(|&slot, &mut (author, until)| {
                 until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)
             });
         }

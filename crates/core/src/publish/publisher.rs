@@ -13,12 +13,12 @@ use crate::chain::block::Block;
 use crate::chain::change::{Change, Slot};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{
-    Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Name, Parcel,
+    Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Parcel, ParcelId,
 };
 use crate::io::durable::Log;
 use crate::io::output::Output;
 use crate::net::Net;
-use crate::store::idempotency::Keys;
+use crate::store::idempotency::IdempotencyKeys;
 use crate::types::codec::pack;
 use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket};
 
@@ -27,12 +27,12 @@ use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket};
 const QUIET_ROUNDS: u64 = 3;
 /// A miss halves the parcels that go in one round, down to this many, which hold the largest event.
 /// A long backlog that went again all at once would lose a parcel again, and void the rest. A quiet
-/// publisher starts from there too, so that a few bursts together do not swamp the world.
+/// publisher starts from there too, so that a few bursts together do not flood the world.
 const LEAST_PACE: usize = 18;
 /// How much faster it goes after each busy round that is sealed whole.
 const PACE_STEP: usize = 4;
-/// How long a call may wait while its publisher is held to an allowance. It outlasts a short siege,
-/// and leaves time to answer before the API's 10 s.
+/// How long a call may wait while its publisher is held to an allowance. It outlasts a short
+/// throttle, and leaves time to answer before the API's 10 s.
 const LONGEST_WAIT_ROUNDS: u64 = 60;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
 const GRACE_TICKS: u8 = 64;
@@ -55,7 +55,7 @@ pub(crate) fn stamped_bytes(payload: usize) -> usize {
 
 pub(crate) struct Publisher {
     identity: Identity,
-    pub keys: Keys,
+    pub keys: IdempotencyKeys,
     /// Calls that wait for their key to be synced, and those behind them.
     unnoted: VecDeque<Call>,
     queue: VecDeque<Call>,
@@ -89,7 +89,7 @@ struct Flight {
 }
 
 impl Publisher {
-    pub fn new(identity: Identity, keys: Keys) -> Self {
+    pub fn new(identity: Identity, keys: IdempotencyKeys) -> Self {
         Self {
             identity,
             keys,
@@ -188,7 +188,7 @@ impl Publisher {
         net: &mut Net,
         ledger: &Ledger,
         (slot, allowance): (Slot, usize),
-        (round, tick): (Round, u8),
+        (round, fraction): (Round, u8),
     ) -> Vec<Arc<Parcel>> {
         if allowance < usize::MAX {
             self.turn_away(net, round);
@@ -205,8 +205,8 @@ impl Publisher {
         let mut parcels = Vec::new();
         let budget = allowance.saturating_sub(flight.parcels.len() * MAX_PARCEL_BYTES);
         for items in self.pack(room, budget, &mut flight.calls) {
-            let name = Name { slot, index: flight.parcels.len() as u8 };
-            let header = Header { round, name, sequence: self.sequence, tick };
+            let name = ParcelId { slot, index: flight.parcels.len() as u8 };
+            let header = Header { round, name, sequence: self.sequence, fraction };
             let parcel = Parcel::sign(&ledger.world, &self.identity, header, &items);
             self.sequence = self.sequence.wrapping_add(1);
             flight.parcels.push(parcel.hash);

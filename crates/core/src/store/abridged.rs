@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
-use crate::chain::parcel::{Parcel, Set};
-use crate::store::record::{DecodeError, Memo, Note};
+use crate::chain::parcel::{Parcel, ParcelSet};
+use crate::store::record::{DecodeError, Note, NoteKind};
 use crate::types::{Hash, Position, Round};
 
 #[derive(Serialize, Deserialize)]
@@ -33,12 +33,12 @@ enum Entry {
 impl Note {
     /// The round whose parcels it holds, if it holds any.
     pub fn round_held(&self) -> Option<Round> {
-        let Memo::Ballots(ballots) = &self.0 else { return None };
+        let NoteKind::Ballots(ballots) = &self.0 else { return None };
         (!self.parcels().is_empty()).then_some(ballots.round)
     }
 
     fn parcels(&self) -> &[Arc<Parcel>] {
-        let Memo::Ballots(ballots) = &self.0 else { return &[] };
+        let NoteKind::Ballots(ballots) = &self.0 else { return &[] };
         ballots.sets.first().map_or(&[], |set| set.parcels())
     }
 
@@ -46,7 +46,7 @@ impl Note {
     #[cfg(feature = "lab")]
     pub fn holding(block: &Block) -> Self {
         let (round, sets) = (block.round(), vec![block.set.clone()]);
-        Self(Memo::Ballots(super::record::Ballots { round, voter: Default::default(), sets }))
+        Self(NoteKind::Ballots(super::record::Ballots { round, voter: Default::default(), sets }))
     }
 }
 
@@ -80,7 +80,7 @@ impl Block {
         };
         let parcels: Option<(Vec<_>, _)> = abridged.parcels.into_iter().map(parcel).collect();
         let (parcels, counted) = parcels.ok_or(DecodeError)?;
-        let set = Set::from(parcels);
+        let set = ParcelSet::from(parcels);
         if *set.hash() != abridged.set {
             return Err(DecodeError);
         }

@@ -37,7 +37,7 @@ pub(crate) struct OpenKey {
     pub lost: bool,
 }
 
-pub(crate) struct Keys {
+pub(crate) struct IdempotencyKeys {
     me: PeerId,
     window_rounds: u64,
     /// Oldest first, so by position.
@@ -50,7 +50,7 @@ fn fingerprint(payload: &[u8]) -> [u8; 4] {
     prefix(blake3::hash(payload).as_bytes())
 }
 
-impl Keys {
+impl IdempotencyKeys {
     pub fn new(me: PeerId, world: &World) -> Self {
         let window_rounds = WINDOW_MS / u64::from(world.round_ms.max(1));
         Self {

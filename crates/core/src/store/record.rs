@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Set;
+use crate::chain::parcel::ParcelSet;
 use crate::store::idempotency::{OpenKey, Remembered};
 use crate::types::{Gap, Position, Round};
 use crate::vote::Voter;
@@ -50,15 +50,15 @@ impl Record {
 pub(crate) struct Ballots {
     pub round: Round,
     pub voter: Voter,
-    pub sets: Vec<Arc<Set>>,
+    pub sets: Vec<Arc<ParcelSet>>,
 }
 
 /// Something that a peer must not forget until its next checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Note(pub(crate) Memo);
+pub struct Note(pub(crate) NoteKind);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Memo {
+pub(crate) enum NoteKind {
     Ballots(Ballots),
     /// The log holds all of the peer's ballots after this round.
     Memory(Round),
@@ -66,9 +66,9 @@ pub(crate) enum Memo {
     Key(OpenKey),
 }
 
-impl From<Memo> for Record {
-    fn from(memo: Memo) -> Self {
-        Self::Note(Arc::new(Note(memo)))
+impl From<NoteKind> for Record {
+    fn from(kind: NoteKind) -> Self {
+        Self::Note(Arc::new(Note(kind)))
     }
 }
 
@@ -77,7 +77,7 @@ impl From<Memo> for Record {
 pub struct Checkpoint {
     #[serde(deserialize_with = "validated")]
     pub(crate) ledger: Arc<Ledger>,
-    pub(crate) notes: Vec<Memo>,
+    pub(crate) notes: Vec<NoteKind>,
     pub(crate) keys: Vec<Remembered>,
     /// The gap that the next record reports, if the peer skipped to here.
     pub(crate) lost: Option<Gap>,
@@ -90,7 +90,7 @@ fn validated<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Arc<Ledger>, 
 impl Checkpoint {
     /// The first record of a peer that founds the world.
     pub(crate) fn bare(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, notes: vec![Memo::Memory(Round(0))], keys: Vec::new(), lost: None }
+        Self { ledger, notes: vec![NoteKind::Memory(Round(0))], keys: Vec::new(), lost: None }
     }
 
     /// The same but for its position, for tests of a log.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use crate::chain::ledger::{Ledger, MAX_MILESTONES, MILESTONE_ROUNDS};
 use crate::chain::memo::Shared;
-use crate::chain::parcel::Set;
+use crate::chain::parcel::ParcelSet;
 use crate::net::Net;
 use crate::params::{FOLLOW_ROUNDS, WINDOW};
 use crate::sync::checkpoint::Assembly;
@@ -46,7 +46,7 @@ const REMEMBERED_ROUNDS: u64 = (MAX_MILESTONES as u64 - 64) * MILESTONE_ROUNDS;
 /// What catching up has come to.
 pub(crate) enum Progress {
     /// These sets follow this checkpoint or, if there is none, the head that the stage began at.
-    Sets { skip_to: Option<Arc<Ledger>>, after: Round, sets: Vec<Arc<Set>>, trust: Trust },
+    Sets { skip_to: Option<Arc<Ledger>>, after: Round, sets: Vec<Arc<ParcelSet>>, trust: Trust },
     /// Nothing came of this panel.
     Failed,
     /// The same, because most of this guide's advisers contradict it.
@@ -193,9 +193,9 @@ impl Catchup {
             Object::Sets(from, count) => from + count.into() <= base.head + 1,
             _ => true,
         });
-        let (head, decreed) = (panel.head, matches!(panel.trust, Trust::Owner(_)));
+        let (head, commanded) = (panel.head, matches!(panel.trust, Trust::Owner(_)));
         let far = base.head + self.stage_rounds();
-        let end = if head <= far || decreed { head } else { far - far.0 % MILESTONE_ROUNDS };
+        let end = if head <= far || commanded { head } else { far - far.0 % MILESTONE_ROUNDS };
         Stage { base, poll: Poll::new(end), doubt: 0 }
     }
 
@@ -203,12 +203,12 @@ impl Catchup {
         (STAGE_BYTES / self.rounds.likely_bytes()).clamp(MILESTONE_ROUNDS, MAX_STAGE_ROUNDS)
     }
 
-    pub fn hear(&mut self, net: &mut Net, from: PeerId, message: &Message) {
-        self.crew.hear(net, from, message);
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+        self.crew.on_message(net, from, message);
         match &mut self.job {
-            Some((_, Job::Checkpoint(_, Some(survey)))) => survey.hear(from, message),
+            Some((_, Job::Checkpoint(_, Some(survey)))) => survey.on_message(from, message),
             Some((panel, Job::Audit(poll) | Job::Stage(Stage { poll, .. }))) => {
-                poll.hear(panel, from, message)
+                poll.on_message(panel, from, message)
             }
             _ => {}
         }
@@ -227,7 +227,9 @@ impl Catchup {
             Job::Stage(stage) if own.is_some_and(|own| own.head >= stage.poll.round) => None,
             Job::Stage(stage) => self.advance_stage(net, panel, stage),
             Job::Audit(mut poll) => match poll.verdict(net, &panel) {
-                Some(mark) => (own?.mark(poll.round)? != mark).then_some(Progress::Diverged),
+                Some(chain_hash) => {
+                    (own?.chain_hash(poll.round)? != chain_hash).then_some(Progress::Diverged)
+                }
                 None if poll.is_hopeless(&panel) => Some(Progress::Failed),
                 None => self.resume(panel, Job::Audit(poll)),
             },
@@ -314,7 +316,7 @@ impl Catchup {
 
     fn advance_stage(&mut self, net: &mut Net, panel: Panel, mut stage: Stage) -> Option<Progress> {
         let (after, end) = (stage.base.head, stage.poll.round);
-        let mark = stage.poll.verdict(net, &panel);
+        let chain_hash = stage.poll.verdict(net, &panel);
         if !self.rounds.order(net, &mut self.crew, after, end) {
             // Rounds that are merely not synced yet are no reason to give up on history.
             let old = panel.head.since(after) > WINDOW;
@@ -323,8 +325,8 @@ impl Catchup {
         }
         self.fetch_ahead(net, end, &panel);
         self.crew.hedge(net);
-        let Some(mark) = mark.filter(|_| self.rounds.has_all(after, end)) else {
-            if mark.is_none() && stage.poll.is_hopeless(&panel) {
+        let Some(chain_hash) = chain_hash.filter(|_| self.rounds.has_all(after, end)) else {
+            if chain_hash.is_none() && stage.poll.is_hopeless(&panel) {
                 let liar = panel.trust.guide().filter(|_| stage.poll.outvotes_guide(&panel));
                 return self.fail().map(|failed| liar.map_or(failed, Progress::Outvoted));
             }
@@ -332,7 +334,7 @@ impl Catchup {
         };
         // A guide, or the survivor that told the owner, is one peer, and may have forged a chain.
         let doubted = !matches!(panel.trust, Trust::Jury { .. });
-        match self.rounds.replay(&self.shared, &stage.base, (end, mark), doubted) {
+        match self.rounds.replay(&self.shared, &stage.base, (end, chain_hash), doubted) {
             Ok(sets) => {
                 self.crew.succeed();
                 let (skip_to, trust) = (self.checkpoint.take(), panel.trust);

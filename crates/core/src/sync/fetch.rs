@@ -95,16 +95,16 @@ impl Crew {
             let heard = net.find(member.id).is_some_and(|id| net[id].alive)
                 || panel.trust.guide() == Some(member.id);
             if !heard && !self.conduct.contains_key(&member.id) {
-                net.ask(member, Message::AskMark(panel.head));
+                net.ask(member, Message::AskChainHash(panel.head));
             }
             self.conduct.entry(member.id).or_default().heard |= heard;
         }
     }
 
-    pub fn hear(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         self.conduct.entry(from).and_modify(|showing| showing.heard = true);
         for download in &mut self.downloads {
-            download.hear(net, from, message);
+            download.on_message(net, from, message);
         }
     }
 

@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
-use crate::chain::parcel::{Header, Parcel, Set};
+use crate::chain::parcel::{Header, Parcel, ParcelSet};
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::store::record::Record;
 use crate::sync::fetch::{Crew, MAX_SERVERS};
 use crate::types::codec::{pack, prefix, unpack};
-use crate::types::{Mark, PeerId, Round};
+use crate::types::{ChainHash, PeerId, Round};
 use crate::wire::Object;
 
 /// About how much is asked of a server at a time. It sends fewer rounds when they pass twice that.
@@ -49,7 +49,7 @@ impl Telling {
     }
 
     /// Unless it is `doubted`, the chain will cover its signatures.
-    fn parse(&self, ledger: &Ledger, shared: &Shared, doubted: bool) -> Option<Set> {
+    fn parse(&self, ledger: &Ledger, shared: &Shared, doubted: bool) -> Option<ParcelSet> {
         let parse = |bytes: &Bytes| {
             let author = ledger.signer(Header::peek(bytes).ok()?.name.slot)?;
             if doubted {
@@ -57,7 +57,7 @@ impl Telling {
             }
             Parcel::parse(author, bytes.clone()).ok().map(Arc::new)
         };
-        self.parcels.iter().map(parse).collect::<Option<Vec<_>>>().map(Set::from)
+        self.parcels.iter().map(parse).collect::<Option<Vec<_>>>().map(ParcelSet::from)
     }
 }
 
@@ -147,15 +147,16 @@ impl Rounds {
         self.told.contains_key(&round) || crew.objects().any(brings)
     }
 
-    /// Applies the rounds to a copy of `base`, and returns their sets if they end in `mark`. If not,
-    /// it returns the round at which they went wrong, and the servers of which one is to blame.
+    /// Applies the rounds to a copy of `base`, and returns their sets if they end in `chain_hash`.
+    /// If not, it returns the round at which they went wrong, and the servers of which one is to
+    /// blame.
     pub fn replay(
         &self,
         shared: &Shared,
         base: &Arc<Ledger>,
-        (through, mark): (Round, Mark),
+        (through, chain_hash): (Round, ChainHash),
         doubted: bool,
-    ) -> Result<Vec<Arc<Set>>, (Round, Vec<PeerId>)> {
+    ) -> Result<Vec<Arc<ParcelSet>>, (Round, Vec<PeerId>)> {
         let (mut ledger, mut sets, mut before) = (base.clone(), Vec::new(), None);
         for (&round, (server, telling)) in self.told.range(base.head + 1..=through) {
             let blame = || (round, before.into_iter().chain([*server]).collect());
@@ -167,7 +168,7 @@ impl Rounds {
             sets.push(set);
             before = Some(*server);
         }
-        if prefix(ledger.chain()) == mark {
+        if prefix(ledger.chain()) == chain_hash {
             Ok(sets)
         } else {
             Err((through, Vec::from_iter(before)))

@@ -58,12 +58,12 @@ impl Search {
         self.assembly.as_ref().map(|assembly| (assembly.received_bytes, assembly.bytes.len()))
     }
 
-    pub fn hear(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         if let Some(survey) = &mut self.survey {
-            survey.hear(from, message);
+            survey.on_message(from, message);
         }
         for (_, download) in self.assembly.iter_mut().flat_map(|assembly| &mut assembly.downloads) {
-            download.hear(net, from, message);
+            download.on_message(net, from, message);
         }
     }
 

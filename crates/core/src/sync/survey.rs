@@ -44,7 +44,7 @@ impl Survey {
         Self::new(&sample, 3)
     }
 
-    pub fn hear(&mut self, from: PeerId, message: &Message) {
+    pub fn on_message(&mut self, from: PeerId, message: &Message) {
         let asked = self.asked.iter_mut().find(|(peer, _)| peer.id == from);
         if let (Message::Snapshots(offers), Some((_, answer))) = (message, asked)
             && offers.held.len() <= MAX_SNAPSHOTS
@@ -150,7 +150,9 @@ mod tests {
             // Neither repeating an offer nor repeating an answer adds a voice.
             let held = if b"-s".contains(&letter) { Vec::new() } else { vec![offer; 2] };
             let answer = Message::Snapshots(Offers { held, seeking: letter == b's' });
-            [index, index, 255].into_iter().for_each(|from| survey.hear(contact(from).id, &answer));
+            [index, index, 255]
+                .into_iter()
+                .for_each(|from| survey.on_message(contact(from).id, &answer));
         }
         survey
             .agreed(Position(10), voters, over)

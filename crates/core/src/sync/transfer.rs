@@ -105,7 +105,7 @@ impl Download {
     }
 
     /// Takes a message from any peer, and ignores it unless it belongs here.
-    pub fn hear(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         if from != self.server.id || self.state != Fate::Pending {
             return;
         }
@@ -350,7 +350,7 @@ impl Server {
             order.mask &= order.mask.wrapping_sub(1);
             waiting = 0;
             let Some((bytes, version)) = parts.get(whole_and_part(order.object).1) else {
-                net.tell(order.peer, None, Message::Missing(order.object));
+                net.send_message(order.peer, None, Message::Missing(order.object));
                 continue;
             };
             if let Some(part) = bytes.chunks(CHUNK_BYTES).nth(index as usize) {
@@ -362,7 +362,7 @@ impl Server {
                     count,
                     bytes: bytes.slice_ref(part),
                 };
-                net.tell(order.peer, None, Message::Chunk(chunk));
+                net.send_message(order.peer, None, Message::Chunk(chunk));
                 self.free_at = self.free_at.max(net.now) + net.uplink.time_to_send(2 * part.len());
                 if order.mask != 0 {
                     self.orders.push_back(order);

@@ -11,7 +11,7 @@ use crate::net::Net;
 use crate::net::links::unrouted;
 use crate::order::jury::Jury;
 use crate::types::stats::plurality;
-use crate::types::{Contact, Mark, PeerId, Position, Round, Time};
+use crate::types::{ChainHash, Contact, PeerId, Position, Round, Time};
 use crate::vote::witnessed;
 use crate::wire::{Directions, Message};
 
@@ -45,8 +45,9 @@ pub(crate) enum Trust {
     Jury { seats: usize, voters: usize },
     /// The members are a guide and its advisers. The guide says where a newcomer starts.
     Guide { guide: PeerId, start: Position },
-    /// The members only serve. The owner's restart says that this is the chain at the panel's head.
-    Owner(Mark),
+    /// The members only serve. The owner's recovery says that this is the chain at the panel's
+    /// head.
+    Owner(ChainHash),
     /// The members followed this peer when it was the only voter, and are past its disk.
     Followers,
 }
@@ -66,11 +67,11 @@ impl Panel {
     /// The jurors that are past `head`, if there are enough of them to be believed.
     pub fn of_jury(net: &Net, jury: &Jury, head: Round) -> Option<Self> {
         let alive = jury.links.iter().map(|&id| &net[id]).filter(|link| link.alive);
-        let mut ahead: Vec<_> = alive.clone().filter(|link| link.pulse.head > head).collect();
+        let mut ahead: Vec<_> = alive.clone().filter(|link| link.heartbeat.head > head).collect();
         let (seats, voters) = (jury.links.len(), jury.voters);
         let enough = (1..=ahead.len()).find(|&agree| witnessed(agree, 0, seats, voters))?;
-        ahead.sort_by_key(|link| std::cmp::Reverse(link.pulse.head));
-        let head = ahead[enough - 1].pulse.head;
+        ahead.sort_by_key(|link| std::cmp::Reverse(link.heartbeat.head));
+        let head = ahead[enough - 1].heartbeat.head;
         ahead.sort_by_key(|link| bulk_cost(link));
         let members = ahead.iter().filter_map(|link| link.route).collect();
         Some(Self { members, head, trust: Trust::Jury { seats, voters } })
@@ -79,8 +80,8 @@ impl Panel {
     /// All the links that are past `head`. They need not be members.
     pub fn of_followers(net: &Net, head: Round) -> Option<Self> {
         let links = net.links().map(|(_, link)| link);
-        let ahead = links.filter(|link| link.alive && link.pulse.head > head);
-        let head = ahead.clone().map(|link| link.pulse.head).min()?;
+        let ahead = links.filter(|link| link.alive && link.heartbeat.head > head);
+        let head = ahead.clone().map(|link| link.heartbeat.head).min()?;
         let members = ahead.map(|link| link.route.unwrap_or(unrouted(link.peer))).collect();
         Some(Self { members, head, trust: Trust::Followers })
     }
@@ -89,7 +90,7 @@ impl Panel {
 /// Asks a panel what the chain was after one round.
 pub(crate) struct Poll {
     pub round: Round,
-    answers: Vec<(PeerId, Mark)>,
+    answers: Vec<(PeerId, ChainHash)>,
     ask_at: Time,
     asked: u8,
 }
@@ -99,13 +100,13 @@ impl Poll {
         Self { round, answers: Vec::new(), ask_at: Time(0), asked: 0 }
     }
 
-    pub fn hear(&mut self, panel: &Panel, from: PeerId, message: &Message) {
-        if let Message::Mark(round, mark) = *message
+    pub fn on_message(&mut self, panel: &Panel, from: PeerId, message: &Message) {
+        if let Message::ChainHash(round, chain_hash) = *message
             && round == self.round
             && panel.members.iter().any(|member| member.id == from)
             && !self.has_answered(from)
         {
-            self.answers.push((from, mark));
+            self.answers.push((from, chain_hash));
         }
     }
 
@@ -114,9 +115,13 @@ impl Poll {
     }
 
     /// What the members say. Those of an earlier panel no longer count.
-    fn marks(&self, panel: &Panel) -> Vec<Mark> {
+    fn chain_hashes(&self, panel: &Panel) -> Vec<ChainHash> {
         let sits = |peer| panel.members.iter().any(|member| member.id == peer);
-        self.answers.iter().filter(|&&(peer, _)| sits(peer)).map(|&(_, mark)| mark).collect()
+        self.answers
+            .iter()
+            .filter(|&&(peer, _)| sits(peer))
+            .map(|&(_, chain_hash)| chain_hash)
+            .collect()
     }
 
     /// Whether it has gone unanswered for too long, or the guide is outvoted.
@@ -126,36 +131,40 @@ impl Poll {
 
     /// Whether most of a guide's own advisers contradict it.
     pub fn outvotes_guide(&self, panel: &Panel) -> bool {
-        plurality(&self.marks(panel)).is_some_and(|(agree, mark)| {
-            let dissents =
-                |&(peer, its): &(PeerId, Mark)| Some(peer) == panel.trust.guide() && its != mark;
+        plurality(&self.chain_hashes(panel)).is_some_and(|(agree, chain_hash)| {
+            let dissents = |&(peer, its): &(PeerId, ChainHash)| {
+                Some(peer) == panel.trust.guide() && its != chain_hash
+            };
             2 * agree > panel.members.len() && self.answers.iter().any(dissents)
         })
     }
 
-    /// The mark to believe. Until there is one, it keeps asking.
-    pub fn verdict(&mut self, net: &mut Net, panel: &Panel) -> Option<Mark> {
-        if let Trust::Owner(mark) = panel.trust {
-            return (self.round == panel.head).then_some(mark);
+    /// The chain hash to believe. Until there is one, it keeps asking.
+    pub fn verdict(&mut self, net: &mut Net, panel: &Panel) -> Option<ChainHash> {
+        if let Trust::Owner(chain_hash) = panel.trust {
+            return (self.round == panel.head).then_some(chain_hash);
         }
-        let marks = self.marks(panel);
+        let chain_hashes = self.chain_hashes(panel);
         // Members that are gone or behind must not hold up a peer with no jury for long.
-        let heard = if self.asked > PATIENT_ASKS { marks.len() } else { panel.members.len() };
-        let believed = plurality(&marks).filter(|&(agree, mark)| match panel.trust {
-            Trust::Jury { seats, voters } => witnessed(agree, marks.len() - agree, seats, voters),
+        let heard =
+            if self.asked > PATIENT_ASKS { chain_hashes.len() } else { panel.members.len() };
+        let believed = plurality(&chain_hashes).filter(|&(agree, chain_hash)| match panel.trust {
+            Trust::Jury { seats, voters } => {
+                witnessed(agree, chain_hashes.len() - agree, seats, voters)
+            }
             Trust::Owner(_) => false,
             Trust::Followers => agree == heard,
             Trust::Guide { guide, .. } => {
-                2 * agree > heard && self.answers.contains(&(guide, mark))
+                2 * agree > heard && self.answers.contains(&(guide, chain_hash))
             }
         });
         if believed.is_none() && net.now >= self.ask_at {
             (self.ask_at, self.asked) = (net.now + REFRESH, self.asked.saturating_add(1));
             for &member in panel.members.iter().filter(|member| !self.has_answered(member.id)) {
-                net.ask(member, Message::AskMark(self.round));
+                net.ask(member, Message::AskChainHash(self.round));
             }
         }
-        believed.map(|(_, mark)| mark)
+        believed.map(|(_, chain_hash)| chain_hash)
     }
 }
 
@@ -192,7 +201,7 @@ impl Guides {
         }
     }
 
-    pub fn hear(&mut self, now: Time, me: PeerId, from: PeerId, directions: &Directions) {
+    pub fn on_directions(&mut self, now: Time, me: PeerId, from: PeerId, directions: &Directions) {
         let Some(guide) = self.asked.iter().copied().find(|asked| asked.id == from) else { return };
         self.asked.clear();
         self.unanswered = 0;
@@ -301,7 +310,7 @@ mod tests {
             Directions { head: Round(9), start: Position(0), advisers: vec![contact(7)] };
         let try_one = |_| {
             let guide = next_asked(&mut guides, &mut net);
-            guides.hear(net.now, contact(0).id, contact(guide).id, &directions);
+            guides.on_directions(net.now, contact(0).id, contact(guide).id, &directions);
             guides.disown(contact(guide).id);
             guide
         };

@@ -9,7 +9,7 @@ pub struct Malformed;
 pub type Hash = [u8; 32];
 
 /// Enough of a chain hash that no one can find another history with the same.
-pub type Mark = [u8; 16];
+pub type ChainHash = [u8; 16];
 
 /// Text that is not a key, a contact or an event ID.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,6 +1,4 @@
-//! Who a peer is: its secret key, and the certificate that may go with it.
-//!
-//! What the owner signs about a player: a certificate, and its revocation.
+//! Who a peer is: its secret key, and the certificate and revocation that the owner signs for it.
 //!
 //! Votes are counted, so identities must be scarce. A world can therefore require each key to be
 //! certified. [`Gate`](crate::Gate) has the rules for honouring these.

@@ -11,7 +11,7 @@ mod status;
 mod units;
 mod world;
 
-pub use self::codec::{Hash, Malformed, Mark, ParseError};
+pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
 pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};

@@ -140,7 +140,8 @@ pub struct Counters {
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
     /// How often a flood made it limit every publisher for a while.
-    pub sieges: u64,
+    #[serde(rename = "sieges")]
+    pub throttles: u64,
     /// Rounds in which it could not publish, because its jurors had it muted for flooding.
     pub muted_rounds: u64,
     /// Snapshots fetched from other peers.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration_core::{
-    Barred, Certificate, Date, Decree, Phase, Rejected, Restart, Revocation, Roll, Round,
+    Barred, Certificate, Date, OwnerCommand, Phase, Recovery, Rejected, Revocation, Roll, Round,
 };
 
 use crate::village::{Village, identity};
@@ -45,22 +45,22 @@ fn call_roll(village: &mut Village, index: usize) -> Roll {
     village.with(index, |peer, _| peer.roll().expect("it is over").clone())
 }
 
-fn restart_by(village: &Village, signer: usize, roll: &Roll) -> Decree {
+fn recovery_by(village: &Village, signer: usize, roll: &Roll) -> OwnerCommand {
     let longest = roll.survivors.iter().max_by_key(|survivor| survivor.head).unwrap();
     let (owner, now) = (identity(signer), Date(village.now.0));
-    Decree::Restart(Restart::sign(&village.world, &owner, longest, &roll.survivors, now))
+    OwnerCommand::Recovery(Recovery::sign(&village.world, &owner, longest, &roll.survivors, now))
 }
 
-fn enact(village: &mut Village, index: usize, decree: &Decree) -> Result<(), Rejected> {
-    village.with(index, |peer, now| peer.enact(now, decree))
+fn enact(village: &mut Village, index: usize, command: &OwnerCommand) -> Result<(), Rejected> {
+    village.with(index, |peer, now| peer.enact(now, command))
 }
 
 fn restart(village: &mut Village, index: usize) {
     let roll = call_roll(village, index);
-    let decree = restart_by(village, OWNER, &roll);
-    enact(village, index, &decree).unwrap();
+    let command = recovery_by(village, OWNER, &roll);
+    enact(village, index, &command).unwrap();
     village.settle();
-    assert!(village.with(index, |peer, _| peer.has_enacted(&decree)));
+    assert!(village.with(index, |peer, _| peer.has_enacted(&command)));
 }
 
 #[test]
@@ -68,11 +68,11 @@ fn a_revoked_player_is_dismissed_and_gets_back_in_only_with_a_new_certificate() 
     let mut village = certified(&[HOUR; 4]);
     let revoke = |village: &Village, signer| {
         let (signer, player) = (identity(signer), identity(3).id());
-        Decree::Revoke(Revocation::sign(&village.world, &signer, player, Date(1_100_000)))
+        OwnerCommand::Revoke(Revocation::sign(&village.world, &signer, player, Date(1_100_000)))
     };
-    let [forged, decree] = [1, OWNER].map(|signer| revoke(&village, signer));
+    let [forged, command] = [1, OWNER].map(|signer| revoke(&village, signer));
     assert_eq!(enact(&mut village, 1, &forged), Err(Rejected::Forged));
-    enact(&mut village, 1, &decree).unwrap();
+    enact(&mut village, 1, &command).unwrap();
     village.run(15.0);
     assert_eq!((standing(&mut village, 3), members(&mut village, 0)), (Err(Barred::Revoked), 3));
     assert!(village.publish(3, "thrown out").is_err(), "it has been applying all this time");
@@ -175,13 +175,13 @@ fn a_world_too_large_for_everyone_to_be_linked_restarts_too_and_can_restart_agai
 fn only_the_owner_restarts_and_only_a_holding_world() {
     let mut village = Village::of(3);
     let roll = call_roll(&mut village, 0);
-    let early = restart_by(&village, OWNER, &roll);
+    let early = recovery_by(&village, OWNER, &roll);
     assert_eq!(enact(&mut village, 0, &early), Err(Rejected::NotHolding));
     village.cut_power(1);
     village.cut_power(2);
     let roll = call_roll(&mut village, 0);
     assert_eq!((roll.members, roll.survivors.len()), (3, 1));
-    let forged = restart_by(&village, 1, &roll);
+    let forged = recovery_by(&village, 1, &roll);
     assert_eq!(enact(&mut village, 0, &forged), Err(Rejected::Forged));
     assert_eq!(enact(&mut village, 0, &early), Err(Rejected::NotHolding));
 }
@@ -193,7 +193,7 @@ fn a_restart_from_a_history_that_nobody_has_does_no_harm() {
     let mut roll = call_roll(&mut village, 0);
     let liar = roll.survivors.iter_mut().find(|survivor| survivor.id != identity(0).id()).unwrap();
     (liar.head, liar.chain) = (Round(liar.head.0 + 10), [7; 16]);
-    let hopeless = restart_by(&village, OWNER, &roll);
+    let hopeless = recovery_by(&village, OWNER, &roll);
     enact(&mut village, 0, &hopeless).unwrap();
     village.run(5.0);
     restart(&mut village, 1);

@@ -31,7 +31,7 @@ impl Cheater {
 
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
-            Message::Mark(_, mark) if self.does(Cheat::FalseHistory) => {
+            Message::ChainHash(_, mark) if self.does(Cheat::FalseHistory) => {
                 *mark = [0xbd; 16];
                 self.count(Cheat::FalseHistory);
             }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use murmuration_core::wire::{Frame, Pulse};
+use murmuration_core::wire::{Frame, Heartbeat};
 use murmuration_core::{
     Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
     Record, RecoverError, Refused, Round, Status, Ticket, Time, World,
@@ -121,7 +121,7 @@ struct Cheater {
     /// The last round in which it took its turn.
     acted: Round,
     /// What each link last said.
-    pulses: BTreeMap<PeerId, Pulse>,
+    pulses: BTreeMap<PeerId, Heartbeat>,
     pen: pen::Pen,
     loot: relay::Loot,
     outputs: VecDeque<Output>,
@@ -184,7 +184,7 @@ impl Cheater {
         let mut frames = Vec::new();
         for mut frame in Frame::parse(&datagram).flatten() {
             match &mut frame {
-                Frame::Pulse(pulse) => self.lie_in_pulse(to, pulse),
+                Frame::Heartbeat(pulse) => self.lie_in_pulse(to, pulse),
                 Frame::Message(message) => self.lie_in_message(message),
                 _ => {}
             }
@@ -218,7 +218,7 @@ impl Node for Cheater {
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
         for frame in Frame::parse(bytes).flatten() {
             match frame {
-                Frame::Pulse(pulse) => _ = self.pulses.insert(from, pulse),
+                Frame::Heartbeat(pulse) => _ = self.pulses.insert(from, pulse),
                 Frame::Ball(pen::ERRAND, parcel) => self.run_errand(parcel),
                 Frame::Ball(_, parcel) => self.overhear(from, parcel),
                 _ => {}

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use murmuration_core::params::balls;
 use murmuration_core::vote::JURY;
-use murmuration_core::wire::{Change, Frame, Header, Item, Name, Parcel, SUGGESTION_INDEX, Slot};
+use murmuration_core::wire::{
+    Change, Frame, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
+};
 use murmuration_core::{Bearings, Block, PeerId, Round};
 
 use super::Cheater;
@@ -53,7 +55,7 @@ impl Pen {
         let next = self.flights.back().filter(|_| in_step).map(|(_, last)| last.wrapping_add(1));
         let sequence = next.unwrap_or(bearings.sequence);
         self.flights.push_back((round, sequence));
-        Header { round, name: Name { slot, index }, sequence, tick: 0 }
+        Header { round, name: ParcelId { slot, index }, sequence, fraction: 0 }
     }
 }
 
@@ -99,7 +101,8 @@ impl Cheater {
         if way == Cheat::Forge {
             // It gets in first, under the name that its victim's next parcel will have.
             let Some(slot) = self.rng.choice(slots) else { return };
-            let header = Header { round, name: Name { slot, index: 0 }, sequence: 0, tick: 0 };
+            let header =
+                Header { round, name: ParcelId { slot, index: 0 }, sequence: 0, fraction: 0 };
             return self.publish(way, header, &bid, victims);
         }
         // A parcel for a round that may never come must not hold up the cheater's others.

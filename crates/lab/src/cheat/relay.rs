@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Item, Message, Name, Object, Parcel};
+use murmuration_core::wire::{Frame, Header, Item, Message, Object, Parcel, ParcelId};
 use murmuration_core::{Bearings, PeerId, Position, Round};
 
 use super::Cheater;
@@ -22,7 +22,7 @@ const WANTS: usize = 200;
 pub struct Loot {
     /// A sample of parcels, from the last round back to many seconds ago.
     parcels: Vec<Bytes>,
-    names: VecDeque<(Round, Name)>,
+    names: VecDeque<(Round, ParcelId)>,
 }
 
 impl Cheater {
@@ -89,7 +89,7 @@ impl Cheater {
         if self.does(Cheat::WithholdBodies) {
             // The busy publishers' next parcels, before they exist, and some that never will.
             let names = self.recent_names(32, |_| true);
-            let unborn = names.iter().map(|&name| Name { index: 7, ..name }).collect();
+            let unborn = names.iter().map(|&name| ParcelId { index: 7, ..name }).collect();
             let haves =
                 [Frame::Have(bearings.round, names), Frame::Have(bearings.round - 4, unborn)];
             self.attack(Cheat::WithholdBodies, victims, &haves);
@@ -104,9 +104,9 @@ impl Cheater {
         }
     }
 
-    fn recent_names(&self, count: usize, test: impl Fn(Round) -> bool) -> Vec<Name> {
+    fn recent_names(&self, count: usize, test: impl Fn(Round) -> bool) -> Vec<ParcelId> {
         let heard = self.loot.names.iter().filter(|&&(round, _)| test(round));
-        let mut names: Vec<Name> = heard.map(|&(_, name)| name).take(count).collect();
+        let mut names: Vec<ParcelId> = heard.map(|&(_, name)| name).take(count).collect();
         names.sort_unstable();
         names.dedup();
         names
@@ -126,7 +126,7 @@ impl Cheater {
         let others = [
             Message::Fetch(Object::Sets(bearings.head - self.rng.u64(..200), 1024), 0, u128::MAX),
             Message::Fetch(Object::Checkpoint(Position(self.rng.u64(..)), 0), 0, u128::MAX),
-            Message::AskMark(bearings.head - 40),
+            Message::AskChainHash(bearings.head - 40),
             Message::AskDirections,
             Message::AskSnapshots,
         ];

@@ -1,7 +1,7 @@
 //! What a cheater says in its pulses and its suggestions.
 
 use murmuration_core::vote::{Ballot, Digest, Stance};
-use murmuration_core::wire::{Frame, Header, Parcel, Pulse, SUGGESTION_INDEX, Vote};
+use murmuration_core::wire::{Frame, Header, Heartbeat, Parcel, SUGGESTION_INDEX, Vote};
 use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
@@ -40,7 +40,7 @@ impl Cheater {
         true
     }
 
-    pub(super) fn lie_in_pulse(&mut self, to: PeerId, pulse: &mut Pulse) {
+    pub(super) fn lie_in_pulse(&mut self, to: PeerId, pulse: &mut Heartbeat) {
         let held = pulse.votes.iter().map(|vote| vote.round).max();
         if let Some(round) = held.filter(|&round| round > self.pen.closed.0) {
             self.pen.closed = (round, self.acted);
@@ -65,7 +65,7 @@ impl Cheater {
         }
         if self.does(Cheat::FalseHistory) && (pulse.head.0 / 32).is_multiple_of(2) {
             // It claims a history that is longer than the listener's, or another.
-            pulse.mark = [0xba, 0xd0];
+            pulse.chain_hash = [0xba, 0xd0];
             pulse.head = pulse.head + if pulse.head.0 % 32 < 16 { 0 } else { 1000 };
             pulse.votes.retain(|vote| vote.round + 64 > pulse.head);
             self.count(Cheat::FalseHistory);
@@ -75,7 +75,7 @@ impl Cheater {
             // It seems to be wherever the listener is, on either side of a cut.
             let clock =
                 (pulse.head.0 * 256 + u64::from(pulse.clock)).saturating_sub(theirs.head.0 * 256);
-            (pulse.head, pulse.mark) = (theirs.head, theirs.mark);
+            (pulse.head, pulse.chain_hash) = (theirs.head, theirs.chain_hash);
             pulse.clock = clock.try_into().unwrap_or(u16::MAX);
             let rounds = (1..=ROUNDS_AHEAD).map(|ahead| theirs.head + ahead);
             pulse.votes = rounds.filter_map(|round| lie(round, to, theirs)).collect();
@@ -85,7 +85,7 @@ impl Cheater {
 }
 
 /// What the whole gang tells a listener about a round. It changes its lie every two seconds.
-fn lie(round: Round, listener: PeerId, theirs: &Pulse) -> Option<Vote> {
+fn lie(round: Round, listener: PeerId, theirs: &Heartbeat) -> Option<Vote> {
     let own = theirs.votes.iter().rfind(|vote| vote.round == round);
     let sealed = |set| Vote { round, attempt: 0, sealed: true, ballot: Ballot::sealed(set) };
     match round.0 / 20 % 4 {

@@ -2,7 +2,7 @@ use std::ops::RangeInclusive;
 
 use super::*;
 use crate::chain::change::Slot;
-use crate::chain::parcel::{Header, Item, Name, Parcel};
+use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
 use crate::io::output::{Output, Read};
 use crate::store::record::{Checkpoint, Record};
 use crate::sync::rounds::pack_sets;
@@ -33,11 +33,11 @@ impl History {
     fn new(founders: usize, busy: RangeInclusive<u64>, signer: usize) -> Self {
         let founders = Vec::from_iter((0..founders).map(contact));
         let base = Arc::new(Ledger::founded(&world(), &founders, &[0; 32]));
-        let (name, mut items) = (Name { slot: Slot(0), index: 0 }, Vec::new());
+        let (name, mut items) = (ParcelId { slot: Slot(0), index: 0 }, Vec::new());
         Item::Event(b"all my gold", None).write(&mut items);
         let mut ledger = Ledger::clone(&base);
         let block = |round| {
-            let header = Header { round: Round(round), name, sequence: 0, tick: 0 };
+            let header = Header { round: Round(round), name, sequence: 0, fraction: 0 };
             let sign = || Arc::new(Parcel::sign(&world().id(), &identity(signer), header, &items));
             let set = Vec::from_iter(busy.contains(&round).then(sign));
             Record::Block(Arc::new(ledger.apply(Arc::new(set.into()))))
@@ -49,9 +49,9 @@ impl History {
     fn answer(&self, request: Message) -> Vec<Message> {
         let (mut net, mut server) = (Net::new(Time(0), world().round(), 0), Server::default());
         match request {
-            Message::AskMark(round) => {
+            Message::AskChainHash(round) => {
                 let Record::Block(block) = &self.blocks[round.0 as usize - 1] else { panic!() };
-                return vec![Message::Mark(round, prefix(&block.chain))];
+                return vec![Message::ChainHash(round, prefix(&block.chain))];
             }
             Message::Fetch(object, first, mask) => {
                 server.order(&mut net, Ticket(0), contact(0).id, object, first, mask)
@@ -85,7 +85,7 @@ fn sent(net: &mut Net) -> impl Iterator<Item = (PeerId, Message)> + use<> {
 /// How a newcomer fared.
 struct Fared {
     /// The sets that it believed, if any.
-    sets: Option<Vec<Arc<Set>>>,
+    sets: Option<Vec<Arc<ParcelSet>>>,
     /// How many times it had to wait for answers, which take 100 ms.
     round_trips: usize,
     /// Who sent it pieces of the checkpoint.
@@ -113,7 +113,7 @@ fn join(servers: &[Option<&History>]) -> Fared {
                 fared.sources.push(to);
             }
             for answer in history.into_iter().flat_map(|it| it.answer(request.clone())) {
-                catchup.hear(&mut net, to, &answer);
+                catchup.on_message(&mut net, to, &answer);
             }
         }
     }
