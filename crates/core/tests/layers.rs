@@ -1,0 +1,229 @@
+//! The core is layered: a file names only its own folder and lower levels, and no files form a cycle.
+//!
+//! Comments and unit tests are not read, since neither makes one part of the protocol depend on
+//! another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+/// The top-level modules, from the lowest level up. Those of one level may not name each other.
+const LEVELS: &[&[&str]] = &[
+    &["types", "vote"],
+    &["params"],
+    &["chain"],
+    &["wire", "store"],
+    &["io"],
+    &["net"],
+    &["gossip"],
+    &["order", "council"],
+    &["sync", "members", "publish"],
+    &["peer", "forecast"],
+];
+
+/// Imports that break the rules and are still to be removed, as (importer, imported).
+const EXCEPTIONS: &[(&str, &str)] = &[
+    // `Log` takes `Net` only for its outputs and counters.
+    ("io/durable", "net/links"),
+    // `transfer` holds both the download, which `fetch` uses, and the server, which packs objects.
+    ("sync/fetch", "sync/transfer"),
+];
+
+/// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.
+type Sources = BTreeMap<String, String>;
+
+fn read_sources(dir: &Path, module: &str, sources: &mut Sources) {
+    for entry in fs::read_dir(dir).unwrap() {
+        let path = entry.unwrap().path();
+        let name = match path.file_stem().unwrap().to_str().unwrap() {
+            "tests" => continue,
+            "lib" | "mod" => module.to_owned(),
+            name => child(module, name),
+        };
+        if path.is_dir() {
+            read_sources(&path, &name, sources);
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            sources.insert(name, shipped_code(&fs::read_to_string(path).unwrap()));
+        }
+    }
+}
+
+/// The text without its comments and its inline test modules, which rustfmt closes in column one.
+fn shipped_code(text: &str) -> String {
+    let mut lines = text.lines().map(|line| line.split("//").next().unwrap()).peekable();
+    let mut code = Vec::new();
+    while let Some(line) = lines.next() {
+        let opens_module = |next: &&str| next.contains("mod ") && next.ends_with('{');
+        if line == "#[cfg(test)]" && lines.peek().is_some_and(opens_module) {
+            lines.find(|&line| line == "}");
+        } else {
+            code.push(line);
+        }
+    }
+    code.join("\n")
+}
+
+fn child(module: &str, name: &str) -> String {
+    if module.is_empty() { name.to_owned() } else { format!("{module}/{name}") }
+}
+
+fn parent(module: &str) -> &str {
+    module.rsplit_once('/').map_or("", |(parent, _)| parent)
+}
+
+/// Reads a path such as `a::{b, c::d}` off the front of `code`, and returns one path for each leaf.
+fn read_paths<'a>(code: &mut &'a str) -> Vec<Vec<&'a str>> {
+    *code = code.trim_start();
+    let mut paths = Vec::new();
+    if code.starts_with('{') {
+        while !code.starts_with('}') {
+            *code = &code[1..];
+            paths.extend(read_paths(code).into_iter().filter(|path| path != &[""]));
+            *code = code.trim_start_matches(|c| c != ',' && c != '}');
+        }
+        *code = &code[1..];
+        return paths;
+    }
+    let length = code.find(|c| !is_word(c) && c != '*').unwrap_or(code.len());
+    let (name, rest) = code.split_at(length);
+    *code = rest.strip_prefix("::").unwrap_or(rest);
+    paths = if rest.starts_with("::") { read_paths(code) } else { vec![Vec::new()] };
+    paths.iter_mut().for_each(|path| path.insert(0, name));
+    paths
+}
+
+fn is_word(c: char) -> bool {
+    c.is_alphanumeric() || c == '_'
+}
+
+/// Every path with more than one segment in `code`.
+fn paths_in(mut code: &str) -> Vec<Vec<&str>> {
+    let mut paths = Vec::new();
+    while let Some(start) = code.find(is_word) {
+        code = &code[start..];
+        paths.extend(read_paths(&mut code).into_iter().filter(|path| path.len() > 1));
+    }
+    paths
+}
+
+/// The module that defines what `path` names in `module`, following all exports but the root's.
+fn resolve(sources: &Sources, module: &str, path: &[&str]) -> String {
+    let Some((&name, rest)) = path.split_first() else { return module.to_owned() };
+    let inner = child(module, name);
+    match name {
+        "crate" => resolve(sources, "", rest),
+        "super" => resolve(sources, parent(module), rest),
+        "self" => resolve(sources, module, rest),
+        _ if sources.contains_key(&inner) => resolve(sources, &inner, rest),
+        _ if module.is_empty() => String::new(),
+        _ => {
+            let uses = sources[module].split(';').filter_map(|item| item.split_once("use "));
+            let mut paths = uses.flat_map(|(_, path)| paths_in(path));
+            let origin = paths.find(|it| it.last() == Some(&name) && is_ours(sources, module, it));
+            origin.map_or(module.to_owned(), |path| resolve(sources, module, &path))
+        }
+    }
+}
+
+fn is_ours(sources: &Sources, module: &str, path: &[&str]) -> bool {
+    ["crate", "super", "self"].contains(&path[0]) || sources.contains_key(&child(module, path[0]))
+}
+
+/// Which module names which, as (importer, imported).
+type Imports = BTreeSet<(String, String)>;
+
+fn imports(sources: &Sources) -> Imports {
+    let mut imports = Imports::new();
+    for (module, code) in sources.iter().filter(|(module, _)| !module.is_empty()) {
+        for path in paths_in(code).iter().filter(|path| is_ours(sources, module, path)) {
+            let target = resolve(sources, module, path);
+            // The files of `peer` are one type's methods, so each must name the file that has it.
+            let extends_peer = module.starts_with("peer/") && target == "peer";
+            if target != *module && !extends_peer {
+                imports.insert((module.clone(), target));
+            }
+        }
+    }
+    imports
+}
+
+fn folder(module: &str) -> &str {
+    module.split('/').next().unwrap()
+}
+
+/// The root is above everything: its exports hide where a name comes from.
+fn level(module: &str) -> usize {
+    let listed = LEVELS.iter().position(|level| level.contains(&folder(module)));
+    assert!(listed.is_some() || module.is_empty(), "give `{module}` a place in LEVELS");
+    listed.unwrap_or(LEVELS.len())
+}
+
+/// Whether imports within one folder lead from `from` to `to`. Any other cycle breaks the levels.
+fn leads_to(imports: &Imports, from: &str, to: &str) -> bool {
+    let (mut seen, mut next) = (BTreeSet::new(), vec![from]);
+    while let Some(module) = next.pop() {
+        if seen.insert(module) {
+            let own = imports.iter().filter(|(a, b)| a == module && folder(b) == folder(from));
+            next.extend(own.map(|(_, target)| target.as_str()));
+        }
+    }
+    seen.contains(to)
+}
+
+fn fault(imports: &Imports, (from, to): &(String, String)) -> Option<&'static str> {
+    if folder(from) == folder(to) {
+        leads_to(imports, to, from).then_some("in a cycle")
+    } else {
+        (level(to) >= level(from)).then_some("not downward")
+    }
+}
+
+fn faults(sources: &Sources, exceptions: &[(&str, &str)]) -> Vec<String> {
+    let all = imports(sources);
+    let mut rest = all.clone();
+    let mut faults = Vec::new();
+    for &(from, to) in exceptions {
+        let import = (from.to_owned(), to.to_owned());
+        if !rest.remove(&import) || fault(&all, &import).is_none() {
+            faults.push(format!("{from} -> {to}: no longer needs its exception"));
+        }
+    }
+    for import @ (from, to) in &rest {
+        faults.extend(fault(&rest, import).map(|why| format!("{from} -> {to}: {why}")));
+    }
+    faults
+}
+
+#[test]
+fn imports_go_downward_and_form_no_cycle() {
+    let mut sources = Sources::new();
+    read_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), "", &mut sources);
+    let faults = faults(&sources, EXCEPTIONS);
+    assert!(faults.is_empty(), "\n{}\n", faults.join("\n"));
+}
+
+#[test]
+fn each_kind_of_wrong_import_is_found() {
+    let with = |code: &str, exceptions: &[(&str, &str)]| {
+        let files = [
+            ("", "pub use types::Round;"),
+            ("types", "pub struct Round;"),
+            ("wire", ""),
+            ("net", ""),
+            ("store", "pub use self::b::B;"),
+            ("store/a", code),
+            ("store/b", "use super::c::C;"),
+            ("store/c", "use crate::store::a::A;"),
+        ];
+        faults(&files.map(|(name, code)| (name.into(), shipped_code(code))).into(), exceptions)
+    };
+    let sound = "use crate::types::Round; // crate::net\n#[cfg(test)]\nmod tests {\n crate::net\n}";
+    assert_eq!(with(sound, &[]), [""; 0]);
+    assert_eq!(with("fn f() { crate::net::send() }", &[]), ["store/a -> net: not downward"]);
+    let nested = "use crate::{types::{Round as R}, wire::*,\n};";
+    assert_eq!(with(nested, &[]), ["store/a -> wire: not downward"]);
+    assert_eq!(with("use crate::Round;", &[]), ["store/a -> : not downward"]);
+    assert!(with("use super::B;", &[]).contains(&"store/a -> store/b: in a cycle".into()));
+    assert_eq!(with("use super::B;", &[("store/a", "store/b")]), [""; 0]);
+    assert_eq!(with("", &[("store/a", "net")]), ["store/a -> net: no longer needs its exception"]);
+}
