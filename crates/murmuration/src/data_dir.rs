@@ -8,7 +8,7 @@ use murmuration_core::{Certificate, Identity, PeerId, World};
 
 use crate::log::{self, Files};
 use crate::secret_file::{read_key, sync_dir, write_key};
-use crate::shelf::Shelf;
+use crate::snapshot_store::SnapshotStore;
 use crate::{FileError, LogSummary, StartError, random};
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
@@ -55,9 +55,9 @@ impl DataDir {
     }
 
     /// The game's snapshots.
-    pub fn shelf(&self) -> Result<Shelf, FileError> {
+    pub fn snapshot_store(&self) -> Result<SnapshotStore, FileError> {
         let dir = self.path.join("snapshots");
-        Shelf::open(dir.clone()).map_err(FileError::at(&dir))
+        SnapshotStore::open(dir.clone()).map_err(FileError::at(&dir))
     }
 
     /// The certificate that was put here, if any.

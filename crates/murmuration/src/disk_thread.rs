@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::data_dir::DataDir;
 use crate::feed::Cursor;
 use crate::log::Log;
-use crate::shelf::Shelf;
+use crate::snapshot_store::SnapshotStore;
 use crate::{Delivery, LogError, LogStats, Pending, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one
@@ -46,7 +46,7 @@ pub(crate) struct DiskHandle {
 impl DiskHandle {
     pub fn spawn(
         log: Log,
-        shelf: Arc<Shelf>,
+        snapshot_store: Arc<SnapshotStore>,
         dir: DataDir,
     ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
         let (jobs, queue) = mpsc::channel();
@@ -54,7 +54,7 @@ impl DiskHandle {
         let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
-            let outcome = serve(log, &shelf, queue, &done, &stats);
+            let outcome = serve(log, &snapshot_store, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
@@ -89,7 +89,7 @@ impl DiskHandle {
 
 fn serve(
     mut log: Log,
-    shelf: &Shelf,
+    snapshot_store: &SnapshotStore,
     jobs: mpsc::Receiver<Job>,
     done: &UnboundedSender<Done>,
     stats: &Mutex<LogStats>,
@@ -112,7 +112,7 @@ fn serve(
             synced = synced + appends.len() as u64;
             appends.clear();
             let _ = done.send(Done::Synced(synced));
-            log.trim(shelf.newest_position())?;
+            log.trim(snapshot_store.newest_position())?;
             *lock(stats) = log.stats();
         }
         // One read between commits: appends wait for little, and readers are never starved.

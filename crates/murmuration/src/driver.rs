@@ -292,7 +292,7 @@ impl Driver {
                 Output::ReadSnapshot(ticket, offer, range) => {
                     let state = self.state.clone();
                     self.snapshot_reads
-                        .spawn_blocking(move || (ticket, state.shelf.serve(offer, range)));
+                        .spawn_blocking(move || (ticket, state.snapshot_store.serve(offer, range)));
                 }
                 Output::Snapshot(found) => {
                     drop(self.snapshot_reply.take().map(|reply| reply.send(found)))

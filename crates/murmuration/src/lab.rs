@@ -69,7 +69,7 @@ impl LogThread {
     pub fn open(options: &Options) -> Result<Self, StartError> {
         let dir = DataDir::open(&options.data_dir)?;
         let (log, _) = Log::open(Box::new(dir.files()), options.retention_bytes)?;
-        let spawned = DiskHandle::spawn(log, dir.shelf()?.into(), dir);
+        let spawned = DiskHandle::spawn(log, dir.snapshot_store()?.into(), dir);
         spawned.map(|(disk, results)| Self { disk, results }).map_err(StartError::Thread)
     }
 

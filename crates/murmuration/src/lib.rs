@@ -44,7 +44,7 @@ mod owner;
 mod pending;
 pub mod seam;
 mod secret_file;
-mod shelf;
+mod snapshot_store;
 mod snapshots;
 mod subscription;
 mod world_file;

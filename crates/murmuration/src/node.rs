@@ -19,7 +19,7 @@ use crate::log::Log;
 use crate::net::Socket;
 use crate::owner::Standing;
 use crate::seam::{Disk, Incoming, Seams, Steady, Timer, Transport, Wrapper};
-use crate::shelf::Shelf;
+use crate::snapshot_store::SnapshotStore;
 use crate::{
     Contact, LogStats, Options, PeerId, Pending, Position, PublishError, Receipt, Refused,
     StartError, Status, Stopped, Subscription, WireStats, lock, random,
@@ -58,7 +58,7 @@ pub(crate) struct State {
     pub timer: Box<dyn Timer>,
     pub disk: DiskHandle,
     pub feed: watch::Sender<Feed>,
-    pub shelf: Arc<Shelf>,
+    pub snapshot_store: Arc<SnapshotStore>,
     /// The core looks for one snapshot at a time.
     pub snapshot_turn: tokio::sync::Mutex<()>,
     pub runtime: tokio::runtime::Handle,
@@ -162,14 +162,14 @@ impl Node {
             RecoverError::WrongWorld => StartError::OtherWorld(options.data_dir.clone()),
             error => StartError::Recover(error),
         })?;
-        let shelf = Arc::new(dir.shelf()?);
-        peer.offer_snapshots(shelf.manifests());
+        let snapshot_store = Arc::new(dir.snapshot_store()?);
+        peer.offer_snapshots(snapshot_store.manifests());
 
         let mut standing = Standing::new(socket.gate(), id, options.certificate);
         standing.follow(peer.gate());
         let feed = watch::Sender::new(Feed::new(log.head()));
         let (disk, disk_results) =
-            DiskHandle::spawn(log, shelf.clone(), dir).map_err(StartError::Thread)?;
+            DiskHandle::spawn(log, snapshot_store.clone(), dir).map_err(StartError::Thread)?;
         let transport = Mutex::new(wrapped::<dyn Transport>(Box::new(socket), seams.transport));
         let (peer, farewells) = (Mutex::new(peer), Mutex::default());
         let (snapshot_turn, runtime) = (Default::default(), tokio::runtime::Handle::current());
@@ -179,7 +179,7 @@ impl Node {
             timer,
             disk,
             feed,
-            shelf,
+            snapshot_store,
             snapshot_turn,
             runtime,
             farewells,

@@ -79,7 +79,7 @@ impl Node {
 
     /// The snapshots that this peer holds and offers to others, oldest first.
     pub fn snapshots(&self) -> Vec<Offer> {
-        self.state.shelf.manifests().iter().map(Manifest::offer).collect()
+        self.state.snapshot_store.manifests().iter().map(Manifest::offer).collect()
     }
 }
 
@@ -87,14 +87,14 @@ fn store(state: &State, snapshot: &Snapshot) -> Result<Offer, SnapshotError> {
     let manifest = Manifest::of(snapshot).ok_or(SnapshotError::TooLarge)?;
     let offer = manifest.offer();
     state.stopped().map_or(Ok(()), Err)?;
-    state.shelf.put(manifest, &snapshot.bytes)?;
-    offer_shelf(state);
+    state.snapshot_store.put(manifest, &snapshot.bytes)?;
+    offer_stored(state);
     Ok(offer)
 }
 
-fn offer_shelf(state: &State) {
+fn offer_stored(state: &State) {
     let mut peer = lock(&state.peer);
-    peer.offer_snapshots(state.shelf.manifests());
+    peer.offer_snapshots(state.snapshot_store.manifests());
 }
 
 /// The outer `None` means that the peer has stopped.
@@ -104,8 +104,8 @@ async fn find(
     at_least: Position,
 ) -> Option<Option<Snapshot>> {
     let own = state.clone();
-    let own = spawn_blocking(move || own.shelf.newest(at_least)).await.ok()?;
-    offer_shelf(state);
+    let own = spawn_blocking(move || own.snapshot_store.newest(at_least)).await.ok()?;
+    offer_stored(state);
     if own.is_some() {
         return Some(own);
     }

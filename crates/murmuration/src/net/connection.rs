@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::door::Guest;
+use super::certificate_check::Guest;
 use super::{Far, Packet, Path};
 
 /// How long after opening QUIC keeps its own timing, to repair the handshake's last packets.
@@ -37,7 +37,7 @@ pub struct Connection {
     pub far: Option<Far>,
     /// Whether the dialler's pass asked for our relay.
     pub is_client: bool,
-    /// Who passed the door, once the connection is open.
+    /// Who passed the certificate check, once the connection is open.
     pub guest: Option<Guest>,
     created: Instant,
     pub opened: Option<Instant>,

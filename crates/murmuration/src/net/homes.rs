@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use super::whereabouts::Sighting;
+use super::address_hints::Sighting;
 use crate::random;
 
 /// One to name in our contact, and one ready for when that dies.

@@ -17,9 +17,9 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
+use super::certificate_check::{self, CertificateCheck};
 use super::connection::Connection;
 use super::credentials::{Invite, PASS_BYTES, Purpose};
-use super::door::{self, Door};
 use super::quic::Settings;
 use super::{Far, Packet, Path};
 use crate::WireStats;
@@ -84,7 +84,7 @@ impl Link {
 pub struct Links {
     id: PeerId,
     settings: Settings,
-    pub door: Door,
+    pub certificate_check: CertificateCheck,
     endpoint: Endpoint,
     is_relay: bool,
     connections: Connections,
@@ -102,14 +102,21 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(now: Instant, invite: Invite, door: Door, secret: [u8; 32], is_relay: bool) -> Self {
-        let identity = Identity::from_secret(secret).with_certificate(door.certificate);
+    pub fn new(
+        now: Instant,
+        invite: Invite,
+        certificate_check: CertificateCheck,
+        secret: [u8; 32],
+        is_relay: bool,
+    ) -> Self {
+        let identity =
+            Identity::from_secret(secret).with_certificate(certificate_check.certificate);
         let (id, settings) = (identity.id(), Settings::new(invite, identity));
         Self {
             id,
             endpoint: settings.endpoint(&secret),
             settings,
-            door,
+            certificate_check,
             is_relay,
             connections: HashMap::new(),
             links: HashMap::new(),
@@ -288,7 +295,8 @@ impl Links {
                         (connection.far, &reason)
                     {
                         self.news.extend(
-                            door::reason(close.error_code).map(|why| News::Barred(far, why)),
+                            certificate_check::reason(close.error_code)
+                                .map(|why| News::Barred(far, why)),
                         );
                     }
                     tracing::debug!(far = ?connection.far, path = ?connection.path, %reason, "lost");
@@ -311,7 +319,7 @@ impl Links {
         let badges = badges.and_then(|any| any.downcast::<Vec<CertificateDer<'_>>>().ok());
         let shown = badges.unwrap_or_default();
         let holder = shown.first().and_then(|badge| self.settings.invite.holder(badge).ok());
-        match holder.map(|holder| self.door.admit(holder, &shown)).transpose() {
+        match holder.map(|holder| self.certificate_check.admit(holder, &shown)).transpose() {
             Ok(guest) => connection.guest = guest,
             Err(why) => return self.turn_away(now, handle, why),
         }
@@ -356,14 +364,14 @@ impl Links {
     fn turn_away(&mut self, now: Instant, handle: ConnectionHandle, why: Barred) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         self.stats.refused += 1;
-        connection.quic.close(now, door::code(why), Bytes::new());
+        connection.quic.close(now, certificate_check::code(why), Bytes::new());
         connection.transmit(now, &mut self.buffer, &mut self.packets);
         self.close(now, handle);
     }
 
     fn turn_away_barred(&mut self, now: Instant) {
         let barred = self.connections.iter().filter_map(|(&handle, connection)| {
-            Some((handle, self.door.may_stay(connection.guest?).err()?))
+            Some((handle, self.certificate_check.may_stay(connection.guest?).err()?))
         });
         for (handle, why) in barred.collect::<Vec<_>>() {
             self.turn_away(now, handle, why);

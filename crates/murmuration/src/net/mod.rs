@@ -3,21 +3,22 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `credentials` | Who gets a connection: a pass in the first packet, a badge in the handshake |
-//! | `door` | The owner's certificates, where a world requires them |
+//! | `certificate_check` | The owner's certificates, where a world requires them |
 //! | `quic`, `connection` | One QUIC connection, driven so that acknowledgements ride on data |
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `router` | All of those together, without I/O |
-//! | `socket`, `inbox`, `whereabouts` | The socket and the timer, when to read, and what a restart remembers |
+//! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
 //!
 //! A peer behind NAT stays connected to two relays, learns its public address from them, and names
 //! one in its contact. Whoever dials it tries that address and the relay at once. Since both ends
 //! of a link dial, their first packets open both routers, and the direct connection takes over.
 //! Where they cannot, the link stays on the relay, which sees only encrypted QUIC packets.
 
+mod address_hints;
+mod certificate_check;
 mod connection;
 mod credentials;
-mod door;
 mod homes;
 mod inbox;
 mod links;
@@ -27,7 +28,6 @@ mod router;
 mod socket;
 #[cfg(test)]
 mod tests;
-mod whereabouts;
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use murmuration_core::{Contact, PeerId};
 
+use super::address_hints::Sighting;
+use super::certificate_check::CertificateCheck;
 use super::credentials::Invite;
-use super::door::Door;
 use super::homes::{ASK_EVERY, Homes};
 use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
-use super::whereabouts::Sighting;
 use super::{Far, Packet, Path, Tag};
 use crate::owner::SharedGate;
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
@@ -47,10 +47,16 @@ impl Router {
     ) -> Self {
         let budget = options.relay_bytes_per_s.map(|rate| Budget::new(now, rate));
         let is_relay = budget.is_some();
-        let door = Door::new(&options.world.world, options.certificate);
+        let certificate_check = CertificateCheck::new(&options.world.world, options.certificate);
         let homes = Homes::new(now, own, is_relay || options.advertise.is_some(), home);
         Self {
-            links: Links::new(now, Invite(options.world.link_key()), door, secret, is_relay),
+            links: Links::new(
+                now,
+                Invite(options.world.link_key()),
+                certificate_check,
+                secret,
+                is_relay,
+            ),
             contact: if is_relay { (own, Some(own)) } else { homes.contact() },
             homes,
             budget,
@@ -73,7 +79,7 @@ impl Router {
 
     /// Whom the links let in.
     pub fn gate(&self) -> SharedGate {
-        self.links.door.gate.clone()
+        self.links.certificate_check.gate.clone()
     }
 
     /// The totals that need no socket.

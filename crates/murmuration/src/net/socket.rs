@@ -12,10 +12,10 @@ use murmuration_core::{Contact, PeerId};
 use quinn_udp::{Transmit, UdpSocketState};
 use tokio::time::Sleep;
 
+use super::address_hints::AddressHints;
 use super::inbox::Inbox;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
-use super::whereabouts::Whereabouts;
 use crate::owner::SharedGate;
 use crate::seam::{Incoming, Transport};
 use crate::{Options, StartError, WireStats};
@@ -35,9 +35,9 @@ pub(crate) struct Socket {
     is_relay: bool,
     /// Present if the socket is bound to every interface, so that our address can change.
     roaming: Option<Roaming>,
-    /// Where to keep our whereabouts, and what is kept there.
+    /// Where to keep our address hints, and what is kept there.
     memory: Option<PathBuf>,
-    remembered: Option<Whereabouts>,
+    remembered: Option<AddressHints>,
     sent: Traffic,
     received: Traffic,
 }
@@ -56,7 +56,7 @@ impl Traffic {
 }
 
 impl Socket {
-    /// Must be called on a tokio runtime. `memory` is a file to keep its whereabouts in.
+    /// Must be called on a tokio runtime. `memory` is a file to keep its address hints in.
     pub fn bind(
         options: &Options,
         secret: [u8; 32],
@@ -69,7 +69,7 @@ impl Socket {
     }
 
     fn open(options: &Options, secret: [u8; 32], memory: Option<PathBuf>) -> io::Result<Self> {
-        let remembered = memory.as_deref().and_then(Whereabouts::load);
+        let remembered = memory.as_deref().and_then(AddressHints::load);
         let old_port = remembered.filter(|_| options.listen.port() == 0).map(|last| last.port);
         let choices = old_port.map(|port| (options.listen.ip(), port).into()).into_iter();
         let socket = UdpSocket::bind(&choices.chain([options.listen]).collect::<Vec<_>>()[..])?;
@@ -121,7 +121,7 @@ impl Socket {
 
     fn remember(&mut self) {
         let (own, home) = self.router.own_and_home();
-        let here = Whereabouts { port: self.bound.port(), own, home };
+        let here = AddressHints { port: self.bound.port(), own, home };
         if self.remembered.replace(here) != Some(here)
             && let Some(path) = self.memory.clone()
         {

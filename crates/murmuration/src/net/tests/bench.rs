@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use murmuration_core::{Barred, Contact, Identity, PeerId};
 
+use crate::net::address_hints::Sighting;
 use crate::net::router::Router;
-use crate::net::whereabouts::Sighting;
 use crate::seam::Incoming;
 use crate::{Options, WorldFile};
 

@@ -12,8 +12,8 @@ use quinn_proto::{ClientConfig, Event};
 
 use self::bench::Site::{Nat, Public, RandomNat, Relay};
 use self::bench::{Internet, Site, id, secret};
+use super::certificate_check::CertificateCheck;
 use super::credentials::{Invite, Purpose};
-use super::door::Door;
 use super::links::Links;
 use super::quic::Settings;
 use super::{Far, Path};
@@ -120,7 +120,7 @@ fn a_stranger_is_refused_and_leaves_no_state() {
     let mut links = Links::new(
         net.now(),
         Invite(net.world.link_key()),
-        Door::new(&net.world.world, None),
+        CertificateCheck::new(&net.world.world, None),
         secret(0),
         true,
     );
@@ -170,8 +170,8 @@ fn without_the_owners_certificate_the_invite_carries_nothing_either_way() {
 /// Whether a dialler with a good pass, and a badge made from `badge_key`, gets a connection.
 fn badge_opens_a_connection(badge_key: [u8; 32]) -> bool {
     let (now, invite) = (Instant::now(), Invite([1; 32]));
-    let door = Door::new(&WorldFile::generate().0.world, None);
-    let mut member = Links::new(now, invite, door, secret(0), false);
+    let certificate_check = CertificateCheck::new(&WorldFile::generate().0.world, None);
+    let mut member = Links::new(now, invite, certificate_check, secret(0), false);
     let identity = Identity::from_secret(secret(1));
     let (mut tls, _) = Invite(badge_key).tls(identity.clone());
     tls.dangerous().set_certificate_verifier(Arc::new(invite));
@@ -320,8 +320,9 @@ fn news_of_a_dead_relay_does_not_silence_a_peer_that_has_joined() {
 fn unfinished_handshakes_are_bounded_and_keep_no_member_out() {
     let net = Internet::new(&[Public]);
     let links = |host| {
-        let (invite, door) = (Invite(net.world.link_key()), Door::new(&net.world.world, None));
-        Links::new(net.now(), invite, door, secret(host), false)
+        let (invite, certificate_check) =
+            (Invite(net.world.link_key()), CertificateCheck::new(&net.world.world, None));
+        Links::new(net.now(), invite, certificate_check, secret(host), false)
     };
     let (mut victim, mut dialler, path) = (links(0), links(1), Path::Direct(net.hosts[0].outside));
     for n in 0..300 {

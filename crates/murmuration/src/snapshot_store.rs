@@ -26,7 +26,7 @@ const SYNC_BYTES: usize = 2 << 20;
 /// Games snapshot at slightly different moments, so the newest alone may not be agreed on yet.
 const ALWAYS_KEPT: usize = 2;
 
-pub(crate) struct Shelf {
+pub(crate) struct SnapshotStore {
     dir: PathBuf,
     /// By position. It is never locked across I/O.
     entries: Mutex<Vec<Entry>>,
@@ -46,22 +46,22 @@ impl Entry {
     }
 }
 
-impl Shelf {
+impl SnapshotStore {
     /// The caller holds the lock on the data directory.
     pub fn open(dir: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&dir)?;
-        let shelf = Self { dir, entries: Mutex::default() };
-        for file in fs::read_dir(&shelf.dir)? {
+        let store = Self { dir, entries: Mutex::default() };
+        for file in fs::read_dir(&store.dir)? {
             let path = file?.path();
             match read_header(&path) {
-                Ok(entry) if path == shelf.path(entry.position()) => shelf.insert(entry),
+                Ok(entry) if path == store.path(entry.position()) => store.insert(entry),
                 _ => {
                     tracing::warn!(path = %path.display(), "dropped an unfinished or unreadable snapshot");
                     let _ = fs::remove_file(path);
                 }
             }
         }
-        Ok(shelf)
+        Ok(store)
     }
 
     fn path(&self, position: Position) -> PathBuf {
@@ -167,43 +167,44 @@ fn read_header(path: &Path) -> io::Result<Entry> {
 mod tests {
     use super::*;
 
-    fn put(shelf: &Shelf, position: u64) -> Offer {
+    fn put(store: &SnapshotStore, position: u64) -> Offer {
         let snapshot =
             Snapshot { position: Position(position), bytes: vec![position as u8; 100].into() };
         let manifest = Manifest::of(&snapshot).unwrap();
-        shelf.put(manifest.clone(), &snapshot.bytes).unwrap();
+        store.put(manifest.clone(), &snapshot.bytes).unwrap();
         manifest.offer()
     }
 
-    fn positions(shelf: &Shelf) -> Vec<u64> {
-        shelf.manifests().iter().map(|manifest| manifest.offer().position.0).collect()
+    fn positions(store: &SnapshotStore) -> Vec<u64> {
+        store.manifests().iter().map(|manifest| manifest.offer().position.0).collect()
     }
 
     #[test]
     fn a_snapshot_that_is_being_served_outlasts_newer_ones() {
         let dir = tempfile::tempdir().unwrap();
-        let shelf = Shelf::open(dir.path().into()).unwrap();
-        let (first, second) = (put(&shelf, 1), put(&shelf, 2));
-        assert_eq!(shelf.serve(second, 10..13), [2; 3][..]);
-        (3..=8).for_each(|position| _ = put(&shelf, position));
-        assert_eq!(positions(&shelf), [2, 6, 7, 8]);
-        assert!(shelf.serve(first, 0..1).is_empty());
+        let store = SnapshotStore::open(dir.path().into()).unwrap();
+        let (first, second) = (put(&store, 1), put(&store, 2));
+        assert_eq!(store.serve(second, 10..13), [2; 3][..]);
+        (3..=8).for_each(|position| _ = put(&store, position));
+        assert_eq!(positions(&store), [2, 6, 7, 8]);
+        assert!(store.serve(first, 0..1).is_empty());
         assert_eq!(fs::read_dir(&dir).unwrap().count(), MAX_SNAPSHOTS);
     }
 
     #[test]
     fn no_damage_to_a_file_yields_a_wrong_snapshot() {
         let dir = tempfile::tempdir().unwrap();
-        let shelf = Shelf::open(dir.path().into()).unwrap();
-        (1..=2).for_each(|position| _ = put(&shelf, position));
-        let path = shelf.path(Position(2));
+        let store = SnapshotStore::open(dir.path().into()).unwrap();
+        (1..=2).for_each(|position| _ = put(&store, position));
+        let path = store.path(Position(2));
         let sound = fs::read(&path).unwrap();
         for index in 0..sound.len() {
             let mut flipped = sound.clone();
             flipped[index] ^= 0x81;
             for damaged in [&flipped[..], &sound[..index]] {
                 fs::write(&path, damaged).unwrap();
-                let found = Shelf::open(dir.path().into()).unwrap().newest(Position(0)).unwrap();
+                let found =
+                    SnapshotStore::open(dir.path().into()).unwrap().newest(Position(0)).unwrap();
                 assert_eq!(found.bytes, [found.position.0 as u8; 100][..]);
             }
         }

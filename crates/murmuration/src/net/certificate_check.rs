@@ -17,13 +17,13 @@ const REASONS: [Barred; 5] =
 /// Who is at the far end, and when the owner certified that.
 pub type Guest = (PeerId, Option<Validity>);
 
-pub struct Door {
+pub struct CertificateCheck {
     pub gate: SharedGate,
     /// What this peer shows to others.
     pub certificate: Option<Certificate>,
 }
 
-impl Door {
+impl CertificateCheck {
     pub fn new(world: &World, certificate: Option<Certificate>) -> Self {
         Self { gate: SharedGate::new(Gate::new(world).into()), certificate }
     }

@@ -17,7 +17,7 @@ pub struct Sighting {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Whereabouts {
+pub struct AddressHints {
     /// The port that the socket was bound to.
     pub port: u16,
     /// The address that it had on its own network.
@@ -25,7 +25,7 @@ pub struct Whereabouts {
     pub home: Option<Sighting>,
 }
 
-impl Whereabouts {
+impl AddressHints {
     /// It is only a hint, so a file that is missing or damaged is none.
     pub fn load(path: &Path) -> Option<Self> {
         toml::from_str(&std::fs::read_to_string(path).ok()?).ok()
