@@ -23,7 +23,7 @@ const LEVELS: &[&[&str]] = &[
 
 /// Imports that break the rules and are still to be removed, as (importer, imported).
 const EXCEPTIONS: &[(&str, &str)] = &[
-    // `Log` takes `Net` only for its outputs and counters.
+    // `Log` takes `Net` only for its outputs.
     ("io/durable", "net/links"),
     // `transfer` holds both the download, which `fetch` uses, and the server, which packs objects.
     ("sync/fetch", "sync/transfer"),
