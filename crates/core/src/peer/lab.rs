@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::chain::change::Slot;
+use crate::chain::change::{Change, Slot};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelId, ParcelSet, attempt_of};
 use crate::net::clock::ClockJump;
@@ -61,6 +61,29 @@ impl Peer {
             Some(tiebreak.sign(ledger, &self.identity, (round, name.slot), named))
         };
         sign().unwrap_or_default()
+    }
+
+    /// Whether its accusation of a member would count, or `None` unless it is a voter that stays.
+    pub fn may_accuse(&self, accused: Slot) -> Option<bool> {
+        let ledger = &self.replica.as_ref()?.ledger;
+        let (roster, round) = (&ledger.roster, ledger.head + 1);
+        let (slot, me) = roster.find(self.me)?;
+        let jurors = roster.neighbours(Some(accused), round, ledger.voters());
+        (me.is_active(round) && me.until.is_none()).then(|| jurors.contains(&slot))
+    }
+
+    /// Publishes a change to the roster, whether or not it has cause.
+    pub fn publish_change(&mut self, now: Time, change: Change) {
+        self.wake(now);
+        if let Some(replica) = &self.replica {
+            self.publisher.change(replica.clock.read(self.net.now), change);
+        }
+    }
+
+    /// Seals empty rounds on nobody's vote.
+    pub fn forge_rounds(&mut self, now: Time, rounds: u64) {
+        self.wake(now);
+        (0..rounds).for_each(|_| self.deliver(Arc::new(Vec::new().into())));
     }
 
     /// Whether it has been live in this run, and is now being taken off the roster against its will.

@@ -4,14 +4,29 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_core::wire::Message;
-use murmuration_core::{Bearings, Block, Manifest, Position, Record, Snapshot};
+use murmuration_core::{Bearings, Block, Manifest, PeerId, Position, Record, Snapshot, Time};
 
 use super::Cheater;
 use crate::scenario::Cheat;
 
 pub const FALSE_STATE: Bytes = Bytes::from_static(b"the cheaters own every island");
+/// How far a lying contact's fork runs ahead of where the world stopped.
+const FORK_ROUNDS: u64 = 40;
 
 impl Cheater {
+    /// When a member asks the way, a lying contact makes up a history in which nothing has happened
+    /// since its own head. Empty rounds need no publisher's signature.
+    pub(super) fn fork_for(&mut self, now: Time, from: PeerId, message: &Message) {
+        if self.does(Cheat::LyingContact)
+            && *message == Message::AskDirections
+            && self.peer.slot_of(from).is_some()
+            && !self.plot.members.contains(&from)
+            && !std::mem::replace(&mut self.forked, true)
+        {
+            self.peer.forge_rounds(now, FORK_ROUNDS);
+        }
+    }
+
     /// What the peer inside is told that its log holds, when another asks for it.
     pub(super) fn falsify(&mut self, records: Vec<Record>) -> Vec<Record> {
         if !self.does(Cheat::FalseHistory) {
@@ -31,6 +46,10 @@ impl Cheater {
 
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
+            Message::Directions(directions) if self.forked => {
+                directions.advisers.clear();
+                self.count(Cheat::LyingContact);
+            }
             Message::ChainHash(_, mark) if self.does(Cheat::FalseHistory) => {
                 *mark = [0xbd; 16];
                 self.count(Cheat::FalseHistory);

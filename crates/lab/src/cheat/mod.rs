@@ -8,9 +8,11 @@
 
 mod history;
 mod pen;
+mod rejoin;
 mod relay;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,7 +27,7 @@ use murmuration_core::{
 
 use crate::report::Report;
 use crate::scenario::Cheat;
-use crate::schedule::Schedule;
+use crate::schedule::{Micros, Schedule, micros};
 use crate::sim::{Boot, Node, Options, Protocol, Shipped};
 
 /// The shipped protocol, in which the schedule's cheaters cheat.
@@ -38,6 +40,13 @@ pub struct Gang {
 struct Plot {
     ways: Vec<Cheat>,
     members: BTreeSet<PeerId>,
+    /// The members that run as twins, and cheat in no other way.
+    twins: BTreeSet<PeerId>,
+    sides: Vec<twins::Sides>,
+    /// The honest peer that those who rejoin are after.
+    victim: PeerId,
+    /// A cheater that starts after this time sets to work at once.
+    load_begins: Micros,
     snapshot_every: u64,
     /// The log of a world that has none but cheaters in it.
     false_log: OnceLock<Vec<Record>>,
@@ -46,10 +55,22 @@ struct Plot {
 impl Gang {
     /// The cheaters of a schedule, of which there may be none.
     pub fn new(schedule: &Schedule, options: &Options) -> Self {
-        let cheaters = schedule.peers.iter().filter(|plan| plan.cheater);
+        let ways = schedule.scenario.cheaters.behaviours.clone();
+        let ids =
+            Vec::from_iter(schedule.peers.iter().map(|it| Identity::from_secret(it.secret).id()));
+        let those = |hostile| {
+            let peers = ids.iter().zip(&schedule.peers);
+            peers.filter(move |(_, plan)| plan.cheater == hostile).map(|(&id, _)| id)
+        };
+        let twins = those(true).filter(|_| ways.contains(&Cheat::Twins));
         let plot = Plot {
-            ways: schedule.scenario.cheaters.behaviours.clone(),
-            members: cheaters.map(|plan| Identity::from_secret(plan.secret).id()).collect(),
+            members: those(true).collect(),
+            // Each way gets its share of the gang.
+            twins: twins.step_by(ways.len().max(1)).collect(),
+            sides: twins::sides(schedule, &ids, micros(options.warm_up_s)),
+            victim: those(false).next().unwrap_or(ids[0]),
+            ways,
+            load_begins: micros(options.warm_up_s) + schedule.load.start,
             snapshot_every: options.snapshot_every,
             false_log: OnceLock::new(),
         };
@@ -74,7 +95,10 @@ impl Protocol for Gang {
         if !self.hostile[boot.peer as usize] {
             return Shipped.start(boot);
         }
-        let Boot { config, recovered, seed, now, .. } = boot;
+        if self.plot.twins.contains(&boot.config.identity.id()) {
+            return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
+        }
+        let Boot { config, recovered, seed, now, at, .. } = boot;
         Ok(Box::new(Cheater {
             plot: self.plot.clone(),
             identity: config.identity.clone(),
@@ -82,7 +106,8 @@ impl Protocol for Gang {
             peer: Peer::new(config, recovered, seed, now)?,
             rng: fastrand::Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
             now,
-            at_work: false,
+            at_work: self.plot.load_begins < at,
+            forked: false,
             acted: Round(0),
             pulses: BTreeMap::new(),
             pen: pen::Pen::default(),
@@ -118,6 +143,8 @@ struct Cheater {
     rng: fastrand::Rng,
     now: Time,
     at_work: bool,
+    /// Whether the peer inside has left the world's history for one of its own.
+    forked: bool,
     /// The last round in which it took its turn.
     acted: Round,
     /// What each link last said.
@@ -202,6 +229,7 @@ impl Cheater {
         self.write(bearings, &victims);
         self.pester(bearings, &victims);
         self.offer_false_snapshot(bearings);
+        self.shop_for_seat(bearings);
     }
 }
 
@@ -221,6 +249,7 @@ impl Node for Cheater {
                 Frame::Heartbeat(pulse) => _ = self.pulses.insert(from, pulse),
                 Frame::Ball(pen::ERRAND, parcel) => self.run_errand(parcel),
                 Frame::Ball(_, parcel) => self.overhear(from, parcel),
+                Frame::Message(message) => self.fork_for(now, from, &message),
                 _ => {}
             }
         }

@@ -17,17 +17,23 @@ const SIZES: [((f64, f64), u32); 4] =
 
 /// Seeds from here on give ambushes.
 pub const FIRST_AMBUSH: u64 = 1_000_000;
+/// Seeds from here on have an adversary.
+pub const FIRST_HOSTILE: u64 = 2_000_000;
 
 /// The scenario of a seed.
 pub fn scenario(seed: u64) -> Scenario {
     let mut dice = Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
     let scenario = medley(seed, &mut dice);
-    if seed < FIRST_AMBUSH { scenario } else { ambush(scenario, &mut dice) }
+    match seed {
+        ..FIRST_AMBUSH => scenario,
+        FIRST_AMBUSH..FIRST_HOSTILE => ambush(scenario, &mut dice),
+        FIRST_HOSTILE.. => super::hostile::redraw(scenario, &mut dice),
+    }
 }
 
 /// A few busy peers, and several faults within a second. A vote or a change of the roster is open to
 /// attack only that long, and faults spread over a whole run seldom meet in it.
-fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {
+pub fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {
     let stop = |how, disk| FaultKind::Stop { how, disk, new_address: false };
     let power_loss = stop(StopHow::PowerLoss, Return::Same);
     let mut faults = Vec::new();
@@ -75,9 +81,7 @@ fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {
 
 /// Any size of world, and any faults at any times.
 fn medley(seed: u64, dice: &mut Dice) -> Scenario {
-    let ((least, beyond), _) =
-        *SIZES.choose_weighted(&mut dice.0, |it| it.1).expect("weights are positive");
-    let peers = dice.scale(least, beyond) as u32;
+    let peers = dice.size(&SIZES);
     let seconds = dice.scale(5.0, 40.0).round();
     let network = dice.network();
     let lan = network.round_trips_ms[0][0] < 10.0;
@@ -100,24 +104,31 @@ fn medley(seed: u64, dice: &mut Dice) -> Scenario {
     }
 }
 
-struct Dice(Xoshiro256PlusPlus);
+pub struct Dice(pub Xoshiro256PlusPlus);
 
 impl Dice {
-    fn odds(&mut self, chance: f64) -> bool {
+    /// A number of peers from one of these ranges, which have weights.
+    pub fn size(&mut self, sizes: &[((f64, f64), u32)]) -> u32 {
+        let ((least, beyond), _) =
+            *sizes.choose_weighted(&mut self.0, |it| it.1).expect("weights are positive");
+        self.scale(least, beyond) as u32
+    }
+
+    pub fn odds(&mut self, chance: f64) -> bool {
         self.0.random_bool(chance)
     }
 
-    fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+    pub fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
         choices[self.0.random_range(0..N)]
     }
 
     /// A number whose logarithm is uniform, to three decimals so that it reads well in a file.
-    fn scale(&mut self, least: f64, beyond: f64) -> f64 {
+    pub fn scale(&mut self, least: f64, beyond: f64) -> f64 {
         ((least * (beyond / least).powf(self.0.random()) * 1e3).floor() / 1e3).max(least)
     }
 
     /// Such a number with the given chance, and otherwise zero.
-    fn maybe(&mut self, chance: f64, least: f64, beyond: f64) -> f64 {
+    pub fn maybe(&mut self, chance: f64, least: f64, beyond: f64) -> f64 {
         if self.odds(chance) { self.scale(least, beyond) } else { 0.0 }
     }
 

@@ -1,6 +1,7 @@
 //! Simulates random scenarios: any mix of faults, then calm, in which the world must work again.
 
 mod draw;
+mod hostile;
 mod terms;
 mod trial;
 
@@ -8,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-pub use draw::{FIRST_AMBUSH, scenario};
+pub use draw::{FIRST_AMBUSH, FIRST_HOSTILE, scenario};
 use rayon::prelude::*;
 pub use trial::{Outcome, trial};
 

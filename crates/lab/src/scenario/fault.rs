@@ -106,6 +106,44 @@ pub enum FaultKind {
     FullDisk,
     /// The peers' games stop reading.
     StopReading,
+    /// The network reads what is sent to the peers, and delays or drops it by what it says.
+    Intercept(Tactic),
+}
+
+/// How a hostile network treats votes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tactic {
+    /// It lets one peer seal one round unseen, and steers the rest toward another set.
+    Split(Split),
+    /// It picks kinds of vote at random in every round, and keeps each from some peers.
+    Scramble(Scramble),
+}
+
+/// The settings of [`Tactic::Split`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Split {
+    /// The share of the peers that get the round's parcels before they vote.
+    pub early: f64,
+    /// The share that hear every vote of an attempt's first step. Without it, the victim's links do.
+    pub favoured: Option<f64>,
+    /// How many attempts it attacks.
+    pub attempts: u32,
+    /// The time between two votes for a peer that is stuck.
+    pub pause_ms: f64,
+}
+
+/// The settings of [`Tactic::Scramble`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scramble {
+    /// The chance that a parcel, or the votes for one set in one step, are kept from a given peer.
+    pub share: f64,
+    /// The longest that they are delayed.
+    pub delay_ms: f64,
+    /// The share of them that are dropped instead.
+    pub dropped: f64,
 }
 
 /// Which packets a partition loses.
@@ -231,6 +269,12 @@ pub enum Cheat {
     LieVotes,
     /// Serve false history and snapshots.
     FalseHistory,
+    /// Be the only contact of peers that restart, and lead them onto a fork.
+    LyingContact,
+    /// Leave and join again until the gang has the seats to evict one honest peer.
+    Rejoin,
+    /// Run twice under one identity, and show each side of the world one twin.
+    Twins,
 }
 
 impl Amount {

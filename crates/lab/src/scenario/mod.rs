@@ -11,7 +11,8 @@ use murmuration_core::{PeerId, World};
 use serde::{Deserialize, Serialize};
 
 pub use fault::{
-    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, StopHow, Target,
+    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, Scramble, Split,
+    StopHow, Tactic, Target,
 };
 pub use pass::{Pass, Scope};
 pub use validate::{Impossible, ScenarioError};

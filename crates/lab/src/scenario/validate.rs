@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use murmuration_core::MAX_PAYLOAD_BYTES;
 use toml::de::{DeTable, DeValue};
 
-use super::{Amount, Fault, FaultKind, Jump, Scenario, Scope, Target};
+use super::{Amount, Fault, FaultKind, Jump, Scenario, Scope, Tactic, Target};
 use crate::link::OtherTraffic;
 use crate::report::Figures;
 use crate::schedule::MIN_PAYLOAD_BYTES;
@@ -175,6 +175,16 @@ impl Scenario {
                 within("do.link.down_mbit_s", link.down_mbit_s.unwrap_or(HUGE), TINY..=HUGE)?;
                 within("do.link.delay_ms", link.delay_ms, 0.0..=HUGE)?;
                 share("do.link.loss", link.loss)
+            }
+            FaultKind::Intercept(Tactic::Split(split)) => {
+                share("do.intercept.split.early", split.early)?;
+                share("do.intercept.split.favoured", split.favoured.unwrap_or(0.0))?;
+                within("do.intercept.split.pause_ms", split.pause_ms, 1.0..=HUGE)
+            }
+            FaultKind::Intercept(Tactic::Scramble(scramble)) => {
+                share("do.intercept.scramble.share", scramble.share)?;
+                share("do.intercept.scramble.dropped", scramble.dropped)?;
+                within("do.intercept.scramble.delay_ms", scramble.delay_ms, 0.0..=HUGE)
             }
             _ => Ok(()),
         }

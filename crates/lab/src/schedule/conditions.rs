@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Action, PeerIx, mix};
 use crate::link::OtherTraffic;
-use crate::scenario::{Direction, LinkFault};
+use crate::scenario::{Direction, LinkFault, Tactic};
 
 /// An effect on some peers.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,6 +49,8 @@ pub enum Effect {
     FullDisk,
     /// The game stops reading.
     StopReading,
+    /// What is sent to the peer arrives when the network sees fit.
+    Intercept(Tactic),
 }
 
 /// The conditions in force at some moment.

@@ -13,7 +13,7 @@ use super::{
     Action, Condition, Disk, Effect, Exit, InForce, Mark, Micros, PeerIx, PeerPlan, SECOND,
     Schedule, Step, Surge, micros,
 };
-use crate::scenario::{Amount, Fault, FaultKind, Return, Scenario, StopHow, Target};
+use crate::scenario::{Amount, Cheat, Fault, FaultKind, Return, Scenario, StopHow, Target};
 
 /// How many running peers a starting one is told of.
 const CONTACTS: usize = 3;
@@ -222,6 +222,12 @@ impl<'a> Expansion<'a> {
                 _ => None,
             }));
         }
+        if disk != Disk::Empty && self.scenario.cheaters.behaviours.contains(&Cheat::LyingContact) {
+            let liars =
+                (0..).zip(&self.schedule.peers).filter(|(it, plan)| plan.cheater && *it != peer);
+            let liars: Vec<_> = liars.map(|(liar, _)| liar).collect();
+            pool = if liars.is_empty() { pool } else { liars };
+        }
         let contacts = pool.choose_multiple(&mut self.rng, CONTACTS).copied().collect();
         self.running_since[peer as usize] = Some(self.now);
         self.act(Action::Start { peer, disk, new_address, contacts });
@@ -296,6 +302,7 @@ impl<'a> Expansion<'a> {
             FaultKind::SlowDiskMs(sync_ms) => Effect::SlowDisk { sync_ms },
             FaultKind::FullDisk => Effect::FullDisk,
             FaultKind::StopReading => Effect::StopReading,
+            FaultKind::Intercept(tactic) => Effect::Intercept(tactic),
             FaultKind::RateTimes(times) => {
                 self.schedule.surges.push(Surge::Rate { span: span.clone(), times });
                 return true;

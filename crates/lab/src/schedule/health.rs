@@ -157,6 +157,7 @@ impl Sweep<'_> {
             match condition.effect {
                 Effect::Cut { .. } => cuts.push(condition.id),
                 Effect::Pause | Effect::Isolate | Effect::FullDisk => return None,
+                Effect::Intercept(_) => return None,
                 Effect::SlowDisk { sync_ms } if sync_ms > round_ms => return None,
                 Effect::DeadLinks { share } if share > 1.0 - QUORUM => return None,
                 Effect::Link(link) if link.loss > RUINOUS_LOSS => return None,

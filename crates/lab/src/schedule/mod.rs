@@ -256,7 +256,7 @@ pub fn micros(seconds: f64) -> Micros {
 }
 
 /// SplitMix64's finaliser: a cheap, well-mixed function of one word.
-fn mix(word: u64) -> u64 {
+pub(crate) fn mix(word: u64) -> u64 {
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ (word >> 31)

@@ -1,19 +1,21 @@
 //! Takes all machines through time, one window after another.
 
 use std::iter::Peekable;
+use std::sync::Arc;
 
-use murmuration_core::{Peer, Shared, Status};
+use murmuration_core::{Bearings, Peer, PeerId, Shared, Status};
 use rayon::prelude::*;
 
 use super::Options;
 use super::host::{Host, Order};
+use super::intercept::Strike;
 use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
 use super::totals::Totals;
 use crate::history::Observation;
 use crate::schedule::Micros;
-use crate::schedule::{Action, Call, Disk, PeerIx, Schedule, Step};
+use crate::schedule::{Action, Call, Disk, Effect, PeerIx, Schedule, Step};
 
 /// A thread that finishes early takes another's shard, which matters on a busy machine.
 const SHARDS_PER_THREAD: usize = 4;
@@ -124,6 +126,16 @@ impl<'a> Simulation<'a> {
         self.host(peer)?.node()?.peer()
     }
 
+    /// Where a running peer stands, once it is on the roster.
+    pub fn bearings(&self, peer: PeerIx) -> Option<Bearings> {
+        self.host(peer)?.bearings(self.now)
+    }
+
+    /// A peer's public key.
+    pub fn id(&self, peer: PeerIx) -> PeerId {
+        self.stage.ids[peer as usize]
+    }
+
     fn host(&self, peer: PeerIx) -> Option<&Host> {
         let (peer, shards) = (peer as usize, self.shards.len());
         self.shards[peer % shards].hosts.get(peer / shards)
@@ -177,6 +189,14 @@ impl<'a> Simulation<'a> {
             }
             // The core has no input for the wall clock, so there is nothing to jump.
             Action::JumpWallClock { .. } => {}
+            Action::Begin(condition) if let Effect::Intercept(tactic) = condition.effect => {
+                let strike = Arc::new(Strike::aim(condition, tactic, self));
+                // The network is in league with the cheaters, and spares them.
+                let plans = &self.stage.schedule.peers;
+                for &peer in condition.peers.iter().filter(|&&it| !plans[it as usize].cheater) {
+                    self.order(peer, at, Order::Intercept(strike.clone()));
+                }
+            }
             Action::Begin(condition) | Action::End(condition) => {
                 for &peer in &condition.peers {
                     self.order(peer, at, Order::Condition(action.clone()));

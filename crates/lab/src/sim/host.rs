@@ -2,16 +2,19 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Status, Ticket, Time,
+    Bearings, ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Status,
+    Ticket, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::disk::Disk;
 use super::game::Game;
+use super::intercept::{Interceptor, Strike};
 use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
 use super::snapshots::Shelf;
@@ -43,6 +46,7 @@ pub enum Order {
     JumpClock(ClockJump),
     /// A condition on this machine begins or ends.
     Condition(Action),
+    Intercept(Arc<Strike>),
     Call(Call),
 }
 
@@ -53,6 +57,7 @@ pub struct Host {
     pub agenda: VecDeque<(Micros, Order)>,
     process: Option<Process>,
     pub transport: Transport,
+    interceptor: Interceptor,
     timer: Timer,
     disk: Disk,
     game: Game,
@@ -94,6 +99,7 @@ impl Host {
             agenda: VecDeque::new(),
             process: None,
             transport: Transport::new(peer, link),
+            interceptor: Interceptor::default(),
             timer: Timer::new(),
             disk: Disk::new(log, retained_blocks, rng.random()),
             game: Game::default(),
@@ -115,6 +121,10 @@ impl Host {
         Some(self.process.as_ref()?.node.status(self.timer.read(now)))
     }
 
+    pub fn bearings(&self, now: Micros) -> Option<Bearings> {
+        self.node()?.peer()?.bearings(self.timer.read(now))
+    }
+
     pub fn node(&self) -> Option<&dyn Node> {
         Some(&*self.process.as_ref()?.node)
     }
@@ -122,6 +132,7 @@ impl Host {
     /// Adds what all its runs have counted.
     pub fn count(&self, now: Micros, totals: &mut Totals) {
         totals.add(&self.transport.wire.traffic);
+        totals.add(&self.interceptor.counts);
         totals.add(&self.totals.0);
         totals.add(&self.node().map(Node::deeds));
         totals.add(&self.status(now).map(|status| status.counters));
@@ -152,7 +163,9 @@ impl Host {
         loop {
             let order = self.agenda.front().map_or(Micros::MAX, |(at, _)| *at);
             let active = self.process.as_ref().filter(|_| !self.paused);
-            let process = active.map_or(Micros::MAX, |process| process.due().min(self.disk.due()));
+            let process = active.map_or(Micros::MAX, |process| {
+                process.due().min(self.disk.due()).min(self.interceptor.due())
+            });
             let now = self.next_second.min(order).min(process);
             if now >= until {
                 return;
@@ -172,13 +185,15 @@ impl Host {
             if process.held_packets.len() < SOCKET_PACKETS {
                 process.held_packets.push((*packet, Bytes::copy_from_slice(datagram)));
             }
-        } else if let Some(from) = self.transport.receive(now, packet, outside) {
+        } else if let Some(from) = self.transport.receive(now, packet, outside)
+            && !self.interceptor.takes(now, (packet.from.peer, self.peer), datagram)
+        {
             process.node.handle_datagram(self.timer.read(now), from, datagram);
             self.drain(now, outside);
         }
     }
 
-    /// Serves one thing that is due: the disk, a read or the timer.
+    /// Serves one thing that is due: the disk, a read, an intercepted frame or the timer.
     fn wake(&mut self, now: Micros, outside: &mut Outside) {
         let Some(process) = &mut self.process else { return };
         let local = self.timer.read(now);
@@ -187,6 +202,9 @@ impl Host {
             process.node.handle_synced(local, through);
         } else if let Some((_, ticket, read)) = process.reads.pop_front_if(|read| read.0 <= now) {
             process.node.handle_read(local, ticket, self.disk.read(read));
+        } else if self.interceptor.due() <= now {
+            let Some((from, frame)) = self.interceptor.work(now) else { return };
+            process.node.handle_datagram(local, outside.stage.ids[from as usize], &frame);
         } else {
             process.woke = now;
             process.node.handle_timeout(local);
@@ -203,6 +221,7 @@ impl Host {
                 return;
             };
             match output {
+                Output::Send { datagram, .. } if !self.interceptor.lets_out(now, &datagram) => {}
                 Output::Send { to, route, datagram } => {
                     self.transport.send(now, to, route, datagram, outside)
                 }
@@ -304,7 +323,11 @@ impl Host {
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
             }
+            Order::Intercept(strike) => self.interceptor.begin(now, self.peer, strike),
             Order::Condition(change) => {
+                if let Action::End(condition) = &change {
+                    self.interceptor.end(now, condition.id);
+                }
                 self.conditions.apply(&change);
                 self.adjust(now, outside);
             }
@@ -366,6 +389,7 @@ impl Host {
             contacts,
             shared: outside.shared.clone(),
         };
+        self.interceptor.defer(now);
         self.timer.restart(now, Time(self.rng.random_range(0..1 << 40)));
         let (recovered, seed) = (self.disk.recover(), self.rng.random());
         match stage.protocol.start(Boot {
@@ -374,6 +398,7 @@ impl Host {
             recovered,
             seed,
             now: self.timer.read(now),
+            at: now,
         }) {
             Ok(mut node) => {
                 if let Some(core) = node.peer_mut() {
@@ -456,6 +481,7 @@ impl Host {
         self.apply_conditions(now, outside.stage);
         let Some(process) = self.process.as_mut().filter(|_| !self.paused) else { return };
         self.disk.defer(now);
+        self.interceptor.defer(now);
         process.reads.iter_mut().for_each(|(at, ..)| *at = now.max(*at));
         let unread = std::mem::take(&mut process.unread);
         let packets = std::mem::take(&mut process.held_packets);

@@ -10,6 +10,7 @@ mod disk;
 mod engine;
 mod game;
 mod host;
+mod intercept;
 mod mail;
 mod node;
 mod shard;

@@ -8,7 +8,7 @@ use murmuration_core::{
     Status, Ticket, Time, World,
 };
 
-use crate::schedule::PeerIx;
+use crate::schedule::{Micros, PeerIx};
 
 /// Makes the nodes of one simulation.
 pub trait Protocol: Sync {
@@ -31,6 +31,8 @@ pub struct Boot {
     pub seed: [u8; 32],
     /// Its timer's reading.
     pub now: Time,
+    /// The simulation's time, which only a cheater may use.
+    pub at: Micros,
 }
 
 /// One running peer. Each method means what it means on [`Peer`].

@@ -48,6 +48,32 @@ fn a_seed_gives_one_run_on_any_number_of_threads() {
 }
 
 #[test]
+fn a_hostile_network_hides_a_seal_and_is_the_same_on_any_number_of_threads() {
+    let text = r#"
+        peers = 32
+        seconds = 6
+        calm_s = 4
+        load.rate = 50
+        churn.per_minute = 0
+        [[fault]]
+        name = "split"
+        at_s = 0.5
+        for_s = 3
+        do.intercept.split = { early = 0.1, favoured = 0.9, attempts = 1, pause_ms = 50 }
+        [[fault]]
+        name = "scramble"
+        at_s = 4
+        do.intercept.scramble = { share = 0.2, delay_ms = 500, dropped = 0.1 }
+    "#;
+    let scenario = Scenario::parse(text).unwrap();
+    let alone = simulate(&scenario, 1);
+    assert!(alone == simulate(&scenario, 2));
+    let (history, Totals(totals)) = alone;
+    assert!(totals["frames_intercepted"] > 1000 && totals["seals_hidden"] == 1, "{totals:?}");
+    assert_eq!(judge(&history, &Scope::default()).figures.violations, 0);
+}
+
+#[test]
 fn each_newcomer_to_a_long_history_fetches_a_true_snapshot() {
     let text = r#"
         peers = 8

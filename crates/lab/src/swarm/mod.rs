@@ -41,6 +41,7 @@ use self::stage::Stage;
 use crate::args::RunArgs;
 use crate::history::{History, Offset, Recorder, Runner};
 use crate::progress::Progress;
+use crate::scenario::FaultKind;
 use crate::schedule::{Action, SECOND, Schedule, micros};
 
 /// The harness has a thread for this many cores, and two at least. That reads all that the peers
@@ -95,6 +96,10 @@ impl SwarmArgs {
         anyhow::ensure!(
             schedule.scenario.cheaters.share == 0.0,
             "real peers cannot be made to cheat: use `sim`, or add `--cheaters 0`"
+        );
+        anyhow::ensure!(
+            schedule.scenario.faults.iter().all(|it| !matches!(it.kind, FaultKind::Intercept(_))),
+            "real peers' votes are encrypted, so nothing can intercept them: use `sim`"
         );
         // Every call in flight holds a socket.
         let files = getrlimit(Resource::Nofile);

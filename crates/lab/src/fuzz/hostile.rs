@@ -1,0 +1,88 @@
+//! Random scenarios with an adversary: a network that reads votes, cheaters, or both.
+
+use clap::ValueEnum;
+use murmuration_core::vote::liars_borne;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::draw::{Dice, ambush};
+use crate::scenario::{
+    Amount, Cheat, Cheaters, Fault, FaultKind, Scenario, Scramble, Split, Tactic, Target,
+};
+
+/// Ranges of sizes, and how often each is drawn. A seed's cost grows faster than its size.
+const SIZES: [((f64, f64), u32); 4] =
+    [((3.0, 10.0), 90), ((10.0, 25.0), 100), ((25.0, 80.0), 9), ((150.0, 251.0), 1)];
+
+/// Sets an adversary on a medley of faults, or on an ambush, in a world of any size.
+pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
+    let is_ambush = dice.odds(0.6);
+    let mut scenario = if is_ambush { ambush(medley, dice) } else { medley };
+    scenario.peers = dice.size(&SIZES);
+    // An adversary often does best in a world with nothing else wrong.
+    let kept = dice.one_of([0.0, 0.5, 1.0, 1.0]);
+    scenario.faults.retain(|_| dice.odds(kept));
+    let liars = liars_borne(scenario.peers as usize);
+    if liars > 0 && dice.odds(0.7) {
+        let share = liars as f64 / f64::from(scenario.peers);
+        scenario.cheaters = Cheaters { share, behaviours: ways(dice) };
+        // Whoever founds a world decides all of it.
+        scenario.grow_s = None;
+    }
+    for nth in 0..dice.0.random_range(u32::from(scenario.cheaters.share == 0.0)..=2) {
+        let latest_s = if is_ambush { 1.5 } else { scenario.seconds - 1.0 };
+        let fault = interception(nth, latest_s, scenario.peers, dice);
+        scenario.seconds = scenario.seconds.max((fault.at_s + fault.for_s.unwrap_or(0.0)).ceil());
+        scenario.faults.push(fault);
+    }
+    scenario
+}
+
+/// One way or a few, since many of them spoil each other.
+fn ways(dice: &mut Dice) -> Vec<Cheat> {
+    if dice.odds(0.6) {
+        return vec![dice.one_of([
+            Cheat::Twins,
+            Cheat::Twins,
+            Cheat::LyingContact,
+            Cheat::LieVotes,
+        ])];
+    }
+    // A flood costs a hundred times what a seed otherwise does.
+    let mut ways = Cheat::value_variants().to_vec();
+    ways.retain(|way| ![Cheat::FloodEvents, Cheat::FloodQuietly].contains(way));
+    let count = dice.0.random_range(1..=4);
+    ways.choose_multiple(&mut dice.0, count).copied().collect()
+}
+
+fn interception(nth: u32, latest_s: f64, peers: u32, dice: &mut Dice) -> Fault {
+    let (on, for_s, tactic) = if dice.odds(0.6) {
+        let few = peers < 25;
+        let split = Split {
+            early: if few { dice.scale(0.1, 0.7) } else { dice.scale(0.1, 0.25) },
+            favoured: few.then(|| dice.one_of([0.3, 0.5, 0.7, 0.9])),
+            attempts: if few { dice.one_of([1, 1, 2, 3]) } else { 1 },
+            pause_ms: if few { dice.scale(20.0, 200.0) } else { 100.0 },
+        };
+        let for_s = (f64::from(split.attempts) * split.pause_ms * 0.15 + 1.0).round().min(20.0);
+        (Target::All, for_s, Tactic::Split(split))
+    } else {
+        let scramble = Scramble {
+            share: dice.scale(0.02, 0.6),
+            delay_ms: dice.scale(100.0, 8000.0),
+            dropped: dice.maybe(0.5, 0.05, 1.0),
+        };
+        let on = if dice.odds(0.7) { Target::All } else { Target::Random(Amount::Share(0.5)) };
+        (on, dice.scale(0.5, 8.0), Tactic::Scramble(scramble))
+    };
+    Fault {
+        name: format!("interception-{nth}"),
+        at_s: dice.scale(0.1, latest_s),
+        for_s: Some(for_s),
+        every_s: None,
+        times: None,
+        redraw: false,
+        on,
+        kind: FaultKind::Intercept(tactic),
+    }
+}
