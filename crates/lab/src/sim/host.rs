@@ -17,6 +17,7 @@ use super::game::Game;
 use super::intercept::{Interceptor, Strike};
 use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
+use super::processor::Processor;
 use super::snapshots::Shelf;
 use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
@@ -81,9 +82,10 @@ struct Process {
     leave_by: Option<Micros>,
     diverged: bool,
     evicted: bool,
-    /// What came while it was paused.
-    held_orders: Vec<Order>,
-    held_packets: Vec<(Packet, Bytes)>,
+    processor: Processor,
+    /// What came while it was paused or busy.
+    held_orders: VecDeque<Order>,
+    held_packets: VecDeque<(Packet, Bytes)>,
     /// What the game has yet to read, because it has stopped reading.
     unread: Vec<Record>,
 }
@@ -163,9 +165,8 @@ impl Host {
         loop {
             let order = self.agenda.front().map_or(Micros::MAX, |(at, _)| *at);
             let active = self.process.as_ref().filter(|_| !self.paused);
-            let process = active.map_or(Micros::MAX, |process| {
-                process.due().min(self.disk.due()).min(self.interceptor.due())
-            });
+            let others = self.disk.due().min(self.interceptor.due());
+            let process = active.map_or(Micros::MAX, |process| process.due(others));
             let now = self.next_second.min(order).min(process);
             if now >= until {
                 return;
@@ -181,9 +182,9 @@ impl Host {
 
     fn receive(&mut self, now: Micros, packet: &Packet, datagram: &[u8], outside: &mut Outside) {
         let Some(process) = &mut self.process else { return };
-        if self.paused {
+        if self.paused || process.processor.busy {
             if process.held_packets.len() < SOCKET_PACKETS {
-                process.held_packets.push((*packet, Bytes::copy_from_slice(datagram)));
+                process.held_packets.push_back((*packet, Bytes::copy_from_slice(datagram)));
             }
         } else if let Some(from) = self.transport.receive(now, packet, outside)
             && !self.interceptor.takes(now, (packet.from.peer, self.peer), datagram)
@@ -193,11 +194,14 @@ impl Host {
         }
     }
 
-    /// Serves one thing that is due: the disk, a read, an intercepted frame or the timer.
+    /// Serves one thing that is due: the end of some work, the disk, a read, an intercepted frame,
+    /// the timer, or else what came while the machine was busy.
     fn wake(&mut self, now: Micros, outside: &mut Outside) {
         let Some(process) = &mut self.process else { return };
         let local = self.timer.read(now);
-        if self.disk.due() <= now {
+        if process.processor.busy {
+            // Its outputs come before any new input.
+        } else if self.disk.due() <= now {
             let Some(through) = self.disk.work(now) else { return };
             process.node.handle_synced(local, through);
         } else if let Some((_, ticket, read)) = process.reads.pop_front_if(|read| read.0 <= now) {
@@ -205,19 +209,29 @@ impl Host {
         } else if self.interceptor.due() <= now {
             let Some((from, frame)) = self.interceptor.work(now) else { return };
             process.node.handle_datagram(local, outside.stage.ids[from as usize], &frame);
-        } else {
-            process.woke = now;
+        } else if process.wakes <= now {
             process.node.handle_timeout(local);
+            process.is_busy(now);
+            // Counted from the end of the work, so that slow ticks cannot keep all input out.
+            process.woke = now.max(process.processor.free_at);
+        } else if let Some(order) = process.held_orders.pop_front() {
+            return self.tell(now, order, outside);
+        } else if let Some((packet, datagram)) = process.held_packets.pop_front() {
+            return self.receive(now, &packet, &datagram, outside);
         }
         self.drain(now, outside);
     }
 
-    /// Carries out all that the peer asks for, and sets its alarm.
+    /// Carries out all that the peer asks for, and sets its alarm, unless it has work to finish.
     fn drain(&mut self, now: Micros, outside: &mut Outside) {
+        if self.process.as_mut().is_some_and(|process| process.is_busy(now)) {
+            return;
+        }
         while let Some(process) = &mut self.process {
             let Some(output) = process.node.poll_output() else {
                 let asked = self.timer.reaches(process.node.poll_timeout());
                 process.wakes = asked.max(process.woke + TIMER_GRAIN_US).max(now);
+                process.is_busy(now);
                 return;
             };
             match output {
@@ -344,7 +358,9 @@ impl Host {
         let Some(process) = &mut self.process else { return };
         let local = self.timer.read(now);
         match order {
-            _ if self.paused => return process.held_orders.push(order),
+            _ if self.paused || process.processor.busy => {
+                return process.held_orders.push_back(order);
+            }
             Order::Call(call) => {
                 let (payload, key) = (outside.stage.schedule.payload(&call), call.key());
                 if let Ok(ticket) =
@@ -509,8 +525,9 @@ impl Process {
             leave_by: None,
             diverged: false,
             evicted: false,
-            held_orders: Vec::new(),
-            held_packets: Vec::new(),
+            processor: Processor::default(),
+            held_orders: VecDeque::new(),
+            held_packets: VecDeque::new(),
             unread: Vec::new(),
         }
     }
@@ -519,7 +536,17 @@ impl Process {
         process.as_mut()?.node.peer_mut()
     }
 
-    fn due(&self) -> Micros {
-        self.reads.front().map_or(self.wakes, |(at, ..)| self.wakes.min(*at))
+    /// Charges the work that the peer has just done. Returns whether some is still under way.
+    fn is_busy(&mut self, now: Micros) -> bool {
+        self.processor.charge(now, self.node.work_us())
+    }
+
+    fn due(&self, others_due: Micros) -> Micros {
+        let Processor { busy, free_at, .. } = self.processor;
+        if busy || !self.held_orders.is_empty() || !self.held_packets.is_empty() {
+            return free_at;
+        }
+        let read_due = self.reads.front().map_or(Micros::MAX, |(at, ..)| *at);
+        self.wakes.min(read_due).min(others_due).max(free_at)
     }
 }

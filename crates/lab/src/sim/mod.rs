@@ -13,6 +13,7 @@ mod host;
 mod intercept;
 mod mail;
 mod node;
+mod processor;
 mod shard;
 mod snapshots;
 mod stage;

@@ -8,6 +8,7 @@ use murmuration_core::{
     Status, Ticket, Time, World,
 };
 
+use super::processor::reported_work_us;
 use crate::schedule::{Micros, PeerIx};
 
 /// Makes the nodes of one simulation.
@@ -62,6 +63,11 @@ pub trait Node: Send {
     /// The same, for the calls that only the shipped peer has: those for snapshots.
     fn peer_mut(&mut self) -> Option<&mut Peer> {
         None
+    }
+
+    /// The processor time that it has used since it started, as far as that is to be charged.
+    fn work_us(&self) -> Micros {
+        self.peer().map_or(0, reported_work_us)
     }
 
     /// How often it has cheated, in each way.
