@@ -133,7 +133,7 @@ impl Node {
         Self::spawn_with(options, Seams::default()).await
     }
 
-    /// Like [`Node::spawn`], with something between the peer and its network, disk or timer.
+    /// Like [`Node::spawn`], with something between the peer and its disk or timer.
     pub async fn spawn_with(mut options: Options, seams: Seams) -> Result<Self, StartError> {
         let (dir, log, recovered) = recover(options.clone(), seams.disk).await?;
         let is_new = log.head() == Position(0) && !options.join.is_empty();
@@ -170,7 +170,7 @@ impl Node {
         let feed = watch::Sender::new(Feed::new(log.head()));
         let (disk, disk_results) =
             DiskHandle::spawn(log, snapshot_store.clone(), dir).map_err(StartError::Thread)?;
-        let transport = Mutex::new(wrapped::<dyn Transport>(Box::new(socket), seams.transport));
+        let transport = Mutex::new(Box::new(socket) as Box<dyn Transport>);
         let (peer, farewells) = (Mutex::new(peer), Mutex::default());
         let (snapshot_turn, runtime) = (Default::default(), tokio::runtime::Handle::current());
         let state = Arc::new(State {
@@ -321,13 +321,6 @@ impl std::fmt::Debug for Node {
     }
 }
 
-fn wrapped<T: ?Sized>(real: Box<T>, wrapper: Option<Wrapper<T>>) -> Box<T> {
-    match wrapper {
-        Some(wrap) => wrap(real),
-        None => real,
-    }
-}
-
 /// Locks the directory and reads the log, which can take seconds, off the runtime.
 async fn recover(
     options: Options,
@@ -335,7 +328,8 @@ async fn recover(
 ) -> Result<(DataDir, Log, Vec<Record>), StartError> {
     let read = move || {
         let dir = DataDir::open(&options.data_dir)?;
-        let disk = wrapped::<dyn Disk>(Box::new(dir.files()), wrapper);
+        let files: Box<dyn Disk> = Box::new(dir.files());
+        let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
         let (log, recovered) = Log::open(disk, options.retention_bytes)?;
         dir.claim(&options.world.world, recovered.is_empty())?;
         Ok((dir, log, recovered))

@@ -1,7 +1,7 @@
 //! Where a node meets the network, the disk and the timer.
 //!
-//! A game has no need of this module. A test bench can wrap each of the three to see what a real
-//! peer does on a bad network, a bad disk or a bad clock.
+//! A game has no need of this module. A test bench can wrap the disk and the timer, to see what a
+//! real peer does when they are bad.
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,8 +23,6 @@ pub type Wrapper<T> = Box<dyn FnOnce(Box<T>) -> Box<T> + Send>;
 /// What to put between a node and the world. The default is nothing.
 #[derive(Default)]
 pub struct Seams {
-    /// Wraps the network. It is called, and its result is used, on the node's runtime.
-    pub transport: Option<Wrapper<dyn Transport>>,
     /// Wraps the log's files.
     pub disk: Option<Wrapper<dyn Disk>>,
     /// Replaces the timer.

@@ -84,6 +84,7 @@ impl History {
             }
         }
         ensure!(part.runner.start_unix_us == self.runner.start_unix_us, "these runs began apart");
+        ensure!(part.runner.regions == self.runner.regions, "these runs had different --hosts");
         self.runner.usage.extend(part.runner.usage);
         self.calls.extend(part.calls);
         self.complete &= part.complete;

@@ -8,6 +8,7 @@
 mod file;
 mod merge;
 mod outage;
+mod placement;
 mod recorder;
 mod usage;
 
@@ -71,6 +72,8 @@ pub struct Runner {
     pub machine: u32,
     /// How many machines share the run.
     pub machines: u32,
+    /// Each machine's region, as an index into the scenario's. Empty if they have none.
+    pub regions: Vec<usize>,
     /// The most by which two machines' clocks differ.
     pub clock_error: Micros,
     /// Whether one peer's calls reach it in the order in which they were recorded.

@@ -58,13 +58,14 @@ impl Outage {
         }
         let zero = history.runner.start_unix_us.context("outages apply to runs with --start-at")?;
         let (mut schedule, machines) = (Schedule::new(&history.scenario), history.runner.machines);
+        let placement = history.runner.placement(&schedule)?;
         for (id, outage) in (0..=u32::MAX).rev().zip(outages) {
             let Self { name, effect, .. } = outage.clone();
             let from = outage.from_unix_us.checked_sub(zero).filter(|from| *from < schedule.end);
             let from = from.with_context(|| format!("{name} does not begin within the run"))?;
             let to = (outage.to_unix_us - zero).min(schedule.end);
             ensure!(outage.machines.iter().all(|m| *m < machines), "{name} names no such machine");
-            let struck = |peer: &PeerIx| outage.machines.contains(&(peer % machines));
+            let struck = |peer: &PeerIx| outage.machines.contains(&placement[*peer as usize]);
             let peers = (0..schedule.peers.len() as PeerIx).filter(struck).collect();
             let condition = Arc::new(Condition { id, peers, effect });
             schedule.steps.push(Step { at: from, action: Action::Begin(condition.clone()) });

@@ -20,7 +20,7 @@ pub struct Usage {
     pub peak_busy_cores: f64,
     /// How many more had work, and were kept waiting by the host of this virtual machine.
     pub stolen_cores: f64,
-    /// How many of the busy ones the harness used.
+    /// How many of the busy ones the harness used, its router included.
     pub harness_cores: f64,
     /// The most memory that was in use, by anything at all.
     pub peak_memory_mib: f64,
@@ -30,9 +30,9 @@ pub struct Usage {
     pub busiest_peer_cores: f64,
     /// The share of the time in which a peer was ready to run and had no core, on average.
     pub peer_waiting_share: f64,
-    /// The disk's slowest sync for any peer, without what the scenario added.
+    /// The mean sync of any peer's slowest second, with whatever the scenario added.
     pub slowest_sync_ms: u64,
-    /// Its mean sync.
+    /// The mean of all syncs.
     pub mean_sync_ms: f64,
     /// The real round trip to the first machine's harness, on average.
     pub round_trip_ms: f64,
@@ -42,13 +42,15 @@ pub struct Usage {
     pub largest_peer_memory_mib: f64,
     /// What the peers' sockets sent, by their own count, with IP and UDP headers.
     pub socket_bytes: u64,
-    /// What the scenario's network lost before it reached a socket. It counts as upload too.
-    pub lost_bytes: u64,
+    /// How much longer the router held a packet than the scenario says, on average.
+    pub mean_router_lag_ms: f64,
+    /// The same, at worst.
+    pub worst_router_lag_ms: f64,
     /// What the kernel sent on each interface. Loopback also carries the peers' APIs.
     pub interface_bytes: BTreeMap<String, u64>,
     /// The packets in that. On Ethernet the kernel counts 14 bytes more for each than sockets do.
     pub interface_packets: BTreeMap<String, u64>,
-    /// Datagrams that the kernel dropped because a socket's buffer was full.
+    /// Datagrams that the kernel dropped because a socket's buffer or the router's queue was full.
     pub overflowed_datagrams: u64,
     /// The most by which the harness was late for a call.
     pub latest_call_ms: f64,
@@ -87,6 +89,10 @@ impl fmt::Display for Usage {
         let (waiting, sync_ms) = (self.peer_waiting_share * 100.0, self.slowest_sync_ms);
         write!(f, "{waiting:.0}% of the time; slowest sync {sync_ms} ms ")?;
         write!(f, "(mean {:.1}); round trip {:.1} ms; ", self.mean_sync_ms, self.round_trip_ms)?;
+        if self.worst_router_lag_ms > 0.0 {
+            let (mean, most) = (self.mean_router_lag_ms, self.worst_router_lag_ms);
+            write!(f, "router lag {mean:.2} ms (most {most:.0}); ")?;
+        }
         write!(f, "sockets sent {:.1} MB", megabytes(self.socket_bytes))?;
         for (name, bytes) in &self.interface_bytes {
             write!(f, ", {name} {:.1}", megabytes(*bytes))?;

@@ -16,11 +16,11 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Event, Gap, Position, Receipt};
+use murmuration_core::{Event, Gap, Phase, Position, Receipt};
 use serde::Deserialize;
 use tokio::sync::watch;
 
-use super::orders::Surroundings;
+use super::peer::orders::Surroundings;
 use crate::history::{Answer, What};
 
 /// Longer than the daemon takes to answer 504, so only a paused peer makes a call time out.
@@ -50,6 +50,28 @@ struct Item<'a> {
     count: u64,
 }
 
+/// What the harness reads of `/v1/status`.
+#[derive(Deserialize)]
+pub struct Status {
+    /// What the peer is doing.
+    pub state: Phase,
+    /// The last position that it delivered.
+    pub position: Position,
+    /// Its counts since it started.
+    pub totals: Totals,
+}
+
+/// What the harness reads of a peer's counts.
+#[derive(Deserialize)]
+pub struct Totals {
+    /// What its socket sent, with all headers.
+    pub sent_bytes: u64,
+    /// How often it synced its log.
+    pub log_syncs: u64,
+    /// How long that took.
+    pub log_sync_us: u64,
+}
+
 impl Api {
     /// The API at `addr`, of the peer whose data is in `folder`.
     pub fn new(addr: SocketAddr, folder: &Path) -> anyhow::Result<Self> {
@@ -61,20 +83,27 @@ impl Api {
         Ok(Self {
             // A repeated call would be a second event.
             client: builder.retry_canceled_requests(false).build(connector),
-            url: format!("http://{addr}/v1/events").into(),
+            url: format!("http://{addr}/v1/").into(),
             authorization: format!("Bearer {}", token.trim()).into(),
         })
     }
 
-    fn request(&self, method: Method, query: &str) -> Builder {
-        let request = Request::builder().method(method).uri(format!("{}{query}", self.url));
+    fn request(&self, method: Method, path: &str) -> Builder {
+        let request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         request.header("Authorization", &*self.authorization)
+    }
+
+    /// Asks how the peer is. A paused one answers when it wakes.
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        let request = self.request(Method::GET, "status").body(Full::default())?;
+        let body = self.client.request(request).await?.into_body().collect().await?;
+        Ok(serde_json::from_slice(&body.to_bytes())?)
     }
 
     /// Makes one call.
     pub async fn publish(&self, payload: Bytes, key: Option<String>) -> Answer {
         let call = async {
-            let mut request = self.request(Method::POST, "");
+            let mut request = self.request(Method::POST, "events");
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }
@@ -122,9 +151,9 @@ impl Api {
     }
 
     async fn subscribe(&self, position: &AtomicU64) -> anyhow::Result<Incoming> {
-        let query = format!("?after={}", position.load(Ordering::Relaxed));
+        let path = format!("events?after={}", position.load(Ordering::Relaxed));
         loop {
-            let request = self.request(Method::GET, &query).body(Full::default())?;
+            let request = self.request(Method::GET, &path).body(Full::default())?;
             if let Ok(response) = self.client.request(request).await {
                 ensure!(response.status() == StatusCode::OK, "status {}", response.status());
                 return Ok(response.into_body());

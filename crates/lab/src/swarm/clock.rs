@@ -1,7 +1,7 @@
 //! The harness's clock, and how machines agree on it.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,6 +13,8 @@ use crate::schedule::Micros;
 
 /// The best of this many round trips gives the offset.
 const PROBES: usize = 50;
+/// Over a long path there is time for fewer.
+const PROBING_TIME: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Microseconds since 1970 on this machine's wall clock.
@@ -57,6 +59,14 @@ impl Clock {
     }
 }
 
+/// Opens the socket on which the first machine tells the time at `teller`, or another asks for it.
+pub fn time_socket(teller: SocketAddr, tells: bool) -> io::Result<std::net::UdpSocket> {
+    let any: IpAddr = if teller.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
+    let socket = std::net::UdpSocket::bind(if tells { teller } else { (any, 0).into() })?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
 /// Answers each 8-byte probe with the probe and the time, for ever.
 pub async fn tell_time(socket: UdpSocket) {
     let mut probe = [0; 8];
@@ -68,31 +78,45 @@ pub async fn tell_time(socket: UdpSocket) {
     }
 }
 
-/// Measures the offset from the machine that runs [`tell_time`] at `teller`, by Cristian's method.
-/// Gives `None` if there is no answer within `patience`.
-pub async fn measure_offset(teller: SocketAddr, patience: Duration) -> io::Result<Option<Offset>> {
-    let (began, mut offsets) = (Instant::now(), Vec::new());
-    while offsets.len() < PROBES && began.elapsed() < patience {
-        offsets.extend(probe(teller).await?);
-    }
-    Ok(offsets.into_iter().min_by_key(|offset| offset.error_us))
+/// The machine that runs [`tell_time`], and the socket to ask it from.
+pub struct Teller {
+    /// This machine's socket.
+    pub socket: UdpSocket,
+    /// That machine's address.
+    pub addr: SocketAddr,
 }
 
-/// Asks `teller` for the time once. Gives `None` if the question or the answer is lost.
-pub async fn probe(teller: SocketAddr) -> io::Result<Option<Offset>> {
-    let mut any = teller;
-    any.set_port(0);
-    any.set_ip(if teller.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() });
-    let socket = UdpSocket::bind(any).await?;
-    socket.send_to(&steady_us().to_le_bytes(), teller).await?;
-    let mut answer = [[0; 8]; 2];
-    let Ok(Ok(16)) = timeout(PROBE_TIMEOUT, socket.recv(answer.as_flattened_mut())).await else {
-        return Ok(None);
-    };
-    let [asked_us, told_us] = answer.map(u64::from_le_bytes);
-    let error_us = steady_us().saturating_sub(asked_us).div_ceil(2);
-    let ahead_us = (asked_us + error_us).wrapping_sub(told_us) as i64;
-    Ok(Some(Offset { ahead_us, error_us }))
+impl Teller {
+    /// Measures this machine's offset by Cristian's method. Gives `None` if there is no answer within
+    /// `patience`.
+    pub async fn measure_offset(&self, patience: Duration) -> io::Result<Option<Offset>> {
+        let (mut deadline, mut offsets) = (Instant::now() + patience, Vec::new());
+        while offsets.len() < PROBES && Instant::now() < deadline {
+            if let Some(offset) = self.probe().await? {
+                offsets.push(offset);
+                deadline = deadline.min(Instant::now() + PROBING_TIME);
+            }
+        }
+        Ok(offsets.into_iter().min_by_key(|offset| offset.error_us))
+    }
+
+    /// Asks for the time once. Gives `None` if the question or the answer is lost.
+    pub async fn probe(&self) -> io::Result<Option<Offset>> {
+        let asked_us = steady_us();
+        self.socket.send_to(&asked_us.to_le_bytes(), self.addr).await?;
+        let answered = async {
+            // Late answers to earlier questions are skipped.
+            let mut answer = [[0; 8]; 2];
+            while self.socket.recv(answer.as_flattened_mut()).await? != 16
+                || answer[0] != asked_us.to_le_bytes()
+            {}
+            io::Result::Ok(u64::from_le_bytes(answer[1]))
+        };
+        let Ok(Ok(told_us)) = timeout(PROBE_TIMEOUT, answered).await else { return Ok(None) };
+        let error_us = steady_us().saturating_sub(asked_us).div_ceil(2);
+        let ahead_us = (asked_us + error_us).wrapping_sub(told_us) as i64;
+        Ok(Some(Offset { ahead_us, error_us }))
+    }
 }
 
 #[cfg(test)]
@@ -103,7 +127,8 @@ mod tests {
     async fn a_clock_that_is_an_hour_behind_is_found_within_the_stated_error() {
         const HOUR_US: u64 = 3_600_000_000;
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let teller = socket.local_addr().unwrap();
+        let addr = socket.local_addr().unwrap();
+        let teller = Teller { socket: UdpSocket::bind("127.0.0.1:0").await.unwrap(), addr };
         tokio::spawn(async move {
             let mut probe = [0; 8];
             while let Ok((_, asker)) = socket.recv_from(&mut probe).await {
@@ -111,7 +136,7 @@ mod tests {
                 socket.send_to(&answer, asker).await.unwrap();
             }
         });
-        let offset = measure_offset(teller, Duration::from_secs(60)).await.unwrap().unwrap();
+        let offset = teller.measure_offset(Duration::from_secs(60)).await.unwrap().unwrap();
         assert!(offset.ahead_us.abs_diff(-(HOUR_US as i64)) <= offset.error_us + 1, "{offset:?}");
     }
 }

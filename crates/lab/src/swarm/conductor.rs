@@ -12,10 +12,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
+use super::backup;
 use super::clock::Clock;
 use super::keeper::{Cue, Keeper};
 use super::layout::Layout;
-use super::orders::{Order, Surroundings};
+use super::peer::orders::{Order, Surroundings};
 use super::process::Entry;
 use super::stage::Stage;
 use crate::history::What;
@@ -81,7 +82,7 @@ impl Conductor {
         let mut waiting = peers.iter();
         let start = |&peer: &PeerIx| {
             let entry = Entry { founds: peer == 0, ..self.entry(peer, &elders(peer)) };
-            self.cue(peer, Cue::Start(entry, Disk::Same));
+            self.cue(peer, Cue::Start(entry, Disk::Same, None));
         };
         loop {
             let (done, all) = (*live.borrow_and_update(), peers.len());
@@ -127,7 +128,7 @@ impl Conductor {
             stage.observe_at(call.peer, call.at, What::Called(call));
         }
         for (peer, contacts) in up {
-            self.cue(peer, Cue::Start(self.entry(peer, &contacts), Disk::Same));
+            self.cue(peer, Cue::Start(self.entry(peer, &contacts), Disk::Same, None));
         }
         Ok(now)
     }
@@ -139,27 +140,47 @@ impl Conductor {
         let mine = |call: &Call| call.at >= from && layout.is_local(call.peer);
         let mut calls = schedule.calls().filter(mine).peekable();
         let mut steps = schedule.steps[self.next_step..].iter().peekable();
+        let wanted = |&(at, ..): &(Micros, _, _)| at >= from && stage.program.is_some();
+        let mut backups = backup::plan(schedule).into_iter().filter(wanted).peekable();
         let mut tick = from.next_multiple_of(SECOND);
         loop {
-            let dues = [steps.peek().map(|step| step.at), calls.peek().map(|call| call.at)];
+            let dues = [
+                steps.peek().map(|step| step.at),
+                calls.peek().map(|call| call.at),
+                backups.peek().map(|backup| backup.0),
+            ];
             let due = dues.into_iter().flatten().fold(tick, Micros::min).min(schedule.end);
             clock.until(due).await;
             if due == schedule.end {
                 return Ok(());
+            } else if let Some((_, peer, step)) = backups.next_if(|backup| backup.0 == due) {
+                self.cue(peer, Cue::BackUp(stage.folders.backup(step)));
             } else if let Some(step) = steps.next_if(|step| step.at == due) {
                 self.act(&step.action)?;
+                self.next_step += 1;
             } else if let Some(call) = calls.next_if(|call| call.at == due) {
                 self.cue(call.peer, Cue::Call(call));
             } else {
-                self.keepers
-                    .keys()
-                    .for_each(|&peer| self.cue(peer, Cue::Order(Order::Sample(tick))));
-                if (schedule.load.start..=schedule.load.end).contains(&tick) {
-                    stage.meter().read_machine()?;
-                }
+                self.sample(tick)?;
                 tick += SECOND;
             }
         }
+    }
+
+    /// Takes the measurements of the second that ends `at`.
+    fn sample(&self, at: Micros) -> anyhow::Result<()> {
+        let (stage, load) = (&self.stage, &self.stage.schedule.load);
+        for &peer in self.keepers.keys() {
+            self.cue(peer, Cue::Sample(at));
+        }
+        if (load.start..=load.end).contains(&at) {
+            stage.meter().read_machine()?;
+        }
+        let lateness = stage.router.as_ref().map(|router| router.take_lateness());
+        if let Some(lateness) = lateness.filter(|_| load.contains(&at.saturating_sub(1))) {
+            stage.meter().routed(lateness);
+        }
+        Ok(())
     }
 
     /// Follows an action's effect on addresses and lasting faults, whichever machine it is for.
@@ -175,7 +196,10 @@ impl Conductor {
         self.track(action)?;
         match *action {
             Action::Start { peer, disk, ref contacts, .. } => {
-                self.cue(peer, Cue::Start(self.entry(peer, contacts), disk));
+                let restores =
+                    self.stage.program.is_some() && matches!(disk, Disk::RolledBack { .. });
+                let backup = restores.then(|| self.stage.folders.backup(self.next_step));
+                self.cue(peer, Cue::Start(self.entry(peer, contacts), disk, backup));
             }
             Action::Stop { peer, how } => self.cue(peer, Cue::Stop(how)),
             Action::JumpClock { peer, jump } => self.cue(peer, Cue::Order(Order::JumpClock(jump))),
@@ -186,6 +210,9 @@ impl Conductor {
     }
 
     fn surround(&self) {
+        if let Some(router) = &self.stage.router {
+            router.set_conditions(&self.stage.schedule, &self.in_force);
+        }
         for &peer in self.keepers.keys() {
             self.cue(peer, Cue::Surround(surroundings(&self.stage.schedule, peer, &self.in_force)));
         }
@@ -212,12 +239,9 @@ fn elders(peer: PeerIx) -> Vec<PeerIx> {
     elders
 }
 
-/// Sums up what the conditions in force do to one peer.
+/// Sums up what the conditions in force do to one peer, apart from its network.
 fn surroundings(schedule: &Schedule, peer: PeerIx, in_force: &InForce) -> Surroundings {
-    let blocked = |&to: &PeerIx| in_force.blocks(peer, to);
     let mut sum = Surroundings {
-        line: schedule.line(peer, in_force),
-        unreachable: (0..schedule.peers.len() as PeerIx).filter(blocked).collect(),
         timer_speed: schedule.peers[peer as usize].timer_speed,
         sync_us: micros(schedule.scenario.machines.sync_ms / 1e3),
         ..Surroundings::default()

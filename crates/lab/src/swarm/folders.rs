@@ -69,6 +69,11 @@ impl Folders {
         self.data.join(format!("peer-{peer}"))
     }
 
+    /// Where the copy of a peer's data folder waits for this step of the schedule to restore it.
+    pub fn backup(&self, step: usize) -> PathBuf {
+        self.data.join(format!("backup-{step}"))
+    }
+
     /// The harness's journal.
     pub fn journal(&self) -> PathBuf {
         self.own.join("journal")

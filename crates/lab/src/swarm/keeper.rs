@@ -1,30 +1,39 @@
 //! Looks after one peer through all its processes, and plays the game that uses it.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use murmuration_core::{Phase, Position};
+use murmuration::lab::seed_identity;
+use murmuration_core::Position;
 use rustix::process::Signal;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::api::Api;
+use super::backup;
 use super::clock::unix_us;
-use super::orders::{Damage, Order, Reply, Sample, Surroundings};
-use super::process::{Entry, Process};
+use super::meter::Sample;
+use super::monitor::{Monitor, Sighting};
+use super::peer::orders::{Damage, Order, Setup, Surroundings};
+use super::process::{Entry, Process, Program};
 use super::stage::Stage;
-use crate::history::{Answer, What};
+use crate::history::{Answer, Meter, What};
 use crate::schedule::{Call, Disk, Exit, Micros, PeerIx};
 
 /// What the conductor asks of a keeper.
 pub enum Cue {
-    /// Start a process, after killing any that is left.
-    Start(Entry, Disk),
+    /// Start a process, after killing any that is left. The shipped program gets its old disk from
+    /// the backup in this folder.
+    Start(Entry, Disk, Option<PathBuf>),
+    /// Copy the peer's data to this folder.
+    BackUp(PathBuf),
+    /// Measure the second that ends at this time.
+    Sample(Micros),
     /// End the process.
     Stop(Exit),
     /// Publish.
@@ -43,25 +52,27 @@ pub struct Keeper {
     /// The last position that the game has read.
     position: Arc<AtomicU64>,
     running: Option<Running>,
-    starts: u64,
+    /// The backups that were begun since the last start.
+    backups: Vec<JoinHandle<io::Result<()>>>,
     damage: Damage,
     stopped_unix_us: u64,
 }
 
 struct Running {
     process: Process,
+    monitor: Monitor,
     /// The API and the task that reads its stream, once the peer is ready.
     client: Option<(Api, JoinHandle<()>)>,
     /// Calls that are to end this process when they are accepted report here.
     fatal: (mpsc::UnboundedSender<Exit>, mpsc::UnboundedReceiver<Exit>),
     forgot: bool,
     may_exit: bool,
-    diverged: bool,
 }
 
 enum Happening {
     Cue(Option<Cue>),
-    Reply(Option<Reply>),
+    Sighting(Sighting),
+    Exited,
     Fatal(Exit),
 }
 
@@ -74,7 +85,7 @@ impl Keeper {
             surroundings: watch::Sender::new(calm),
             position: Arc::new(position.0.into()),
             running: None,
-            starts: 0,
+            backups: Vec::new(),
             damage: Damage::None,
             stopped_unix_us: unix_us(),
         }
@@ -85,28 +96,40 @@ impl Keeper {
         loop {
             let happening = match &mut self.running {
                 None => Happening::Cue(cues.recv().await),
-                Some(Running { process, fatal, .. }) => tokio::select! {
+                Some(Running { process, monitor, fatal, .. }) => tokio::select! {
                     biased;
                     Some(how) = fatal.1.recv() => Happening::Fatal(how),
-                    reply = process.reply() => Happening::Reply(reply),
+                    _ = process.exited() => Happening::Exited,
+                    sighting = monitor.next() => Happening::Sighting(sighting),
                     cue = cues.recv() => Happening::Cue(cue),
                 },
             };
             match happening {
                 Happening::Cue(None) => return self.kill().await,
-                Happening::Cue(Some(Cue::Start(entry, disk))) => self.start(&entry, disk).await?,
+                Happening::Cue(Some(Cue::Start(entry, disk, backup))) => {
+                    self.start(&entry, disk, backup).await?
+                }
+                Happening::Cue(Some(Cue::BackUp(to))) => {
+                    let from = self.folder();
+                    self.backups.push(spawn_blocking(move || backup::copy(&from, &to)));
+                }
+                Happening::Cue(Some(Cue::Sample(at))) => self.sample(at),
                 Happening::Cue(Some(Cue::Stop(how))) | Happening::Fatal(how) => {
                     self.stop(how).await?
                 }
                 Happening::Cue(Some(Cue::Call(call))) => self.call(call),
                 Happening::Cue(Some(Cue::Surround(surroundings))) => self.surround(surroundings),
                 Happening::Cue(Some(Cue::Order(order))) => self.order(&order),
-                Happening::Reply(Some(Reply::Ready(position, api))) => self.ready(position, api)?,
-                Happening::Reply(Some(Reply::Live)) => {
+                Happening::Sighting(Sighting::Ready(position, api)) => self.ready(position, api),
+                Happening::Sighting(Sighting::Live) => {
                     self.stage.live.send_modify(|live| *live += 1)
                 }
-                Happening::Reply(Some(Reply::Sample(at, sample))) => self.sampled(at, &sample),
-                Happening::Reply(None) => self.exited().await?,
+                Happening::Sighting(Sighting::Diverged) => {
+                    self.stage
+                        .observe(self.peer, What::Failed("it says that it has diverged".into()));
+                }
+                Happening::Sighting(Sighting::Sample(at, sample)) => self.sampled(at, &sample),
+                Happening::Exited => self.exited().await?,
             }
         }
     }
@@ -119,37 +142,58 @@ impl Keeper {
         self.stage.folders.own.join(format!("peer-{}.log", self.peer))
     }
 
-    async fn start(&mut self, entry: &Entry, disk: Disk) -> anyhow::Result<()> {
+    async fn start(
+        &mut self,
+        entry: &Entry,
+        disk: Disk,
+        backup: Option<PathBuf>,
+    ) -> anyhow::Result<()> {
         self.kill().await?;
-        match disk {
-            Disk::Same => {}
-            Disk::RolledBack { by } => {
-                self.damage = Damage::RolledBack { to_unix_us: self.stopped_unix_us - by };
-            }
-            Disk::Empty if self.folder().exists() => fs::remove_dir_all(self.folder())?,
-            Disk::Empty => {}
-        }
-        self.starts += 1;
+        self.prepare_disk(disk, backup).await.context("preparing a peer's disk")?;
         let surroundings = self.surroundings.borrow().clone();
         let may_exit = surroundings.disk_full;
-        let setup = self.stage.setup(self.peer, self.starts, self.damage, surroundings);
+        let program = match &self.stage.program {
+            Some(path) => Program::Shipped(path),
+            None => Program::Lab(Setup { damage: self.damage, surroundings }),
+        };
         let world = self.stage.folders.world();
-        let process = Process::start(&world, &self.folder(), &self.log(), entry, &setup)
+        let process = Process::start(program, &world, &self.folder(), &self.log(), entry)
             .context("starting a peer")?;
+        let monitor = Monitor::new(process.id().expect("it has just started"), self.folder());
         let forgot = disk != Disk::Same || matches!(self.damage, Damage::RolledBack { .. });
         if disk == Disk::Empty {
             self.position.store(0, Ordering::Relaxed);
         }
         self.stage.observe(self.peer, What::Started { id: entry.contact.id, forgot });
         let fatal = mpsc::unbounded_channel();
-        let (client, diverged) = (None, false);
-        self.running = Some(Running { process, client, fatal, forgot, may_exit, diverged });
+        self.running = Some(Running { process, monitor, client: None, fatal, forgot, may_exit });
         Ok(())
     }
 
-    fn ready(&mut self, recovered: Position, addr: SocketAddr) -> anyhow::Result<()> {
-        let api = Api::new(addr, &self.folder())?;
-        let Some(running) = &mut self.running else { return Ok(()) };
+    /// Leaves in the peer's folder what it is to find there. It always finds its key.
+    async fn prepare_disk(&mut self, disk: Disk, backup: Option<PathBuf>) -> anyhow::Result<()> {
+        if let Disk::RolledBack { by } = disk {
+            self.damage = Damage::RolledBack { to_unix_us: self.stopped_unix_us - by };
+        }
+        for copying in self.backups.drain(..) {
+            copying.await??;
+        }
+        let (folder, secret) =
+            (self.folder(), self.stage.schedule.peers[self.peer as usize].secret);
+        let prepare = move || {
+            if disk == Disk::Empty || backup.is_some() {
+                backup::replace(&folder, backup.as_deref())?;
+            }
+            if !folder.join("identity").exists() {
+                seed_identity(&folder, secret)?;
+            }
+            Ok(())
+        };
+        spawn_blocking(prepare).await?
+    }
+
+    fn ready(&mut self, recovered: Position, api: Api) {
+        let Some(running) = &mut self.running else { return };
         self.damage = Damage::None;
         if running.forgot {
             self.position.fetch_min(recovered.0, Ordering::Relaxed);
@@ -162,7 +206,6 @@ impl Keeper {
         let reader =
             api.clone().follow(self.position.clone(), self.surroundings.subscribe(), observe);
         running.client = Some((api, tokio::spawn(reader)));
-        Ok(())
     }
 
     async fn stop(&mut self, how: Exit) -> anyhow::Result<()> {
@@ -182,8 +225,9 @@ impl Keeper {
     }
 
     async fn kill(&mut self) -> anyhow::Result<()> {
-        let Some(Running { process, client, .. }) = self.running.take() else { return Ok(()) };
-        process.end().await?;
+        let Some(Running { mut process, client, .. }) = self.running.take() else { return Ok(()) };
+        process.signal(Signal::KILL);
+        process.exited().await?;
         self.stopped_unix_us = unix_us();
         if let Some((_, reader)) = client {
             reader.abort();
@@ -248,17 +292,29 @@ impl Keeper {
         }
     }
 
-    fn sampled(&mut self, at: Option<Micros>, sample: &Sample) {
-        let (stage, at) = (&self.stage, at.unwrap_or(self.stage.now()));
-        stage.observe_at(self.peer, at, What::Uploaded(sample.socket_bytes + sample.lost_bytes));
+    fn sample(&self, at: Micros) {
+        if let Some(router) = &self.stage.router {
+            let bytes = router.take_sent_bytes(self.peer);
+            if bytes > 0 {
+                self.stage.observe_at(self.peer, at, What::Uploaded(bytes));
+            }
+            let meter = Meter { other: router.take_other_tally(self.peer) };
+            if meter != Meter::default() {
+                self.stage.observe_at(self.peer, at, What::Metered(meter));
+            }
+        }
+        if let Some(running) = &self.running {
+            running.monitor.sample(at);
+        }
+    }
+
+    fn sampled(&self, at: Micros, sample: &Sample) {
+        let stage = &self.stage;
+        if stage.router.is_none() {
+            stage.observe_at(self.peer, at, What::Uploaded(sample.socket_bytes));
+        }
         if stage.schedule.load.contains(&at.saturating_sub(1)) {
             stage.meter().add(self.peer, sample);
-        }
-        if let Some(running) = &mut self.running
-            && sample.phase == Phase::Diverged
-            && !std::mem::replace(&mut running.diverged, true)
-        {
-            stage.observe(self.peer, What::Failed("it says that it has diverged".into()));
         }
     }
 }

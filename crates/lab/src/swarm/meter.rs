@@ -7,11 +7,29 @@ use procfs::prelude::*;
 use procfs::process::Process;
 use procfs::{KernelStats, Meminfo, ProcResult};
 
-use super::orders::Sample;
+use super::namespace;
+use super::router::Lateness;
 use crate::history::{Offset, Usage};
 use crate::schedule::PeerIx;
 
 const MIB: f64 = 1024.0 * 1024.0;
+
+/// What one process has used over some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// What its socket sent, with all headers, by its own count.
+    pub socket_bytes: u64,
+    /// Its processor time.
+    pub cpu_us: u64,
+    /// How long its first thread was ready to run and had no core.
+    pub waiting_us: u64,
+    /// How often it synced its log.
+    pub syncs: u64,
+    /// How long that took in all.
+    pub sync_us: u64,
+    /// The memory that it held at the end.
+    pub memory_bytes: u64,
+}
 
 /// The kernel's running totals at one moment.
 struct Reading {
@@ -43,6 +61,7 @@ pub struct Meter {
     waiting_us: u64,
     syncs: Spans,
     round_trips: Spans,
+    router: Lateness,
 }
 
 /// Lengths of time, added up.
@@ -63,16 +82,30 @@ impl Spans {
     }
 }
 
-/// The processor time that this process has used, and the memory that it holds.
-pub fn own_cpu_us_and_memory_bytes() -> ProcResult<(u64, u64)> {
-    let stat = Process::myself()?.stat()?;
-    let cpu_us = (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second();
-    Ok((cpu_us, stat.rss * procfs::page_size()))
+impl Sample {
+    /// The part of these totals that came after the `earlier` ones.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            socket_bytes: self.socket_bytes - earlier.socket_bytes,
+            cpu_us: self.cpu_us - earlier.cpu_us,
+            waiting_us: self.waiting_us.saturating_sub(earlier.waiting_us),
+            syncs: self.syncs - earlier.syncs,
+            sync_us: self.sync_us - earlier.sync_us,
+            memory_bytes: self.memory_bytes,
+        }
+    }
 }
 
-/// How long this process's first thread has waited for a core, if the kernel counts that.
-pub fn own_waiting_us() -> u64 {
-    Process::myself().and_then(|me| me.schedstat()).map_or(0, |stat| stat.run_delay / 1000)
+/// What the kernel knows of a process's use since its start. Not every kernel counts waiting.
+pub fn process_costs(pid: u32) -> ProcResult<Sample> {
+    let process = Process::new(pid as i32)?;
+    let stat = process.stat()?;
+    Ok(Sample {
+        cpu_us: (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second(),
+        memory_bytes: stat.rss * procfs::page_size(),
+        waiting_us: process.schedstat().map_or(0, |stat| stat.run_delay / 1000),
+        ..Sample::default()
+    })
 }
 
 impl Reading {
@@ -80,14 +113,16 @@ impl Reading {
         let cpu = KernelStats::current()?.total;
         let interrupts = cpu.irq.unwrap_or(0) + cpu.softirq.unwrap_or(0);
         let busy_ticks = cpu.user + cpu.nice + cpu.system + interrupts;
+        let interfaces = procfs::net::dev_status()?;
+        let unrouted = interfaces.get(namespace::DEVICE).map_or(0, |device| device.sent_drop);
+        let unread = overflowed_datagrams().ok_or("/proc/net/snmp has no UDP counters")?;
         Ok(Self {
             at: std::time::Instant::now(),
             busy_s: busy_ticks as f64 / procfs::ticks_per_second() as f64,
             stolen_s: cpu.steal.unwrap_or(0) as f64 / procfs::ticks_per_second() as f64,
-            harness_s: own_cpu_us_and_memory_bytes()?.0 as f64 / 1e6,
-            interfaces: procfs::net::dev_status()?,
-            overflowed_datagrams: overflowed_datagrams()
-                .ok_or("/proc/net/snmp has no UDP counters")?,
+            harness_s: process_costs(std::process::id())?.cpu_us as f64 / 1e6,
+            interfaces,
+            overflowed_datagrams: unrouted + unread,
         })
     }
 }
@@ -142,10 +177,15 @@ impl Meter {
         totals.cpu_us += sample.cpu_us;
         totals.memory_bytes = totals.memory_bytes.max(sample.memory_bytes);
         self.waiting_us += sample.waiting_us;
-        self.usage.slowest_sync_ms = self.usage.slowest_sync_ms.max(sample.slowest_sync_us / 1000);
+        let sync_ms = sample.sync_us / sample.syncs.max(1) / 1000;
+        self.usage.slowest_sync_ms = self.usage.slowest_sync_ms.max(sync_ms);
         self.syncs.add(sample.syncs, sample.sync_us);
         self.usage.socket_bytes += sample.socket_bytes;
-        self.usage.lost_bytes += sample.lost_bytes;
+    }
+
+    /// Adds one second of the router.
+    pub fn routed(&mut self, lateness: Lateness) {
+        self.router.add(lateness);
     }
 
     /// Notes how late a call was made.
@@ -174,6 +214,10 @@ impl Meter {
             stolen_cores: self.stolen_s / self.usage.seconds.max(1.0),
             mean_sync_ms: self.syncs.mean_ms(),
             round_trip_ms: self.round_trips.mean_ms(),
+            mean_router_lag_ms: self.router.total_us as f64
+                / 1e3
+                / self.router.packets.max(1) as f64,
+            worst_router_lag_ms: self.router.worst_us as f64 / 1e3,
             harness_cores: self.harness_s / self.usage.seconds.max(1.0),
             peer_cores: cpu_us as f64 / 1e6 / samples.max(1) as f64,
             peer_waiting_share: self.waiting_us as f64 / 1e6 / samples.max(1) as f64,

@@ -2,24 +2,32 @@
 //!
 //! The `conductor` plays the schedule. Each peer has a `keeper`, which starts and kills its
 //! process and acts as its game through the public `api`. The `scribe` writes down what they see.
+//! The process is the shipped program, or the lab's own `peer` for faults of disks and clocks.
+//! Either way the `router` applies the scenario's network below QUIC, unless the real network is
+//! shaped from outside.
+//!
 //! Each machine of a larger run does the same for its share of the peers; the `layout` and a
 //! common start time are all that they need to agree on. `docs/swarm.md` has the procedure.
 
 mod api;
+mod backup;
 mod clock;
 mod conductor;
 mod folders;
 mod journal;
 mod keeper;
 mod layout;
+mod limits;
 mod meter;
-mod orders;
+mod monitor;
+mod namespace;
 pub mod peer;
 mod process;
+mod router;
 mod scribe;
 mod stage;
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex, mpsc};
@@ -31,18 +39,18 @@ use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
-use self::clock::{Clock, measure_offset, probe, steady_us, tell_time};
+use self::clock::{Clock, Teller, steady_us, tell_time, time_socket};
 use self::conductor::Conductor;
 use self::folders::{Folders, Share};
 use self::layout::Layout;
 use self::meter::Meter;
+use self::router::Router;
 use self::scribe::{Dictation, Past, Scribe};
 use self::stage::Stage;
 use crate::args::RunArgs;
 use crate::history::{History, Offset, Recorder, Runner};
 use crate::progress::Progress;
-use crate::scenario::FaultKind;
-use crate::schedule::{Action, SECOND, Schedule, micros};
+use crate::schedule::{SECOND, Schedule, micros};
 
 /// The harness has a thread for this many cores, and two at least. That reads all that the peers
 /// on the other cores can deliver.
@@ -60,6 +68,12 @@ pub struct SwarmArgs {
     /// The scenario and the report.
     #[command(flatten)]
     pub run: RunArgs,
+    /// Run this `murmuration` program as the peers, unmodified, in place of the lab's own peer.
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
+    /// What delays, loses and caps the peers' packets.
+    #[arg(long, value_enum, default_value_t = Shaping::Scenario)]
+    pub network: Shaping,
     /// Keep the peers' logs and the harness's journal here. Without it, all is deleted at the end.
     #[arg(long, value_name = "DIR")]
     pub dir: Option<PathBuf>,
@@ -69,8 +83,14 @@ pub struct SwarmArgs {
     /// Give the initial peers logs in which they are members already, in place of real joins.
     #[arg(long)]
     pub genesis: bool,
-    /// The names or addresses of all the machines that share the run, the same on each.
-    #[arg(long, value_name = "HOST", value_delimiter = ',', help_heading = "Several machines")]
+    /// The names or addresses of all the machines that share the run, the same on each. With a
+    /// region of the scenario before each, machines run only the peers of their own region.
+    #[arg(
+        long,
+        value_name = "[REGION=]HOST",
+        value_delimiter = ',',
+        help_heading = "Several machines"
+    )]
     #[arg(requires_all = ["machine", "start_at", "dir", "history"])]
     pub hosts: Vec<String>,
     /// Which of the hosts this is, counted from 0.
@@ -89,18 +109,29 @@ pub struct SwarmArgs {
     pub first_port: u16,
 }
 
+/// What shapes the network between the peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Shaping {
+    /// The scenario, on top of the real network. The peers run in a network namespace.
+    Scenario,
+    /// Only the real network. The peers listen on the hosts' own addresses.
+    Outside,
+}
+
+/// What is settled before the harness has any thread.
+struct Setting {
+    schedule: Schedule,
+    runner: Runner,
+    layout: Layout,
+    /// In a run of several machines, the socket for telling or asking the time.
+    time_socket: Option<std::net::UdpSocket>,
+    router: Option<Arc<Router>>,
+}
+
 impl SwarmArgs {
     /// Runs the scenario and reports on it. One machine of several only writes its history.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
-        let schedule = Schedule::new(&self.run.scenario()?);
-        anyhow::ensure!(
-            schedule.scenario.cheaters.share == 0.0,
-            "real peers cannot be made to cheat: use `sim`, or add `--cheaters 0`"
-        );
-        anyhow::ensure!(
-            schedule.scenario.faults.iter().all(|it| !matches!(it.kind, FaultKind::Intercept(_))),
-            "real peers' votes are encrypted, so nothing can intercept them: use `sim`"
-        );
+        let setting = self.settle()?;
         // Every call in flight holds a socket.
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, rustix::process::Rlimit { current: files.maximum, ..files })?;
@@ -110,7 +141,7 @@ impl SwarmArgs {
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             tokio::select! {
-                history = self.record(schedule) => history,
+                history = self.record(setting) => history,
                 _ = interrupt.recv() => bail!("interrupted"),
                 _ = terminate.recv() => bail!("terminated"),
             }
@@ -126,26 +157,52 @@ impl SwarmArgs {
         Ok(ExitCode::SUCCESS)
     }
 
-    async fn record(&self, schedule: Schedule) -> anyhow::Result<History> {
-        let machine = self.machine.unwrap_or(0);
-        let layout = Layout::new(&schedule, self.hosts()?, machine, self.first_port)?;
+    fn settle(&self) -> anyhow::Result<Setting> {
+        let schedule = Schedule::new(&self.run.scenario()?);
+        let notes = limits::review(&schedule, self.program.is_some(), self.network)?;
+        notes.iter().for_each(|note| eprintln!("swarm: {note}"));
+        if let Some(program) = &self.program {
+            ensure!(program.is_file(), "there is no program {}; build it", program.display());
+        }
+        let (hosts, machine) = (self.hosts()?, self.machine.unwrap_or(0));
+        let runner = Runner {
+            name: "swarm".into(),
+            machine,
+            machines: hosts.len() as u32,
+            regions: self.regions(&schedule)?,
+            notes: notes.into_iter().map(String::from).collect(),
+            start_unix_us: self.start_at.map(micros),
+            ..Runner::default()
+        };
+        let layout = Layout::new(&schedule, &runner, hosts, self.first_port, self.network)?;
+        // The router's namespace has no way out, so this socket is opened first.
+        let teller = layout.time_teller();
+        let time_socket = self.start_at.map(|_| time_socket(teller, machine == 0)).transpose();
+        let time_socket = time_socket.with_context(|| format!("cannot listen on {teller}"))?;
+        let routes = self.network == Shaping::Scenario;
+        let router = routes.then(|| Router::start(&schedule, &layout)).transpose()?;
+        Ok(Setting { schedule, runner, layout, time_socket, router })
+    }
+
+    async fn record(&self, setting: Setting) -> anyhow::Result<History> {
+        let Setting { schedule, runner, layout, time_socket, router } = setting;
+        let (machine, start_unix_us) = (runner.machine, runner.start_unix_us);
         let folders = Folders::new(self.dir.clone(), self.data.clone())?;
-        let start_unix_us = self.start_at.map(micros);
-        let (name, machines) = ("swarm".into(), layout.machines());
-        let runner = Runner { name, machine, machines, start_unix_us, ..Runner::default() };
+        let program = self.program.as_ref().map(std::path::absolute).transpose()?;
         let meter = Arc::new(Mutex::new(Meter::new(machine)));
         let mut scribe = Scribe::new(Recorder::new(&schedule, runner), meter.clone());
         let (dictate, dictations) = mpsc::channel();
-        let stage = Stage::new(schedule, folders, &layout, meter, dictate);
+        let stage = Stage::new(schedule, folders, machine, program, router, meter, dictate);
         let mut past = Past::default();
-        if let Some((start_unix_us, history)) = start_unix_us.zip(self.run.history.as_ref()) {
-            take_share(&stage, &layout, start_unix_us).await?;
+        if let (Some(start_unix_us), Some(socket), Some(history)) =
+            (start_unix_us, time_socket, &self.run.history)
+        {
+            take_share(&stage, &layout, UdpSocket::from_std(socket)?, start_unix_us).await?;
             past = scribe.keep_on_disk(&stage.folders.journal(), history)?;
         } else {
             stage.folders.prepare(&stage.schedule.scenario)?;
         }
         let scribe = std::thread::spawn(move || scribe.run(dictations));
-        note_limits(&stage);
 
         let mut keepers = JoinSet::new();
         let conductor = Conductor::new(stage.clone(), layout, &past.positions, &mut keepers);
@@ -164,37 +221,61 @@ impl SwarmArgs {
             return Ok(vec![Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id()).into()]);
         }
         let resolve = |host: &String| {
-            let found = (host.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.next());
+            let host = host.split_once('=').map_or(host.as_str(), |(_, host)| host);
+            let found = (host, 0).to_socket_addrs().ok().and_then(|mut all| all.next());
             found.map(|addr| addr.ip()).with_context(|| format!("cannot find the host {host}"))
         };
         self.hosts.iter().map(resolve).collect()
     }
+
+    /// Each host's region, or nothing if no host has one.
+    fn regions(&self, schedule: &Schedule) -> anyhow::Result<Vec<usize>> {
+        let known = &schedule.scenario.network.regions;
+        let index = |(name, _)| {
+            let index = known.iter().position(|region| region.name == name);
+            index.with_context(|| format!("the scenario has no region {name}"))
+        };
+        let named = self.hosts.iter().filter_map(|host| host.split_once('='));
+        let regions = named.map(index).collect::<anyhow::Result<Vec<_>>>()?;
+        ensure!(
+            [0, self.hosts.len()].contains(&regions.len()),
+            "give every host a region, or none"
+        );
+        Ok(regions)
+    }
 }
 
 /// Settles this machine's part in a run of several, or recalls it, and sets the clock by it.
-async fn take_share(stage: &Arc<Stage>, layout: &Layout, start_unix_us: u64) -> anyhow::Result<()> {
-    let (machine, teller) = (layout.machine(), layout.time_teller());
-    if machine == 0 {
-        let socket = UdpSocket::bind(teller).await;
-        tokio::spawn(tell_time(socket.with_context(|| format!("cannot listen on {teller}"))?));
-    }
+async fn take_share(
+    stage: &Arc<Stage>,
+    layout: &Layout,
+    socket: UdpSocket,
+    start_unix_us: u64,
+) -> anyhow::Result<()> {
+    let (machine, addr) = (layout.machine(), layout.time_teller());
+    let teller = if machine == 0 {
+        tokio::spawn(tell_time(socket));
+        None
+    } else {
+        Some(Teller { socket, addr })
+    };
     let scenario = serde_json::to_string(&stage.schedule.scenario)?;
     let mut share = Share { scenario, machine, start_unix_us, offset: Offset::default() };
     if let Some(earlier) = stage.folders.recall()? {
         share.offset = earlier.offset;
         ensure!(share == earlier, "--dir belongs to another run; give each run an empty one");
         // The wall clock may have leapt since, while the other machines counted steadily on.
-        if machine > 0
-            && let Some(now) = measure_offset(teller, RESUMING_PATIENCE).await?
+        if let Some(teller) = &teller
+            && let Some(now) = teller.measure_offset(RESUMING_PATIENCE).await?
             && now.ahead_us.abs_diff(share.offset.ahead_us) > now.error_us + share.offset.error_us
         {
             share.offset = now;
         }
     } else {
-        if machine > 0 {
-            let offset = measure_offset(teller, FIRST_MACHINE_PATIENCE).await?;
+        if let Some(teller) = &teller {
+            let offset = teller.measure_offset(FIRST_MACHINE_PATIENCE).await?;
             share.offset =
-                offset.with_context(|| format!("the first machine, {teller}, is silent"))?;
+                offset.with_context(|| format!("the first machine, {addr}, is silent"))?;
         }
         let early = start_unix_us.saturating_add_signed(share.offset.ahead_us) > steady_us();
         ensure!(early, "--start-at has passed; leave time for the world to form");
@@ -203,7 +284,7 @@ async fn take_share(stage: &Arc<Stage>, layout: &Layout, start_unix_us: u64) -> 
     }
     stage.meter().measured(share.offset);
     let clock = stage.begin(start_unix_us.saturating_add_signed(share.offset.ahead_us));
-    if machine > 0 {
+    if let Some(teller) = teller {
         tokio::spawn(watch_clock(stage.clone(), clock, teller));
     }
     Ok(())
@@ -244,25 +325,16 @@ async fn conduct(
 }
 
 /// Times round trips under the load, and then measures how far the clock's offset has drifted.
-async fn watch_clock(stage: Arc<Stage>, clock: Clock, teller: SocketAddr) {
+async fn watch_clock(stage: Arc<Stage>, clock: Clock, teller: Teller) {
     clock.until(stage.schedule.load.start).await;
     while clock.now() < stage.schedule.load.end {
-        if let Ok(Some(offset)) = probe(teller).await {
+        if let Ok(Some(offset)) = teller.probe().await {
             stage.meter().timed(2 * offset.error_us);
         }
         tokio::time::sleep(PROBE_PAUSE).await;
     }
-    match measure_offset(teller, Duration::from_secs(2)).await {
+    match teller.measure_offset(Duration::from_secs(2)).await {
         Ok(Some(offset)) => stage.meter().measured(offset),
         _ => stage.note("some clocks' drift during the run could not be measured".into()),
-    }
-}
-
-/// Says which parts of the scenario a swarm cannot honour.
-fn note_limits(stage: &Stage) {
-    let Schedule { scenario, steps, .. } = &stage.schedule;
-    let jumps = steps.iter().any(|step| matches!(step.action, Action::JumpWallClock { .. }));
-    if jumps || scenario.machines.wall_clock_error_s > 0.0 {
-        stage.note("wall clocks were not made wrong: a machine's processes share one".into());
     }
 }

@@ -1,18 +1,16 @@
 //! What all the parts of a running harness share.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 
-use murmuration_core::PeerId;
 use tokio::sync::watch;
 
 use super::clock::Clock;
 use super::folders::Folders;
-use super::layout::Layout;
 use super::meter::Meter;
-use super::orders::{Damage, Setup, Surroundings};
+use super::router::Router;
 use super::scribe::Dictation;
 use crate::history::{Observation, What};
-use crate::link::Site;
 use crate::schedule::{Micros, PeerIx, Schedule};
 
 /// One machine's part of a run.
@@ -25,7 +23,10 @@ pub struct Stage {
     pub machine: u32,
     /// How many of this machine's processes have become live.
     pub live: watch::Sender<usize>,
-    everyone: Vec<(PeerId, Site)>,
+    /// The shipped program, if the peers run that and not the lab's own.
+    pub program: Option<PathBuf>,
+    /// What applies the scenario's network, unless the network is shaped from outside.
+    pub router: Option<Arc<Router>>,
     clock: OnceLock<Clock>,
     meter: Arc<Mutex<Meter>>,
     scribe: mpsc::Sender<Dictation>,
@@ -36,14 +37,14 @@ impl Stage {
     pub fn new(
         schedule: Schedule,
         folders: Folders,
-        layout: &Layout,
+        machine: u32,
+        program: Option<PathBuf>,
+        router: Option<Arc<Router>>,
         meter: Arc<Mutex<Meter>>,
         scribe: mpsc::Sender<Dictation>,
     ) -> Arc<Self> {
-        let peers = 0..schedule.peers.len() as PeerIx;
-        let everyone = peers.map(|peer| (layout.contact(peer).id, schedule.site(peer))).collect();
-        let (machine, live, clock) = (layout.machine(), watch::Sender::new(0), OnceLock::new());
-        Arc::new(Self { schedule, folders, machine, live, everyone, clock, meter, scribe })
+        let (live, clock) = (watch::Sender::new(0), OnceLock::new());
+        Arc::new(Self { schedule, folders, machine, live, program, router, clock, meter, scribe })
     }
 
     /// Fixes time zero, unless it is fixed already.
@@ -85,24 +86,5 @@ impl Stage {
     /// Passes something to the scribe. If that has failed, it says why at the end.
     pub fn dictate(&self, dictation: Dictation) {
         let _ = self.scribe.send(dictation);
-    }
-
-    /// What a peer must know when it starts for the `nth` time.
-    pub fn setup(
-        &self,
-        peer: PeerIx,
-        nth: u64,
-        damage: Damage,
-        surroundings: Surroundings,
-    ) -> Setup {
-        Setup {
-            peer,
-            secret: self.schedule.peers[peer as usize].secret,
-            everyone: self.everyone.clone(),
-            network: self.schedule.network(),
-            seed: self.schedule.scenario.seed.rotate_right(16) ^ nth << 32 ^ u64::from(peer),
-            damage,
-            surroundings,
-        }
     }
 }

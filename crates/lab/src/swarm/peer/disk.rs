@@ -7,16 +7,13 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use murmuration::seam::Disk;
 use tokio::sync::watch;
 
-use super::Tally;
+use super::orders::{Damage, Surroundings};
 use crate::swarm::clock::unix_us;
-use crate::swarm::orders::{Damage, Surroundings};
 
 /// A sync finished at this wall-clock time, with this segment the newest and this long.
 type Mark = (u64, Extent);
@@ -28,7 +25,6 @@ type Extent = (u64, u64);
 pub struct FaultyDisk {
     inner: Box<dyn Disk>,
     surroundings: watch::Receiver<Surroundings>,
-    tally: Arc<Tally>,
     marks: File,
     written: Extent,
 }
@@ -40,7 +36,6 @@ impl FaultyDisk {
         marks: &Path,
         damage: Damage,
         surroundings: watch::Receiver<Surroundings>,
-        tally: Arc<Tally>,
     ) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(marks)?;
         // A real power cut may have left part of a mark.
@@ -58,7 +53,7 @@ impl FaultyDisk {
             }
         }
         let written = inner.segments()?.into_iter().max().unwrap_or_default();
-        let mut disk = Self { inner, surroundings, tally, marks: file, written };
+        let mut disk = Self { inner, surroundings, marks: file, written };
         disk.mark()?;
         Ok(disk)
     }
@@ -117,10 +112,6 @@ impl Disk for FaultyDisk {
         let least = Duration::from_micros(self.surroundings.borrow().sync_us);
         let began = Instant::now();
         self.inner.sync(segment)?;
-        let took_us = began.elapsed().as_micros() as u64;
-        self.tally.syncs.fetch_add(1, Ordering::Relaxed);
-        self.tally.sync_us.fetch_add(took_us, Ordering::Relaxed);
-        self.tally.slowest_sync_us.fetch_max(took_us, Ordering::Relaxed);
         std::thread::sleep(least.saturating_sub(began.elapsed()));
         if segment == self.written.0 { self.mark() } else { Ok(()) }
     }
@@ -143,7 +134,7 @@ impl Disk for FaultyDisk {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::sync::Mutex;
+    use std::sync::{Arc, Mutex};
 
     use super::*;
 
@@ -180,13 +171,7 @@ mod tests {
         let (memory, folder) = (Memory::default(), tempfile::tempdir().unwrap());
         let open = |damage| {
             let (marks, calm) = (folder.path().join("marks"), Surroundings::default());
-            FaultyDisk::new(
-                Box::new(memory.clone()),
-                &marks,
-                damage,
-                watch::channel(calm).1,
-                Arc::default(),
-            )
+            FaultyDisk::new(Box::new(memory.clone()), &marks, damage, watch::channel(calm).1)
         };
         let mut disk = open(Damage::None).unwrap();
         disk.append(1, b"old").and_then(|()| disk.sync(1)).unwrap();

@@ -1,0 +1,327 @@
+//! The scenario's network, applied to the IP packets that leave the peers' sockets.
+//!
+//! The router takes each packet from the `namespace`'s TUN device, asks the simulator's [`Link`]
+//! what becomes of it, holds it for that long, and hands it back to the kernel. So QUIC's
+//! handshakes and acknowledgements are delayed, lost and queued like everything else, and upload
+//! is counted on the wire. A packet for another machine's peer goes through a UDP tunnel to the
+//! router there, which applies the downlink.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::layout::Layout;
+use super::namespace;
+use crate::link::{Fate, Link, Network, OtherTally, Site};
+use crate::schedule::{InForce, Micros, PeerIx, Schedule};
+
+/// The router's threads. The kernel keeps the packets between two sockets on one of them.
+const LANES: u16 = 4;
+/// A lane reads no more packets than this before it looks for any that are due.
+const BATCH_PACKETS: usize = 64;
+/// A busy lane sleeps this long between batches, rather than wake for every packet.
+const BUSY_PAUSE: Duration = Duration::from_micros(100);
+const TUNNEL_BUFFER_BYTES: usize = 8 << 20;
+const UDP: u8 = 17;
+
+/// Carries the packets of one machine's peers.
+pub struct Router {
+    network: Network,
+    peers: Vec<Endpoint>,
+    in_force: RwLock<InForce>,
+    origin: Instant,
+    lateness: Mutex<Lateness>,
+}
+
+/// How much longer the router has held packets than the scenario says.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lateness {
+    /// How many packets it has passed on.
+    pub packets: u64,
+    /// By how much they were late, in all.
+    pub total_us: u64,
+    /// The most by which one was.
+    pub worst_us: u64,
+}
+
+struct Endpoint {
+    site: Site,
+    place: Place,
+}
+
+enum Place {
+    Here(Box<Mutex<Access>>),
+    Elsewhere(IpAddr),
+}
+
+/// One peer's access link.
+struct Access {
+    link: Link,
+    /// The link's clock, which must not go back although several lanes use it.
+    latest: Micros,
+    sent_bytes: u64,
+}
+
+/// One thread of the router.
+struct Lane {
+    router: Arc<Router>,
+    queue: File,
+    /// To the lane of the same number on every other machine.
+    tunnel: Option<(UdpSocket, u16)>,
+    held: BinaryHeap<Reverse<Held>>,
+    serial: u64,
+}
+
+/// Packets sort by when they are due, and then in the order that they came.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    due: Micros,
+    serial: u64,
+    to: PeerIx,
+    /// Whether it has been through the receiver's downlink.
+    received: bool,
+    packet: Box<[u8]>,
+}
+
+impl Router {
+    /// Moves this process into the namespace, and routes for the rest of its life. Call it before
+    /// any thread is started.
+    pub fn start(schedule: &Schedule, layout: &Layout) -> anyhow::Result<Arc<Self>> {
+        let tunnel = |lane| layout.tunnel(lane).map(open_tunnel).transpose();
+        let tunnels = (0..LANES).map(tunnel).collect::<anyhow::Result<Vec<_>>>()?;
+        let queues = namespace::enter(schedule.scenario.network.mtu, LANES.into()).context(
+            "the scenario's network is not available here; run as root, or do without it by \
+             `--network outside`",
+        )?;
+        let endpoint = |peer| {
+            let (site, line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
+            let link = Link::new(site, line, schedule.scenario.seed.rotate_right(16) ^ peer as u64);
+            let place = if layout.is_local(peer) {
+                Place::Here(Box::new(Mutex::new(Access { link, latest: 0, sent_bytes: 0 })))
+            } else {
+                Place::Elsewhere(layout.host(peer))
+            };
+            Endpoint { site, place }
+        };
+        let router = Arc::new(Self {
+            network: schedule.network(),
+            peers: (0..schedule.peers.len() as PeerIx).map(endpoint).collect(),
+            in_force: RwLock::default(),
+            origin: Instant::now(),
+            lateness: Mutex::default(),
+        });
+        for (queue, tunnel) in queues.into_iter().zip(tunnels) {
+            let lane =
+                Lane { router: router.clone(), queue, tunnel, held: BinaryHeap::new(), serial: 0 };
+            std::thread::Builder::new().name("router".into()).spawn(move || {
+                // A lane that died quietly would look like a cut that nobody injected.
+                let outcome = std::panic::catch_unwind(move || lane.run());
+                if let Ok(Err(error)) = outcome {
+                    eprintln!("error: the router failed: {error}");
+                }
+                std::process::exit(2);
+            })?;
+        }
+        Ok(router)
+    }
+
+    /// Applies the cuts and the faults of links that are now in force.
+    pub fn set_conditions(&self, schedule: &Schedule, in_force: &InForce) {
+        let mut current = self.in_force.write().expect("a panic in the router ends the process");
+        for peer in 0..self.peers.len() as PeerIx {
+            let line = schedule.line(peer, in_force);
+            if line != schedule.line(peer, &current)
+                && let Some(mut access) = self.access(peer)
+            {
+                let now = access.advance(self.now());
+                access.link.set_line(now, line);
+            }
+        }
+        current.clone_from(in_force);
+    }
+
+    /// What has left a peer's uplink since the last call, with all headers, whether or not it arrived.
+    pub fn take_sent_bytes(&self, peer: PeerIx) -> u64 {
+        self.access(peer).map_or(0, |mut access| std::mem::take(&mut access.sent_bytes))
+    }
+
+    /// How the other traffic on a peer's uplink has fared since the last call.
+    pub fn take_other_tally(&self, peer: PeerIx) -> OtherTally {
+        let Some(mut access) = self.access(peer) else { return OtherTally::default() };
+        let now = access.advance(self.now());
+        access.link.take_other_tally(now)
+    }
+
+    /// How late the router has been since the last call.
+    pub fn take_lateness(&self) -> Lateness {
+        std::mem::take(&mut lock(&self.lateness))
+    }
+
+    fn now(&self) -> Micros {
+        self.origin.elapsed().as_micros() as Micros
+    }
+
+    fn access(&self, peer: PeerIx) -> Option<MutexGuard<'_, Access>> {
+        match &self.peers[peer as usize].place {
+            Place::Here(access) => Some(lock(access)),
+            Place::Elsewhere(_) => None,
+        }
+    }
+
+    /// The sender and the receiver of a UDP packet between two peers. All else is dropped, ICMP
+    /// included, so a dead peer is as silent as one behind a home router.
+    fn ends(&self, packet: &[u8]) -> Option<(PeerIx, PeerIx)> {
+        let header = packet.first_chunk::<20>()?;
+        let peer = |at: usize| {
+            let peer = namespace::peer_at(Ipv4Addr::from(*header[at..].first_chunk::<4>()?));
+            ((peer as usize) < self.peers.len()).then_some(peer)
+        };
+        (header[0] >> 4 == 4 && header[9] == UDP).then_some((peer(12)?, peer(16)?))
+    }
+
+    /// Puts a packet on its sender's uplink, and says when it reaches the receiver's downlink.
+    fn send(&self, from: PeerIx, to: PeerIx, bytes: usize) -> Fate {
+        let in_force = self.in_force.read().expect("a panic in the router ends the process");
+        let Some(mut access) = self.access(from) else { return Fate::Lost };
+        let now = access.advance(self.now());
+        let fate = access.link.send(now, bytes, &self.network, self.peers[to as usize].site);
+        if fate != Fate::Overflowed {
+            access.sent_bytes += bytes as u64;
+        }
+        if in_force.blocks(from, to) { Fate::Lost } else { fate }
+    }
+}
+
+impl Access {
+    fn advance(&mut self, now: Micros) -> Micros {
+        self.latest = self.latest.max(now);
+        self.latest
+    }
+}
+
+impl Lateness {
+    fn of(packets: u64, late_us: u64) -> Self {
+        Self { packets, total_us: late_us, worst_us: late_us }
+    }
+
+    /// Adds other packets to these.
+    pub fn add(&mut self, other: Self) {
+        self.packets += other.packets;
+        self.total_us += other.total_us;
+        self.worst_us = self.worst_us.max(other.worst_us);
+    }
+}
+
+impl Lane {
+    fn run(mut self) -> io::Result<std::convert::Infallible> {
+        let mut buffer = vec![0; 1 << 16];
+        loop {
+            let read = self.read_peers(&mut buffer)?.max(self.read_tunnel(&mut buffer)?);
+            let released = self.release()?;
+            if read + released == 0 {
+                self.wait()?;
+            } else if read < BATCH_PACKETS {
+                std::thread::sleep(BUSY_PAUSE);
+            }
+        }
+    }
+
+    /// Takes a batch of what this machine's peers have sent, and returns its size.
+    fn read_peers(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        for count in 0..BATCH_PACKETS {
+            let Some(length) = unless_empty(self.queue.read(buffer))? else { return Ok(count) };
+            let Some((from, to)) = self.router.ends(&buffer[..length]) else { continue };
+            for due in self.router.send(from, to, length).arrivals() {
+                self.hold(due, to, &buffer[..length]);
+            }
+        }
+        Ok(BATCH_PACKETS)
+    }
+
+    /// Takes a batch of what other machines' routers have passed on, and returns its size.
+    fn read_tunnel(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        for count in 0..BATCH_PACKETS {
+            let Some((tunnel, _)) = &self.tunnel else { return Ok(0) };
+            let Some(length) = unless_empty(tunnel.recv(buffer))? else { return Ok(count) };
+            if let Some((_, to)) = self.router.ends(&buffer[..length])
+                && matches!(self.router.peers[to as usize].place, Place::Here(_))
+            {
+                self.hold(self.router.now(), to, &buffer[..length]);
+            }
+        }
+        Ok(BATCH_PACKETS)
+    }
+
+    fn hold(&mut self, due: Micros, to: PeerIx, packet: &[u8]) {
+        self.serial += 1;
+        let (serial, packet) = (self.serial, packet.into());
+        self.held.push(Reverse(Held { due, serial, to, received: false, packet }));
+    }
+
+    /// Moves on every packet that is due, and returns how many left the router.
+    fn release(&mut self) -> io::Result<usize> {
+        let (now, mut lateness) = (self.router.now(), Lateness::default());
+        while self.held.peek().is_some_and(|first| first.0.due <= now) {
+            let Reverse(held) = self.held.pop().expect("there is a first");
+            match &self.router.peers[held.to as usize].place {
+                Place::Here(access) if !held.received => {
+                    let mut access = lock(access);
+                    let arrived = access.advance(held.due);
+                    lateness.add(Lateness::of(0, arrived - held.due));
+                    if let Some(due) = access.link.receive(arrived, held.packet.len()) {
+                        self.held.push(Reverse(Held { due, received: true, ..held }));
+                    }
+                    continue;
+                }
+                Place::Here(_) => self.queue.write_all(&held.packet)?,
+                Place::Elsewhere(host) => {
+                    let (tunnel, port) = self.tunnel.as_ref().expect("several machines have one");
+                    // What the real network refuses is packet loss like any other.
+                    let _ = tunnel.send_to(&held.packet, (*host, *port));
+                }
+            }
+            lateness.add(Lateness::of(1, now - held.due));
+        }
+        lock(&self.router.lateness).add(lateness);
+        Ok(lateness.packets as usize)
+    }
+
+    /// Sleeps until a packet comes in or falls due.
+    fn wait(&self) -> io::Result<()> {
+        let left_us = self.held.peek().map(|first| first.0.due.saturating_sub(self.router.now()));
+        let timeout = left_us.and_then(|us| Timespec::try_from(Duration::from_micros(us)).ok());
+        let mut inputs = vec![PollFd::new(&self.queue, PollFlags::IN)];
+        inputs.extend(self.tunnel.iter().map(|(tunnel, _)| PollFd::new(tunnel, PollFlags::IN)));
+        unless_empty(poll(&mut inputs, timeout.as_ref()).map_err(io::Error::from)).map(drop)
+    }
+}
+
+fn open_tunnel(address: SocketAddr) -> anyhow::Result<(UdpSocket, u16)> {
+    let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    socket.set_nonblocking(true)?;
+    // Only root may pass the system's limit.
+    rustix::net::sockopt::set_socket_recv_buffer_size_force(&socket, TUNNEL_BUFFER_BYTES).or_else(
+        |_| rustix::net::sockopt::set_socket_recv_buffer_size(&socket, TUNNEL_BUFFER_BYTES),
+    )?;
+    Ok((socket, address.port()))
+}
+
+fn unless_empty(read: io::Result<usize>) -> io::Result<Option<usize>> {
+    match read {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+            Ok(None)
+        }
+        other => other.map(Some),
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic in the router ends the process")
+}
