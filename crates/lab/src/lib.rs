@@ -3,6 +3,7 @@
 pub mod args;
 pub mod cheat;
 pub mod check;
+pub mod council;
 pub mod fuzz;
 pub mod history;
 pub mod link;

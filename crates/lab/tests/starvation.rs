@@ -173,8 +173,8 @@ fn slows_down_and_recovers(share: f64, least_accepted: f64, longest_median_ms: u
     println!("{during:?}\n{after:?}");
     assert_eq!((during.violations, during.worlds, during.never_delivered), (0, 1, 0));
     assert!(during.latency_ms.p50 > 2 * after.latency_ms.p50, "the famine is felt");
-    assert!(during.accepted_share >= least_accepted && during.latency_ms.p50 <= longest_median_ms);
-    assert!(after.accepted_share >= 0.999 && after.latency_ms.p99 <= 1300 && after.misses == 0);
+    assert!(during.unrefused_share >= least_accepted && during.latency_ms.p50 <= longest_median_ms);
+    assert!(after.unrefused_share >= 0.999 && after.latency_ms.p99 <= 1300 && after.misses == 0);
 }
 
 #[test]

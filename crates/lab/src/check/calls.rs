@@ -6,7 +6,7 @@ use murmuration_core::{Position, Receipt};
 
 use super::worlds::World;
 use super::{Breach, Case, Violations};
-use crate::history::{CallRecord, Millis, Payload, Run, fingerprint, millis};
+use crate::history::{CallRecord, History, Millis, Payload, Run, fingerprint, millis};
 
 /// What is known of the events that were really broadcast.
 pub(super) struct Genuine {
@@ -17,7 +17,7 @@ pub(super) struct Genuine {
 }
 
 pub(super) fn check(case: &Case, worlds: &[World], violations: &mut Violations) -> Genuine {
-    let delivered = first_deliveries(case);
+    let delivered = &case.first_delivered;
     let cheaters = case.history.streams.iter().zip(&case.history.plan.lives);
     let hostile: HashSet<_> =
         cheaters.filter(|(_, life)| life.cheater).flat_map(|(stream, _)| &stream.ids).collect();
@@ -44,21 +44,22 @@ pub(super) fn check(case: &Case, worlds: &[World], violations: &mut Violations) 
     }
     check_answers(case, worlds, &outcomes, violations);
     check_publisher_order(case, &outcomes, violations);
-    check_causality(case, &delivered, violations);
+    check_causality(case, delivered, violations);
     genuine
 }
 
 /// When each event was first delivered by an honest peer.
-fn first_deliveries(case: &Case) -> Vec<Option<Millis>> {
+pub(super) fn first_deliveries(history: &History) -> Vec<Option<Millis>> {
     // Peers mostly receive the same batches, so each distinct batch is spread out only once.
     let mut batches = HashMap::new();
-    for (at, events) in case.peers().flat_map(|(_, stream, _)| stream.deliveries()) {
+    let honest = history.streams.iter().zip(&history.plan.lives).filter(|(_, life)| !life.cheater);
+    for (at, events) in honest.flat_map(|(stream, _)| stream.deliveries()) {
         batches
             .entry(events)
             .and_modify(|first: &mut Millis| *first = at.min(*first))
             .or_insert(at);
     }
-    let mut firsts = vec![None; case.history.events.len()];
+    let mut firsts = vec![None; history.events.len()];
     for (events, at) in batches {
         for first in &mut firsts[events.start as usize..events.end as usize] {
             *first = Some(first.map_or(at, |first: Millis| first.min(at)));

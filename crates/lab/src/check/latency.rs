@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::healthy;
 use super::measure::View;
 use crate::history::{CallRecord, Millis, Stream};
-use crate::report::Latency;
+use crate::report::{Latency, NEVER};
 use crate::schedule::Life;
 
 /// Plots are drawn from this many peers at most. The figures use them all.
@@ -55,7 +55,7 @@ impl View<'_> {
                 owed.in_time += u64::from(at <= debt.deadline + self.case.clock_error);
                 owed.latencies.add(at.saturating_sub(debt.called));
             });
-            owed.worst_peer_p99 = owed.latencies.quantile(0.99);
+            owed.worst_peer_p99 = owed.quantile(0.99);
             owed
         };
         self.peers.par_iter().map(of_peer).reduce(Owed::default, Owed::plus)
@@ -74,7 +74,8 @@ impl View<'_> {
             });
         }
         let point = |(index, slice): (u32, &Histogram)| {
-            let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| slice.quantile(share).into());
+            let [p50, p99, max] =
+                [0.5, 0.99, 1.0].map(|share| slice.quantile(share, slice.total()).into());
             [self.second_of_load(self.window.start + index * step + step / 2), p50, p99, max]
         };
         let over_time = (0..).zip(&slices).filter(|(_, slice)| slice.total() > 0).map(point);
@@ -119,8 +120,13 @@ impl Debt {
 
 impl Owed {
     pub fn latency(&self) -> Latency {
-        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| self.latencies.quantile(q));
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| self.quantile(q));
         Latency { p50, p99, p999, max, worst_peer_p99: self.worst_peer_p99 }
+    }
+
+    /// Of all the pairs. One that was never delivered is later than any that was.
+    fn quantile(&self, share: f64) -> Millis {
+        self.latencies.quantile(share, self.pairs)
     }
 
     fn plus(self, other: Self) -> Self {
@@ -151,14 +157,14 @@ impl Histogram {
         self
     }
 
-    /// The least value that this share of all are at or below.
-    fn quantile(&self, share: f64) -> Millis {
-        let (rank, mut below) = ((self.total() as f64 * share).ceil() as u64, 0);
+    /// The least value that this share of `all` are at or below, if that many were counted.
+    fn quantile(&self, share: f64, all: u64) -> Millis {
+        let (rank, mut below) = ((all as f64 * share).ceil() as u64, 0);
         let reached = self.0.iter().position(|count| {
             below += count;
             below >= rank
         });
-        reached.unwrap_or(0) as Millis
+        reached.map_or(if all == 0 { 0 } else { NEVER }, |value| value as Millis)
     }
 
     /// Some hundreds of values, each with the share of all that are at or above it.

@@ -41,6 +41,7 @@ impl<'a> View<'a> {
         let at_healthy = || calls().filter(|call| self.case.made_at_healthy_peer(call));
         let accepted = at_healthy().filter(|call| call.accepted.is_some()).count() as u64;
         let healthy_calls = at_healthy().count() as u64;
+        let unrefused = at_healthy().filter(|call| call.accepted.is_some() && call.refusals == 0);
         let owed = self.owed();
         Figures {
             calls: calls().count() as u64,
@@ -48,12 +49,15 @@ impl<'a> View<'a> {
             refused_calls: calls().filter(|call| call.refused()).count() as u64,
             calls_at_healthy_peers: healthy_calls,
             accepted_share: accepted as f64 / healthy_calls.max(1) as f64,
+            unrefused_share: unrefused.count() as f64 / healthy_calls.max(1) as f64,
+            hung_calls: calls().filter(|call| self.case.hung(call)).count() as u64,
             owed_pairs: owed.pairs,
             violations,
             misses: owed.pairs - owed.in_time,
             never_delivered: owed.pairs - owed.latencies.total(),
             worlds,
             longest_stall_ms: self.longest_stall().into(),
+            world_stopped_ms: self.longest_stop().into(),
             slowest_join_ms: self.slowest_join().into(),
             sort_skew_ms: self.sort_skew().into(),
             lost_gaps: self.count_while_healthy(|entry| match entry {
@@ -103,29 +107,33 @@ impl<'a> View<'a> {
         plot
     }
 
-    /// A peer is stalled from the first call made anywhere since its last delivery, so that a quiet
-    /// world is not a stalled one. Whether that call was accepted makes no difference.
+    /// When the calls that pass a test were due, in order.
+    fn call_times(&self, test: impl Fn(&CallRecord) -> bool) -> Vec<Millis> {
+        let calls = self.case.history.calls.values().filter(|call| test(call));
+        let mut times: Vec<_> = calls.map(|call| call.scheduled).collect();
+        times.sort_unstable();
+        times
+    }
+
     fn longest_stall(&self) -> Millis {
-        let calls = self.case.history.calls.values();
-        let calls = calls.filter(|call| self.case.made_at_healthy_peer(call));
-        let mut calls: Vec<_> = calls.map(|call| call.scheduled).collect();
-        calls.sort_unstable();
-        let mut longest = 0;
-        for (_, stream, life) in &self.peers {
-            for span in healthy(life) {
+        let calls = self.call_times(|call| self.case.made_at_healthy_peer(call));
+        let of_peer = |(_, stream, life): &(PeerIx, &Stream, &Life)| {
+            let of_span = |span: Range<Millis>| {
                 let span = span.start.max(self.window.start)..span.end.min(self.window.end);
-                let times = stream.arrivals.iter().map(|arrival| arrival.at);
-                let mut last = span.start;
-                for at in times.filter(|at| span.contains(at)).chain([span.end]) {
-                    if at > last + longest {
-                        let call = calls.get(calls.partition_point(|&call| call < last));
-                        longest = longest.max(call.map_or(0, |&call| at.saturating_sub(call)));
-                    }
-                    last = at;
-                }
-            }
-        }
-        longest
+                longest_wait(span, &calls, stream.arrivals.iter().map(|arrival| arrival.at))
+            };
+            healthy(life).map(of_span).max()
+        };
+        self.peers.iter().filter_map(of_peer).max().unwrap_or(0)
+    }
+
+    /// Only an event's first delivery counts. Peers that replay history, as every newcomer does,
+    /// would otherwise keep a dead world looking alive.
+    fn longest_stop(&self) -> Millis {
+        let calls = self.call_times(|call| !self.case.life(call.peer).cheater);
+        let mut news: Vec<_> = self.case.first_delivered.iter().flatten().copied().collect();
+        news.sort_unstable();
+        longest_wait(self.window.clone(), &calls, news.into_iter())
     }
 
     /// From a newcomer's start to its first event, among those that went on to become healthy.
@@ -143,10 +151,10 @@ impl<'a> View<'a> {
     /// The furthest that an accepted event sorts from those called at the same time: its call's
     /// distance from the median call of its neighbours in the order.
     fn sort_skew(&self) -> Millis {
-        let calls: Vec<_> = self.case.calls.iter().flatten().collect();
+        let calls: Vec<_> = self.case.calls.iter().flatten().filter(|it| it.tries == 1).collect();
         let skew = |around: &[&&CallRecord]| {
             let call = around[NEIGHBOURS];
-            call.accepted.filter(|_| call.tries == 1 && self.takes_in(call))?;
+            call.accepted.filter(|_| self.takes_in(call))?;
             let mut times: Vec<_> = around.iter().map(|call| call.made).collect();
             times.sort_unstable();
             let spread = times[NEIGHBOURS * 3 / 2] - times[NEIGHBOURS / 2];
@@ -164,6 +172,24 @@ impl<'a> View<'a> {
         };
         self.peers.iter().map(count).sum()
     }
+}
+
+/// The longest time within `span` with no delivery. It counts from the first call since the last
+/// delivery, accepted or not, so that a quiet world is not a stalled one.
+fn longest_wait(
+    span: Range<Millis>,
+    calls: &[Millis],
+    deliveries: impl Iterator<Item = Millis>,
+) -> Millis {
+    let (mut last, mut longest) = (span.start, 0);
+    for at in deliveries.filter(|at| span.contains(at)).chain([span.end]) {
+        if at > last + longest {
+            let call = calls.get(calls.partition_point(|&call| call < last));
+            longest = longest.max(call.map_or(0, |&call| at.saturating_sub(call)));
+        }
+        last = at;
+    }
+    longest
 }
 
 fn window(case: &Case, scope: &Scope) -> Range<Millis> {

@@ -14,18 +14,17 @@ mod upload;
 mod worlds;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use murmuration_core::EventId;
 use serde::Serialize;
 
 use crate::history::{CallRecord, History, Millis, Payload, Seen, Stream, millis};
 use crate::report::{Figures, Group, Report, Verdict};
-use crate::scenario::{Pass, Scope};
+use crate::scenario::{Pass, Scenario, Scope};
 use crate::schedule::{Life, PeerIx};
 use measure::View;
 
-/// The promise: an accepted event is delivered within this many rounds.
-const DEADLINE_ROUNDS: u32 = 40;
 /// How many violations of each kind are described in the report.
 const EXAMPLES: usize = 3;
 
@@ -83,6 +82,8 @@ struct Case<'a> {
     history: &'a History,
     /// For each event, the honest peer's call that it came from.
     calls: Vec<Option<&'a CallRecord>>,
+    /// For each event, when an honest peer first delivered it.
+    first_delivered: Vec<Option<Millis>>,
     /// 40 rounds.
     deadline: Millis,
     /// By how much two recorded times may be out.
@@ -108,7 +109,7 @@ pub fn judge(history: &History, scope: &Scope) -> Report {
         figures
     };
     let mut notes = history.runner.notes.clone();
-    let mut conditions = Vec::new();
+    let mut conditions = standing_verdicts(history, &figures(&Scope::default()));
     for pass in &history.scenario.pass {
         if history.scenario.load.rate >= pass.from_rate {
             conditions.extend(verdicts(pass, &mut figures));
@@ -145,6 +146,27 @@ fn groups(
     names.filter(telling).map(measure).collect()
 }
 
+/// A stopped world, a hung call and an event that never came fail any run, unless its scenario
+/// expects them by setting a limit of its own on the whole run.
+fn standing_verdicts(history: &History, whole: &Figures) -> Vec<Verdict> {
+    let Scenario { pass, load, .. } = &history.scenario;
+    let in_force = |pass: &&Pass| pass.scope == Scope::default() && load.rate >= pass.from_rate;
+    let expected = |key: &str| pass.iter().filter(in_force).any(|it| it.at_most.contains_key(key));
+    let verdict = |(key, value, limit): (&str, u64, u64)| Verdict {
+        key: key.into(),
+        scope: Scope::default().to_string(),
+        value: Some(value as f64),
+        limit: format!("at most {limit}"),
+        passed: value <= limit,
+    };
+    let limits = [
+        ("world_stopped_ms", whole.world_stopped_ms, history.deadline().into()),
+        ("hung_calls", whole.hung_calls, 0),
+        ("never_delivered", whole.never_delivered, 0),
+    ];
+    limits.into_iter().filter(|(key, ..)| !expected(key)).map(verdict).collect()
+}
+
 fn verdicts(pass: &Pass, figures: &mut impl FnMut(&Scope) -> Figures) -> Vec<Verdict> {
     let measured = figures(&pass.scope);
     let verdict = |key: &str, limit: Option<f64>, at_most: bool, wording: String| {
@@ -161,7 +183,7 @@ fn verdicts(pass: &Pass, figures: &mut impl FnMut(&Scope) -> Figures) -> Vec<Ver
         verdicts.push(verdict(key, Some(limit), false, format!("at least {limit}")));
     }
     for (key, &times) in &pass.at_most_times {
-        let baseline = figures(&pass.baseline).get(key);
+        let baseline = figures(&pass.baseline).get(key).filter(|value| value.is_finite());
         let shown = baseline.map_or("nothing".into(), |baseline| baseline.to_string());
         let wording = format!("at most {times} times {shown} ({})", pass.baseline);
         verdicts.push(verdict(key, baseline.map(|baseline| baseline * times), true, wording));
@@ -193,8 +215,9 @@ impl<'a> Case<'a> {
         };
         Self {
             history,
+            first_delivered: calls::first_deliveries(history),
             calls: history.events.iter().map(call).collect(),
-            deadline: DEADLINE_ROUNDS * history.scenario.world.round_ms(),
+            deadline: history.deadline(),
             clock_error: millis(history.runner.clock_error),
         }
     }
@@ -212,7 +235,16 @@ impl<'a> Case<'a> {
     /// Whether a call's peer was healthy from the call until an answer was overdue.
     fn made_at_healthy_peer(&self, call: &CallRecord) -> bool {
         let end = (call.scheduled + self.deadline).min(millis(self.history.plan.end));
-        healthy(self.life(call.peer)).any(|span| span.start <= call.scheduled && end <= span.end)
+        self.is_healthy(call.peer, call.scheduled..end)
+    }
+
+    /// Whether some try of a call had no definite answer for 40 rounds, at a healthy peer.
+    fn hung(&self, call: &CallRecord) -> bool {
+        call.unanswered.iter().any(|&made| self.is_healthy(call.peer, made..made + self.deadline))
+    }
+
+    fn is_healthy(&self, peer: PeerIx, during: Range<Millis>) -> bool {
+        healthy(self.life(peer)).any(|span| span.start <= during.start && during.end <= span.end)
     }
 
     /// An event in words.
@@ -227,6 +259,6 @@ impl<'a> Case<'a> {
     }
 }
 
-fn healthy(life: &Life) -> impl Iterator<Item = std::ops::Range<Millis>> + '_ {
+fn healthy(life: &Life) -> impl Iterator<Item = Range<Millis>> + '_ {
     life.healthy.iter().map(|span| millis(span.start)..millis(span.end))
 }

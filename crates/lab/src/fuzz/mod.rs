@@ -5,15 +5,18 @@ mod hostile;
 mod terms;
 mod trial;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 pub use draw::{FIRST_AMBUSH, FIRST_HOSTILE, scenario};
 use rayon::prelude::*;
+pub use terms::Excuse;
 pub use trial::{Outcome, trial};
 
-use crate::sim::{Options, Protocol, Shipped, Trace};
+use crate::scenario::Scenario;
+use crate::sim::{Options, Trace};
 
 /// What `murmuration-lab fuzz` takes.
 #[derive(Debug, clap::Args)]
@@ -27,6 +30,9 @@ pub struct FuzzArgs {
     /// Try this seed alone, and print its scenario.
     #[arg(long, value_name = "K", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Try this file in place of random scenarios. Each seed chooses whom its faults strike.
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
     /// Pass over the seeds whose worlds are larger.
     #[arg(long, value_name = "N", default_value_t = 300)]
     max_peers: u32,
@@ -50,45 +56,52 @@ impl FuzzArgs {
     /// Tries the seeds, and prints how to reproduce each failure.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let seeds = self.seed.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
+        let text = self.scenario.as_ref().map(std::fs::read_to_string).transpose()?;
+        let file = text.as_deref().map(Scenario::parse).transpose()?;
+        let draw = |seed| file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
+        let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
+        let command = format!("murmuration-lab fuzz{}", option.unwrap_or_default());
         if let Some(seed) = self.seed {
-            eprintln!("{}", toml::to_string(&scenario(seed))?);
+            eprintln!("{}", toml::to_string(&draw(seed))?);
         }
-        let began = Instant::now();
-        let [passed, held, betrayed, failed] = [0; 4].map(AtomicU64::new);
-        let protocol: &dyn Protocol = &Shipped;
+        let (began, failed) = (Instant::now(), AtomicU64::new(0));
         let try_seed = |seed| {
-            let scenario = scenario(seed);
+            let scenario = draw(seed);
             if !(self.min_peers..=self.max_peers).contains(&scenario.peers)
                 || failed.load(Ordering::Relaxed) >= self.max_failures
             {
-                return;
+                return None;
             }
-            let tally = match trial(&scenario, protocol, &self.trace) {
-                Outcome::Recovered => &passed,
-                Outcome::Held => &held,
-                Outcome::Betrayed => &betrayed,
-                Outcome::Stuck(_) if self.safety_only => &held,
-                Outcome::Stuck(why) | Outcome::Failed(why) => {
-                    println!(
-                        "murmuration-lab fuzz --seed {seed} --trace  # {} peers: {why}",
-                        scenario.peers
-                    );
-                    &failed
-                }
+            let outcome = trial(&scenario, &self.trace);
+            let why = match &outcome {
+                Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
+                Outcome::Stuck(why) if !self.safety_only => why.clone(),
+                _ => return Some(outcome),
             };
-            tally.fetch_add(1, Ordering::Relaxed);
+            println!("{command} --seed {seed} --trace  # {} peers: {why}", scenario.peers);
+            failed.fetch_add(1, Ordering::Relaxed);
+            Some(outcome)
         };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads).build()?;
-        pool.install(|| seeds.par_bridge().for_each(try_seed));
-        let [passed, held, betrayed, failed] =
-            [passed, held, betrayed, failed].map(AtomicU64::into_inner);
-        println!(
-            "{} seeds in {:.0} s: {failed} failed, {passed} recovered, {held} stayed safe but had lost \
-             too many voters to go on, {betrayed} went wrong \
-             with more rolled-back voters than the vote can bear",
-            passed + held + betrayed + failed,
-            began.elapsed().as_secs_f64(),
-        );
-        Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let outcomes: Vec<_> = pool.install(|| seeds.par_bridge().filter_map(try_seed).collect());
+        println!("{} seeds in {:.0} s", outcomes.len(), began.elapsed().as_secs_f64());
+        print_tally(&outcomes);
+        Ok(if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn print_tally(outcomes: &[Outcome]) {
+    let count = |test: &dyn Fn(&Outcome) -> bool| outcomes.iter().filter(|it| test(it)).count();
+    println!("{:7} recovered", count(&|it| *it == Outcome::Recovered));
+    println!("{:7} broke a promise", count(&|it| matches!(it, Outcome::Failed(..))));
+    println!("{:7} got stuck with a quorum running", count(&|it| matches!(it, Outcome::Stuck(_))));
+    for (excuse, words) in [
+        (Excuse::NoQuorum, "held safely, with no quorum running"),
+        (Excuse::Stranded, "went on without a peer that knew no live address"),
+        (Excuse::Liars, "broke a promise, with more liars than a council bears"),
+        (Excuse::Rollbacks, "broke a promise, with more rolled-back disks than a council bears"),
+        (Excuse::Amnesia, "broke a promise, with a whole quorum of lost disks and liars"),
+    ] {
+        println!("{:7} excused: {words}", count(&|it| *it == Outcome::Excused(excuse)));
     }
 }

@@ -1,31 +1,68 @@
-//! The terms on which the protocol makes its promises. Random faults often go beyond them.
+//! The terms on which the promises are made. Random faults often go beyond them.
+//!
+//! They are those of `docs/guarantees.md`, and follow from the faults and from who sits. What a
+//! peer decides to trust is no excuse.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use murmuration_core::vote::{Bench, EXACT_VOTERS, liars_borne};
-use murmuration_core::{Phase, Status};
+use murmuration_core::{Phase, Round};
 
-use crate::schedule::{Action, Disk, Micros, PeerIx, Schedule};
+use crate::council::{Council, OPEN_ROUNDS};
+use crate::schedule::{Action, Disk, InForce, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::Simulation;
 
-/// How many rounds can be open at once. Each must find its quorum.
-const OPEN_ROUNDS: u64 = 32;
+/// Peers are looked at after each fault, and this often in between.
+const WATCH_EVERY_US: Micros = SECOND / 10;
+
+/// Why a run that went wrong is not held against the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    /// The world held, and no quorum was running.
+    NoQuorum,
+    /// The world went on, without a peer that knew no address at which to find it.
+    Stranded,
+    /// A council had more liars than it bears.
+    Liars,
+    /// A council had more rolled-back disks than it bears, and no quorum that had stayed up.
+    Rollbacks,
+    /// Liars and seats that had forgotten their votes made up a whole quorum.
+    Amnesia,
+}
+
+/// What a seat is worth to its council.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Seat {
+    /// It has run since before any vote that is still open.
+    StayedUp,
+    /// It has restarted since, on its own disk.
+    Restarted,
+    /// The same as far as it can tell, but the disk is an old one.
+    RolledBack,
+    /// It has restarted with no log.
+    Blank,
+    /// It is not running.
+    Down,
+    /// It is hostile.
+    Liar,
+}
 
 /// What the schedule did to each peer's memory, and what came of it.
 pub struct Terms {
     /// How many of the schedule's steps have been seen.
     steps: usize,
-    /// Peers that lost a part of their disk, and have not been live since.
-    forgetful: BTreeMap<PeerIx, Disk>,
-    /// Peers that voted from a rolled-back disk. Each may have contradicted itself.
-    liars: BTreeSet<PeerIx>,
-    /// The fewest voters that any of those had.
-    fewest_voters: usize,
+    in_force: InForce,
+    next_watch: Micros,
+    /// The last round that any honest peer was seen to apply.
+    head: Round,
+    /// The peers that have yet to recover from a restart: the worst that befell each, and the last
+    /// round that it could have voted in.
+    restarted: BTreeMap<PeerIx, (Seat, Round)>,
+    exceeded: Option<Excuse>,
     /// When each peer last started, and whom it was told to join through.
     starts: Vec<(Micros, Vec<PeerIx>)>,
     /// When each peer last got a new address.
     moved: Vec<Micros>,
-    ran: Vec<bool>,
+    ran: BTreeSet<PeerIx>,
 }
 
 impl Terms {
@@ -33,12 +70,14 @@ impl Terms {
         let peers = schedule.peers.len();
         Self {
             steps: 0,
-            forgetful: BTreeMap::new(),
-            liars: BTreeSet::new(),
-            fewest_voters: usize::MAX,
+            in_force: InForce::default(),
+            next_watch: 0,
+            head: Round(0),
+            restarted: BTreeMap::new(),
+            exceeded: None,
             starts: vec![(0, Vec::new()); peers],
             moved: vec![0; peers],
-            ran: (0..peers).map(|peer| peer < schedule.initial as usize).collect(),
+            ran: (0..schedule.initial).collect(),
         }
     }
 
@@ -46,78 +85,164 @@ impl Terms {
     pub fn watch(&mut self, simulation: &Simulation) {
         let steps = simulation.schedule().steps[self.steps..].iter();
         for step in steps.take_while(|step| step.at < simulation.now()) {
-            self.steps += 1;
-            let Action::Start { peer, disk, new_address, contacts } = &step.action else {
-                continue;
-            };
-            let index = *peer as usize;
-            self.starts[index] = (step.at, contacts.clone());
-            if *new_address {
-                self.moved[index] = step.at;
-            }
-            if std::mem::replace(&mut self.ran[index], true) && *disk != Disk::Same {
-                let lost = self.forgetful.entry(*peer).or_insert(*disk);
-                *lost = if *disk == Disk::Empty { *disk } else { *lost };
-            }
+            (self.steps, self.next_watch) = (self.steps + 1, 0);
+            self.follow(step.at, &step.action);
         }
-        self.forgetful.retain(|&index, disk| {
-            let Some((peer, status)) = simulation.peer(index).zip(simulation.status(index)) else {
-                return true;
-            };
+        if simulation.now() < self.next_watch {
+            return;
+        }
+        self.next_watch = simulation.now() + WATCH_EVERY_US;
+        let Some((furthest, head)) = simulation.furthest() else { return };
+        self.head = self.head.max(head);
+        self.restarted.retain(|&peer, (seat, last_vote)| {
+            let Some(status) = simulation.status(peer) else { return true };
             if status.members == 0 {
-                *disk = Disk::Empty; // Rolled back to before it began.
+                *seat = Seat::Blank; // Rolled back to before it began.
             }
-            if *disk != Disk::Empty && peer.trusts_its_disk() {
-                self.liars.insert(index);
-                self.fewest_voters = self.fewest_voters.min(status.members);
-            }
-            status.phase != Phase::Live
+            status.phase != Phase::Live || status.round < *last_vote
         });
+        self.exceeded = self.exceeded.or_else(|| self.excess(simulation, furthest));
     }
 
-    /// Whether more voters may have contradicted themselves than the vote is built to bear.
-    pub fn too_many_lied(&self) -> bool {
-        !self.liars.is_empty() && self.liars.len() > liars_borne(self.fewest_voters)
+    fn follow(&mut self, at: Micros, action: &Action) {
+        self.in_force.apply(action);
+        let Action::Start { peer, disk, new_address, contacts } = action else { return };
+        self.starts[*peer as usize] = (at, contacts.clone());
+        if *new_address {
+            self.moved[*peer as usize] = at;
+        }
+        if !self.ran.insert(*peer) {
+            let seat = match disk {
+                Disk::Same => Seat::Restarted,
+                Disk::RolledBack { .. } => Seat::RolledBack,
+                Disk::Empty => Seat::Blank,
+            };
+            let worst = self.restarted.get(peer).map_or(seat, |(earlier, _)| seat.max(*earlier));
+            // It may have voted a window ahead, and learns that from others only to within another.
+            self.restarted.insert(*peer, (worst, self.head + 2 * OPEN_ROUNDS));
+        }
     }
 
-    /// Whether the voters that run and remember are enough for every round that is open at the
-    /// running peer that has got furthest.
+    fn seat(&self, peer: PeerIx, simulation: &Simulation) -> Seat {
+        match simulation.peer(peer) {
+            _ if simulation.schedule().peers[peer as usize].cheater => Seat::Liar,
+            None => Seat::Down,
+            Some(_) => self.restarted.get(&peer).map_or(Seat::StayedUp, |(seat, _)| *seat),
+        }
+    }
+
+    fn excess(&self, simulation: &Simulation, furthest: PeerIx) -> Option<Excuse> {
+        let schedule = simulation.schedule();
+        let seat = |peer| self.seat(peer, simulation);
+        if self.restarted.is_empty() && !schedule.peers.iter().any(|plan| plan.cheater) {
+            return None;
+        }
+        // An old disk votes in the councils that it remembers, whatever has replaced them. A blank
+        // one knows that the councils which it replays are past.
+        let old = self.restarted.keys().copied().filter(|&peer| seat(peer) == Seat::RolledBack);
+        let views = old.chain(Some(furthest).filter(|&peer| seat(peer) != Seat::Blank));
+        let side = |peer| schedule.side(peer, &self.in_force);
+        views.flat_map(|peer| simulation.councils(peer)).find_map(|it| excess(&it, seat, side))
+    }
+
+    /// The bound on wrong answers that the run has gone beyond, if any.
+    pub fn exceeded(&self) -> Option<Excuse> {
+        self.exceeded
+    }
+
+    /// Whether every council that the furthest peer knows of must go on, with all cuts healed.
     pub fn enough_remain(&self, simulation: &Simulation) -> bool {
-        let furthest =
-            simulation.statuses().max_by_key(|(_, status)| (status.round, status.members));
-        furthest.is_some_and(|(peer, status)| {
-            let remembers = |peer| self.forgetful.get(&peer) != Some(&Disk::Empty);
-            (1..=OPEN_ROUNDS).all(|ahead| has_quorum(simulation, (peer, &status), ahead, remembers))
-        })
+        let councils = simulation.furthest().map(|(peer, _)| simulation.councils(peer));
+        let goes_on = |council| must_go_on(council, |peer| self.seat(peer, simulation));
+        councils.as_ref().is_some_and(|all| !all.is_empty() && all.iter().all(goes_on))
     }
 
-    /// Whether a peer that is not live has no way to find the world: it knows no live peer's
-    /// address, from its contacts or from enough of its roster.
+    /// Whether a peer that is not live knows no live peer's address, from its contacts or its roster.
     pub fn is_stranded(&self, peer: PeerIx, simulation: &Simulation) -> bool {
-        let live = |peer| simulation.status(peer).is_some_and(|it| it.phase == Phase::Live);
         let (started, contacts) = &self.starts[peer as usize];
-        let Some(status) = simulation.status(peer).filter(|it| it.phase != Phase::Live) else {
-            return false;
-        };
-        let unmoved = |other: PeerIx| live(other) && self.moved[other as usize] == 0;
-        !contacts.iter().any(|&contact| live(contact) && self.moved[contact as usize] <= *started)
-            && !has_quorum(simulation, (peer, &status), 1, |other| other == peer || unmoved(other))
+        let live = |peer| simulation.status(peer).is_some_and(|it| it.phase == Phase::Live);
+        let live_at = |other: PeerIx, then| self.moved[other as usize] <= then && live(other);
+        !live(peer)
+            && !contacts.iter().any(|&contact| live_at(contact, *started))
+            && simulation.councils(peer).iter().all(|it| it.count(|other| live_at(other, 0)) == 0)
     }
 }
 
-/// Whether the running peers that pass `test` are enough for a round that is open at `peer`: a
-/// quorum of a small world, or three quarters of one that votes in samples.
-fn has_quorum(
-    simulation: &Simulation,
-    (peer, status): (PeerIx, &Status),
-    ahead: u64,
-    test: impl Fn(PeerIx) -> bool,
-) -> bool {
-    let voters = simulation.peer(peer).map_or(Vec::new(), |peer| peer.voters(status.round + ahead));
-    let running = simulation.statuses().filter(|(peer, _)| test(*peer));
-    let present = running.filter(|(_, status)| voters.contains(&status.contact.id)).count();
-    match voters.len() {
-        voters @ ..=EXACT_VOTERS => present >= Bench::exact(voters).quorum,
-        voters => 4 * present >= 3 * voters,
+fn must_go_on(council: &Council, seat: impl Fn(PeerIx) -> Seat) -> bool {
+    let at_least = |worst| council.count(|peer| seat(peer) <= worst);
+    at_least(Seat::StayedUp) >= council.quorum()
+        || at_least(Seat::RolledBack) >= council.quorum_after_restarts()
+        // Two seats decide nothing without each other, so either's log has all that matters.
+        || (council.seats.len() == 2 && at_least(Seat::Blank) == 2 && at_least(Seat::RolledBack) == 1)
+}
+
+/// The bound on wrong answers that a council is beyond, if any.
+fn excess(
+    council: &Council,
+    seat: impl Fn(PeerIx) -> Seat,
+    side: impl Fn(PeerIx) -> Option<Vec<u32>>,
+) -> Option<Excuse> {
+    let count = |kind| council.count(|peer| seat(peer) == kind);
+    let liars = count(Seat::Liar) + council.seats.iter().filter(|seat| seat.is_none()).count();
+    // A quorum that stayed up helps only while it is on one side: restarted seats that cannot
+    // reach it cannot tell it from one that is gone.
+    let mut sides = BTreeMap::<_, usize>::new();
+    let stayed_up = council.seats.iter().flatten().filter(|&&peer| seat(peer) == Seat::StayedUp);
+    stayed_up.filter_map(|&peer| side(peer)).for_each(|side| *sides.entry(side).or_default() += 1);
+    let outage = sides.values().all(|&seats| seats < council.quorum());
+    if liars > council.liars {
+        Some(Excuse::Liars)
+    } else if outage && count(Seat::RolledBack) > council.rollbacks {
+        Some(Excuse::Rollbacks)
+    } else {
+        let unreliable = liars + count(Seat::RolledBack) + count(Seat::Blank);
+        (unreliable >= council.quorum()).then_some(Excuse::Amnesia)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One letter a seat: stayed Up, Restarted, Old disk, Blank, Down, Liar, or up but Cut off.
+    fn judge(seats: &str) -> (bool, Option<Excuse>) {
+        let council = Council::of_everyone((0..seats.len() as PeerIx).map(Some));
+        let letter = |peer: PeerIx| seats.as_bytes()[peer as usize];
+        let seat = |peer| match letter(peer) {
+            b'U' | b'C' => Seat::StayedUp,
+            b'R' => Seat::Restarted,
+            b'O' => Seat::RolledBack,
+            b'B' => Seat::Blank,
+            b'D' => Seat::Down,
+            _ => Seat::Liar,
+        };
+        let side = |peer| Some(vec![u32::from(letter(peer) == b'C')]);
+        (must_go_on(&council, seat), excess(&council, seat, side))
+    }
+
+    #[test]
+    fn a_stall_is_excused_only_without_a_quorum_grown_for_restarts() {
+        for seats in ["U", "R", "UB", "UUD", "URR", "UURD", "UUUBB", "RRRRD", "UUUUUULDDD"] {
+            assert!(judge(seats).0, "{seats} must go on");
+        }
+        for seats in ["B", "UD", "BB", "URD", "URB", "UURDD", "UUUUULDDDD", "UUUUURLDDD"] {
+            assert!(!judge(seats).0, "{seats} may hold");
+        }
+    }
+
+    #[test]
+    fn a_wrong_answer_is_excused_only_beyond_the_bound() {
+        for seats in ["UO", "ROD", "RRB", "UUUOO", "RRRBO", "LUUUUUUUUU"] {
+            assert_eq!(judge(seats).1, None, "{seats}");
+        }
+        for seats in ["UOO", "UUROO", "UUCOO"] {
+            assert_eq!(judge(seats).1, Some(Excuse::Rollbacks), "{seats}");
+        }
+        for seats in ["O", "OB", "UBB", "LBBBBBUUUU"] {
+            assert_eq!(judge(seats).1, Some(Excuse::Amnesia), "{seats}");
+        }
+        for seats in ["LUUUUUUUU", "LLUUUUUUUU"] {
+            assert_eq!(judge(seats).1, Some(Excuse::Liars), "{seats}");
+        }
     }
 }

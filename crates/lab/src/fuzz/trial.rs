@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use murmuration_core::Phase;
 
-use super::terms::Terms;
+use super::terms::{Excuse, Terms};
+use crate::cheat::Gang;
 use crate::check::{Breach, judge};
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::{Scenario, Scope};
 use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
-use crate::sim::{self, Options, Protocol, Simulation, Trace, census};
+use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
 const CALM_US: Micros = 60 * SECOND;
@@ -23,14 +24,12 @@ const FIRST_PROBE: u32 = 1 << 31;
 pub enum Outcome {
     /// No promise was broken, and afterwards every running peer published and delivered.
     Recovered,
-    /// No promise was broken, but too many voters were gone for the world to go on.
-    Held,
-    /// The world went wrong after more peers voted from rolled-back disks than it can bear liars.
-    Betrayed,
+    /// Something went wrong, but the faults had gone beyond the terms of the promises.
+    Excused(Excuse),
     /// The world did not recover although it could have.
     Stuck(String),
-    /// A promise was broken.
-    Failed(String),
+    /// These promises were broken, for example so.
+    Failed(Vec<Breach>, String),
 }
 
 struct Trial<'a> {
@@ -44,14 +43,15 @@ struct Trial<'a> {
 }
 
 /// Runs a scenario's faults, and then waits for its world to work again.
-pub fn trial(scenario: &Scenario, protocol: &dyn Protocol, trace: &Trace) -> Outcome {
+pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     let schedule = Schedule::new(scenario);
     // A third of the worlds forget so quickly that peers come back from beyond retention.
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
     let warm_up_s = 0.075 * f64::from(scenario.world.round_ms().max(50));
     let options = Options { threads: 1, warm_up_s, retained_blocks, ..Options::default() };
+    let gang = Gang::new(&schedule, &options);
     let mut trial = Trial {
-        simulation: Simulation::new(&schedule, &options, protocol),
+        simulation: Simulation::new(&schedule, &options, &gang),
         recorder: sim::recorder(&schedule),
         trace,
         terms: Terms::new(&schedule),
@@ -66,20 +66,23 @@ pub fn trial(scenario: &Scenario, protocol: &dyn Protocol, trace: &Trace) -> Out
     let kinds: Vec<_> = breaches.keys().copied().collect();
     let mut failures = breaches.get(&Breach::PeerFailed).into_iter().flatten();
     if let Some(panic) = failures.find(|failure| !failure.contains("diverged")) {
-        return Outcome::Failed(panic.clone());
+        return Outcome::Failed(kinds, panic.clone());
     }
     // These hold with any number of liars, so nothing excuses them.
     for breach in [Breach::Order, Breach::OnlyIfBroadcast, Breach::RefusedDelivered] {
         if let Some(examples) = breaches.get(&breach) {
-            return Outcome::Failed(format!("{breach:?}: {}", examples[0]));
+            return Outcome::Failed(kinds, examples[0].clone());
         }
     }
-    match breaches.pop_first() {
-        None if recovered => Outcome::Recovered,
-        None if !trial.terms.enough_remain(&trial.simulation) => Outcome::Held,
-        _ if trial.terms.too_many_lied() => Outcome::Betrayed,
-        Some((_, examples)) => Outcome::Failed(format!("{kinds:?}: {}", examples[0])),
-        None => {
+    match (breaches.pop_first(), recovered, trial.terms.exceeded()) {
+        (None, Some(0), _) => Outcome::Recovered,
+        (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
+        (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
+            Outcome::Excused(Excuse::NoQuorum)
+        }
+        (Some(_), _, Some(excuse)) => Outcome::Excused(excuse),
+        (Some((_, examples)), _, None) => Outcome::Failed(kinds, examples[0].clone()),
+        (None, None, _) => {
             let census = census(&trial.simulation).join("; ");
             Outcome::Stuck(format!("no recovery, {} published: {census}", trial.published.len()))
         }
@@ -102,10 +105,13 @@ impl Trial<'_> {
         }
     }
 
-    /// Returns whether every running peer came to be live, to have published, and to be level.
-    fn recover(&mut self) -> bool {
+    /// Waits for every honest running peer to be live, to have published, and to be level. If they
+    /// come to be, returns how many were left out as stranded.
+    fn recover(&mut self) -> Option<usize> {
         for _ in 0..CALM_US / PROBE_EVERY_US {
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
+            statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
+            let honest = statuses.len();
             statuses.retain(|(peer, _)| !self.terms.is_stranded(*peer, &self.simulation));
             let head = statuses.iter().map(|(_, status)| status.position).max();
             if !statuses.is_empty()
@@ -115,17 +121,16 @@ impl Trial<'_> {
                         && Some(status.position) == head
                 })
             {
-                return true;
+                return Some(honest - statuses.len());
             }
             for &(peer, _) in statuses.iter().filter(|(peer, _)| !self.published.contains(peer)) {
                 let (number, at) = (self.next_probe, self.simulation.now());
-                let call =
-                    Call { number, at, peer, bytes: 32, keyed: false, retry: false, fatal: None };
+                let call = Call { number, at, peer, bytes: 32, ..Call::default() };
                 self.simulation.call(call);
                 self.next_probe += 1;
             }
             self.run_for(PROBE_EVERY_US);
         }
-        false
+        None
     }
 }

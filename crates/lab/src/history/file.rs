@@ -15,7 +15,7 @@ use flate2::write::GzEncoder;
 use murmuration_core::{EventId, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{CallRecord, History, Payload, Plan, Runner, Seen, Stream, hash};
+use super::{CallRecord, History, Millis, Payload, Plan, Runner, Seen, Stream, hash};
 
 const MAGIC: &[u8] = b"murmuration history 3\n";
 /// A page starts at each event whose call's number is a multiple of this.
@@ -54,7 +54,7 @@ enum PayloadRow {
 }
 
 /// Number and due time (since the last row's), when made and accepted (since due), and the rest.
-type CallRow = (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, u8, bool));
+type CallRow = (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, u8, bool), Vec<Millis>);
 
 impl History {
     /// Writes one machine's history. The file is replaced whole or not at all.
@@ -243,21 +243,31 @@ fn pack_calls(calls: &BTreeMap<u32, CallRecord>) -> Vec<CallRow> {
         let (last_number, last_due) = std::mem::replace(&mut last, (number, due));
         let accepted = call.accepted.map(|(at, receipt)| (since(at, due), receipt.to_le_bytes()));
         let rest = (call.peer, call.bytes, call.tries, call.refusals, call.receipts_differ);
-        (number - last_number, since(due, last_due), since(call.made, due), accepted, rest)
+        let (step, lag) = (since(due, last_due), since(call.made, due));
+        (number - last_number, step, lag, accepted, rest, call.unanswered.clone())
     };
     calls.iter().map(row).collect()
 }
 
 fn unpack_calls(rows: &[CallRow]) -> BTreeMap<u32, CallRecord> {
     let (mut number, mut scheduled) = (0u32, 0u32);
-    let call = |&(number_step, due_step, lag, accepted, rest): &CallRow| {
+    let call = |&(number_step, due_step, lag, accepted, rest, ref unanswered): &CallRow| {
         number = number.wrapping_add(number_step);
         scheduled = scheduled.wrapping_add_signed(due_step);
         let after = |step| scheduled.wrapping_add_signed(step);
         let accepted = accepted.map(|(wait, receipt)| (after(wait), u16::from_le_bytes(receipt)));
         let (made, (peer, bytes, tries, refusals, receipts_differ)) = (after(lag), rest);
-        let record =
-            CallRecord { peer, scheduled, made, bytes, tries, refusals, accepted, receipts_differ };
+        let record = CallRecord {
+            peer,
+            scheduled,
+            made,
+            bytes,
+            tries,
+            refusals,
+            accepted,
+            receipts_differ,
+            unanswered: unanswered.clone(),
+        };
         (number, record)
     };
     rows.iter().map(call).collect()

@@ -107,11 +107,10 @@ impl History {
                 made: millis(call.at),
                 bytes: call.bytes,
                 tries: 1,
-                refusals: 0,
-                accepted: None,
-                receipts_differ: false,
+                ..CallRecord::default()
             });
-            record.tries = record.tries.max(1 + u8::from(call.retry));
+            // The record may have ended before this retry.
+            record.tries = record.tries.max(record.refusals + u8::from(call.retry));
         }
         self.runner.notes.push(format!(
             "a machine's history is missing or ends early; {} planned calls count as unanswered",

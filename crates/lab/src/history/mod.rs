@@ -29,6 +29,9 @@ use crate::schedule::{Life, Mark, Micros, PeerIx, Schedule};
 /// Milliseconds on the harness's clock. Histories are kept at this resolution.
 pub type Millis = u32;
 
+/// The promise: a call is answered, and an accepted event delivered, within this many rounds.
+const DEADLINE_ROUNDS: u32 = 40;
+
 /// What one machine recorded, or several, merged.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
@@ -105,11 +108,11 @@ pub enum Payload {
 }
 
 /// A call and its retries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CallRecord {
     /// Where it was made.
     pub peer: PeerIx,
-    /// When it was due. If it was refused and tried again, when that try was due.
+    /// When its first try was due.
     pub scheduled: Millis,
     /// When it was first really made.
     pub made: Millis,
@@ -123,6 +126,8 @@ pub struct CallRecord {
     pub accepted: Option<(Millis, u16)>,
     /// Whether a later try was accepted with another receipt.
     pub receipts_differ: bool,
+    /// When each try was made that was neither accepted nor refused within 40 rounds.
+    pub unanswered: Vec<Millis>,
 }
 
 /// What one peer's client saw, across all its restarts.
@@ -183,6 +188,13 @@ pub struct Arrival {
     pub at: Millis,
     /// How many.
     pub count: u32,
+}
+
+impl History {
+    /// The length of 40 rounds.
+    pub fn deadline(&self) -> Millis {
+        DEADLINE_ROUNDS * self.scenario.world.round_ms()
+    }
 }
 
 impl Plan {

@@ -10,6 +10,7 @@ use super::{
     Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Stream,
     fingerprint, hash, millis,
 };
+use crate::council::Council;
 use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule, call_of};
 
 /// Something that happened at one peer. Each peer's observations must be recorded in order.
@@ -54,6 +55,8 @@ pub enum What {
     Failed(String),
     /// What the peer's line did for others in the second that has just ended.
     Metered(super::Meter),
+    /// The sitting and the next council are these samples, or none if everyone sits.
+    Seated(Vec<Council>),
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -91,6 +94,7 @@ pub struct Recorder {
     batches: HashMap<usize, (Weak<dyn Batch>, Vec<Run>)>,
     /// When `batches` grows to this, those that nobody holds are dropped.
     sweep_at: usize,
+    sittings: Vec<(Micros, Vec<Council>)>,
 }
 
 impl Recorder {
@@ -105,7 +109,8 @@ impl Recorder {
             calls: Default::default(),
             streams: vec![Stream::default(); schedule.peers.len()],
         };
-        Self { history, indexes: HashMap::new(), batches: HashMap::new(), sweep_at: 1024 }
+        let (indexes, batches, sittings) = Default::default();
+        Self { history, indexes, batches, sweep_at: 1024, sittings }
     }
 
     /// Adds an observation.
@@ -134,6 +139,7 @@ impl Recorder {
                 stream.uploads[second] += bytes;
             }
             What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
+            What::Seated(councils) => self.sittings.push((at, councils)),
             What::Evicted => stream.entries.push(Entry::Evicted(now)),
             What::Failed(why) => stream.entries.push(Entry::Failed(now, why)),
         }
@@ -152,28 +158,28 @@ impl Recorder {
     }
 
     /// The history of the finished run.
-    pub fn finish(self) -> History {
+    pub fn finish(mut self) -> History {
+        if !self.sittings.is_empty() {
+            let schedule = Schedule::new(&self.history.scenario);
+            self.history.plan.lives = schedule.lives_under(&self.sittings);
+        }
         History { complete: true, ..self.history }.sorted()
     }
 
     fn called(&mut self, call: Call, now: Millis) {
         let record = self.history.calls.entry(call.number).or_insert(CallRecord {
             peer: call.peer,
-            scheduled: 0,
+            scheduled: millis(call.at),
             made: now,
             bytes: call.bytes,
-            tries: 0,
-            refusals: 0,
-            accepted: None,
-            receipts_differ: false,
+            ..CallRecord::default()
         });
-        if record.refused() {
-            record.scheduled = millis(call.at);
-        }
         record.tries += 1;
+        record.unanswered.push(now);
     }
 
     fn answered(&mut self, call: u32, answer: Answer, now: Millis) {
+        let in_time = now.saturating_sub(self.history.deadline())..=now;
         let record =
             self.history.calls.get_mut(&call).expect("a call is recorded before its answer");
         match answer {
@@ -181,10 +187,17 @@ impl Recorder {
                 let receipt = fingerprint(&receipt);
                 record.receipts_differ |=
                     record.accepted.get_or_insert((now, receipt)).1 != receipt;
+                record.unanswered.retain(|made| !in_time.contains(made));
             }
-            Answer::Refused => record.refusals += 1,
+            // A refusal speaks for one try, and says nothing of an earlier one that is still open.
+            Answer::Refused => {
+                record.refusals += 1;
+                let latest = record.unanswered.iter().rposition(|made| in_time.contains(made));
+                latest.map(|latest| record.unanswered.remove(latest));
+            }
             Answer::Unknown => {}
         }
+        record.unanswered.shrink_to_fit();
     }
 
     fn delivered_shared(&mut self, peer: PeerIx, batch: &Arc<dyn Batch>, now: Millis) {

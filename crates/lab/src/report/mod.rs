@@ -11,6 +11,9 @@ use crate::check::Violations;
 use crate::history::{History, Millis, Usage};
 use crate::scenario::Scope;
 
+/// The latency of a pair that was never delivered. JSON has no infinity, and this fails any limit.
+pub const NEVER: Millis = Millis::MAX;
+
 /// The verdict on a run. `docs/scenarios.md` defines every key.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -67,6 +70,10 @@ pub struct Figures {
     pub calls_at_healthy_peers: u64,
     /// The share of the last that were accepted.
     pub accepted_share: f64,
+    /// The share of them that were accepted and never refused.
+    pub unrefused_share: f64,
+    /// Calls at healthy peers that were neither accepted nor refused within 40 rounds of a try.
+    pub hung_calls: u64,
     /// Pairs of an accepted event and a peer that was healthy from the call to the deadline.
     pub owed_pairs: u64,
     /// Broken promises, at any honest peer and any time, whatever the scope.
@@ -79,6 +86,8 @@ pub struct Figures {
     pub worlds: u64,
     /// The longest that a healthy peer went without a delivery, under load.
     pub longest_stall_ms: u64,
+    /// The longest time under load in which no peer delivered anything new, whoever was healthy.
+    pub world_stopped_ms: u64,
     /// The longest that a newcomer took to deliver its first event.
     pub slowest_join_ms: u64,
     /// The furthest that an accepted event sorts from others that were called at the same time.
@@ -87,7 +96,7 @@ pub struct Figures {
     pub lost_gaps: u64,
     /// Healthy peers that were evicted, where the runner can tell.
     pub evictions: u64,
-    /// From when a call was due to its delivery, over the owed pairs that were delivered.
+    /// From when a call's first try was due to its delivery, over all owed pairs.
     pub latency_ms: Latency,
     /// What the peers sent.
     pub upload: Upload,
@@ -233,10 +242,12 @@ impl Figures {
     /// The figure with this key, unless there was nothing to measure it on.
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
-            Some("latency_ms") => self.owed_pairs > self.never_delivered,
-            Some("misses" | "never_delivered") => self.owed_pairs > 0,
-            Some("accepted_share") => self.calls_at_healthy_peers > 0,
             Some("other_traffic") => self.other_traffic.packets > 0,
+            Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
+                return Some(f64::INFINITY);
+            }
+            Some("latency_ms" | "misses" | "never_delivered") => self.owed_pairs > 0,
+            Some("accepted_share" | "unrefused_share") => self.calls_at_healthy_peers > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,
         };

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::{Group, Latency, Report, Upload, Verdict};
+use super::{Group, Latency, NEVER, Report, Upload, Verdict};
+use crate::history::Millis;
 
 impl Report {
     /// What was run, in a line.
@@ -15,13 +16,21 @@ impl Report {
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let figures = &self.figures;
         let Latency { p50, p99, p999, max, worst_peer_p99: worst } = figures.latency_ms;
+        let [p50, p99, p999, max, worst] = [p50, p99, p999, max, worst].map(shown);
         let Upload { mean_ratio, p99_ratio, mean_kbit_s, p99_kbit_s, .. } = figures.upload;
         let calls = format!(
-            "{} made, {} accepted, {} refused; {:.3}% accepted at healthy peers",
+            "{} made, {} accepted, {} refused, {} with no answer",
             figures.calls,
             figures.accepted_calls,
             figures.refused_calls,
-            figures.accepted_share * 100.0
+            figures.calls - figures.accepted_calls - figures.refused_calls
+        );
+        let healthy_calls = format!(
+            "{} made, {:.3}% accepted, {:.3}% without a refusal; {} hung",
+            figures.calls_at_healthy_peers,
+            figures.accepted_share * 100.0,
+            figures.unrefused_share * 100.0,
+            figures.hung_calls
         );
         let misses = format!(
             "{} of {} owed pairs; {} never delivered, {} lost gaps",
@@ -36,10 +45,12 @@ impl Report {
             ("violations", figures.violations.to_string()),
             ("worlds", figures.worlds.to_string()),
             ("calls", calls),
+            ("healthy calls", healthy_calls),
             ("misses", misses),
             ("latency", format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")),
             ("worst peer", format!("p99 {worst} ms")),
             ("longest stall", format!("{} ms", figures.longest_stall_ms)),
+            ("world stopped", format!("{} ms", figures.world_stopped_ms)),
             ("upload", upload),
         ];
         let other = figures.other_traffic;
@@ -72,6 +83,10 @@ impl Report {
     }
 }
 
+fn shown(latency: Millis) -> String {
+    if latency == NEVER { "infinite".into() } else { latency.to_string() }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.title())?;
@@ -82,6 +97,7 @@ impl fmt::Display for Report {
             &self.groups
         {
             let Upload { mean_kbit_s, p99_kbit_s, .. } = upload;
+            let [p50, p99, max] = [*p50, *p99, *max].map(shown);
             writeln!(
                 f,
                 "  {name:<14} p50 {p50}, p99 {p99}, max {max} ms; {misses} misses; \

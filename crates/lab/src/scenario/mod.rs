@@ -35,6 +35,8 @@ pub struct Scenario {
     pub calm_s: f64,
     /// If set, one founder starts alone and the others join over this much of the load.
     pub grow_s: Option<f64>,
+    /// No loss excuses the largest side: it counts as healthy however few it is.
+    pub must_carry_on: bool,
     /// The settings that all peers share.
     pub world: WorldSettings,
     /// What is published.
@@ -50,7 +52,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Hostile members.
     pub cheaters: Cheaters,
-    /// What the report must show, besides having no violation.
+    /// What the report must show, besides having no violation and keeping the standing limits.
     pub pass: Vec<Pass>,
 }
 
@@ -80,6 +82,8 @@ pub struct Load {
     pub clumped: f64,
     /// The calls in one clump.
     pub clump_size: ClumpSize,
+    /// How often a game tries a refused call again, after pauses of 1, 2, 4 and more rounds.
+    pub backoffs: u8,
     /// The share of calls that carry an idempotency key and are made a second time.
     pub retried: f64,
     /// How much later the second time is: between these two.
@@ -289,6 +293,7 @@ impl Default for Scenario {
             settle_s: 3.0,
             calm_s: 8.0,
             grow_s: None,
+            must_carry_on: false,
             world: WorldSettings::default(),
             load: Load::default(),
             network: Network::default(),
@@ -309,6 +314,7 @@ impl Default for Load {
             payloads: vec![PayloadClass { share: 1.0, bytes: [100, 100] }],
             clumped: 0.0,
             clump_size: ClumpSize::Exactly(20),
+            backoffs: 4,
             retried: 0.0,
             retry_after_s: [0.0, 10.0],
             fatal_per_minute: 0.0,

@@ -86,6 +86,7 @@ impl Scenario {
         }
         share("load.clumped", load.clumped)?;
         between("load.clump_size", load.clump_size.bounds().map(f64::from), 1.0..=HUGE)?;
+        within("load.backoffs", load.backoffs.into(), 0.0..=100.0)?;
         share("load.retried", load.retried)?;
         between("load.retry_after_s", load.retry_after_s, 0.0..=HUGE)?;
         within("load.fatal_per_minute", load.fatal_per_minute, 0.0..=HUGE)

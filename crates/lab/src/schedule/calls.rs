@@ -9,13 +9,20 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
 use super::expand::pick;
-use super::{Action, Disk, Exit, Micros, PeerIx, SECOND, Schedule, Surge, micros, mix};
+use super::{Action, Exit, Micros, PeerIx, SECOND, Schedule, Surge, micros, mix};
+use crate::history::Answer;
 
-/// A retry waits for its peer to return, but is not made later than this after the first try.
-const RETRY_WINDOW: Micros = 30 * SECOND;
+/// A retry waits for its peer to return, as long as peers promise to remember its key: ten minutes,
+/// less the time that it may then spend backing off.
+const RETRY_WINDOW: Micros = 480 * SECOND;
+/// A game that does not know what became of a keyed call backs off this often, which is for about a
+/// minute: long enough for a peer that lost its disk to join again.
+const KEYED_BACKOFFS: u8 = 36;
+/// Pauses double until they are this many rounds long.
+const LONGEST_PAUSE_ROUNDS: u64 = 16;
 
 /// One call of `broadcast`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Call {
     /// Counted from 0 in order of time. A retry has the number of its first try.
     pub number: u32,
@@ -29,6 +36,10 @@ pub struct Call {
     pub keyed: bool,
     /// Whether it repeats an earlier call.
     pub retry: bool,
+    /// How often the game has backed off and tried again since the schedule made this call.
+    pub backoffs: u8,
+    /// How often it will at most.
+    pub patience: u8,
     /// How to stop the peer the instant that this call is accepted.
     pub fatal: Option<Exit>,
 }
@@ -37,6 +48,23 @@ impl Call {
     /// Its idempotency key.
     pub fn key(&self) -> Option<String> {
         self.keyed.then(|| format!("call-{}", self.number))
+    }
+
+    /// The game's next try after this one got `answer` at `now`, if it makes one. Only a key makes
+    /// it safe to repeat a call whose fate is unknown.
+    pub fn again(&self, answer: Answer, now: Micros, round_ms: u32) -> Option<Self> {
+        let worth_it = answer == Answer::Refused || (answer == Answer::Unknown && self.keyed);
+        let rounds = LONGEST_PAUSE_ROUNDS.min(1 << self.backoffs.min(16));
+        let pause = rounds * u64::from(round_ms) * 1000;
+        // Up to a quarter more, so that the calls of one clump do not all return together.
+        let jitter = mix(u64::from(self.number) << 8 | u64::from(self.backoffs)) % (pause / 4);
+        let (at, backoffs) = (now + pause + jitter, self.backoffs + 1);
+        (worth_it && backoffs <= self.patience).then_some(Self {
+            at,
+            retry: true,
+            backoffs,
+            ..*self
+        })
     }
 }
 
@@ -60,8 +88,6 @@ pub(super) struct Calls<'a> {
     next_number: u32,
     steps_seen: usize,
     running: Vec<bool>,
-    /// When each peer last lost a part of its disk, and so its memory of idempotency keys.
-    forgot_at: Vec<Micros>,
     /// Every peer, busiest first.
     ranking: Vec<PeerIx>,
     /// Those that are running; empty when out of date. When one departs the rest move up, so the
@@ -89,7 +115,6 @@ impl<'a> Calls<'a> {
             next_number: 0,
             steps_seen: 0,
             running: (0..).take(schedule.peers.len()).map(|p: u32| p < schedule.initial).collect(),
-            forgot_at: vec![0; schedule.peers.len()],
             ranking,
             publishers: Vec::new(),
             sums: sums.collect(),
@@ -144,12 +169,7 @@ impl<'a> Calls<'a> {
         while let Some(step) = self.schedule.steps.get(self.steps_seen).filter(|s| s.at <= now) {
             self.steps_seen += 1;
             match step.action {
-                Action::Start { peer, disk, .. } => {
-                    self.running[peer as usize] = true;
-                    if disk != Disk::Same {
-                        self.forgot_at[peer as usize] = step.at;
-                    }
-                }
+                Action::Start { peer, .. } => self.running[peer as usize] = true,
                 Action::Stop { peer, .. } => self.running[peer as usize] = false,
                 _ => continue,
             }
@@ -191,7 +211,8 @@ impl<'a> Calls<'a> {
                 Surge::Flood { ref span, peer, rate } if now < span.end => {
                     let next = now.saturating_add(self.gap(rate));
                     self.push(next, Source::Surge(index));
-                    self.first_try(now, peer, None)
+                    // A flood already calls as often as it can.
+                    self.first_try(now, peer, None).map(|call| Call { patience: 0, ..call })
                 }
                 Surge::Fatal { peer, how, .. } => self.first_try(now, peer, Some(how)),
                 _ => None,
@@ -209,7 +230,8 @@ impl<'a> Calls<'a> {
         let [least, most] = load.payloads[class].bytes;
         let bytes = self.rng.random_range(least..=most);
         let keyed = self.rng.random_bool(load.retried) || (fatal.is_some() && load.retried > 0.0);
-        let call = Call { number: self.next_number, at, peer, bytes, keyed, retry: false, fatal };
+        let (number, patience) = (self.next_number, load.backoffs);
+        let call = Call { number, at, peer, bytes, keyed, patience, fatal, ..Call::default() };
         self.next_number += 1;
         if keyed {
             let [soonest_s, latest_s] = load.retry_after_s;
@@ -221,14 +243,14 @@ impl<'a> Calls<'a> {
 
     fn second_try(&mut self, now: Micros, first: Call) -> Option<Call> {
         let peer = first.peer as usize;
-        if self.forgot_at[peer] > first.at || now > first.at + RETRY_WINDOW {
+        if now > first.at + RETRY_WINDOW {
             return None;
         }
         if !self.running[peer] {
             self.push(now + 5 * SECOND, Source::Retry(first));
             return None;
         }
-        Some(Call { at: now, retry: true, fatal: None, ..first })
+        Some(Call { at: now, retry: true, patience: KEYED_BACKOFFS, fatal: None, ..first })
     }
 }
 

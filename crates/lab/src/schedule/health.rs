@@ -1,9 +1,10 @@
 //! Who is healthy when, judged from the injected faults alone.
 //!
 //! A peer is *able* while it runs and is not paused, isolated, short of disk or on a ruined link.
-//! Cuts divide the able peers into sides. The largest side *carries on* if it holds enough of the
-//! members. An honest peer is healthy while it is on a side that carries on and its game is
-//! reading, except for a fixed grace after it comes back or its clock is disturbed.
+//! Cuts divide the able peers into sides. The largest side *carries on* if its honest peers are enough
+//! of the members or, where councils are samples, of the sitting and the next one. An honest peer is
+//! healthy while it is on a side that carries on and its game is reading, except for a fixed grace
+//! after it comes back or its clock is disturbed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,13 +12,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Effect, Exit, InForce, Micros, PeerIx, SECOND, Schedule, Surge};
+use crate::council::{CARRYING_SHARE, Council, carrying};
 
 /// The time in which a newcomer must be able to publish. Every peer that was away gets the same.
 const GRACE: Micros = 10 * SECOND;
 /// The time in which a skewed clock must have corrected itself.
 const CLOCK_GRACE: Micros = 5 * SECOND;
-/// The world must survive losing a quarter at once, on top of those that churn has just taken.
-const QUORUM: f64 = 0.72;
 /// A world that carries on must have dropped an absent member within this time.
 const WRITE_OFF: Micros = 20 * SECOND;
 /// More injected loss than this is no longer everyday loss.
@@ -53,14 +53,17 @@ struct Sweep<'a> {
     peers: Vec<State>,
     in_force: InForce,
     carrying_on: bool,
+    /// The councils that are samples. While there is none, the members are counted.
+    councils: &'a [Council],
 }
 
-pub(super) fn lives(schedule: &Schedule) -> Vec<Life> {
+pub(super) fn lives(schedule: &Schedule, sittings: &[(Micros, Vec<Council>)]) -> Vec<Life> {
     let initial =
         State { running_since: Some(0), member: true, healthy_from: Some(0), ..State::default() };
     let mut peers = vec![initial; schedule.initial as usize];
     peers.resize_with(schedule.peers.len(), State::default);
-    let mut sweep = Sweep { schedule, peers, in_force: InForce::default(), carrying_on: true };
+    let in_force = InForce::default();
+    let mut sweep = Sweep { schedule, peers, in_force, carrying_on: true, councils: &[] };
 
     let mut moments: BTreeMap<Micros, (Vec<&Action>, Vec<PeerIx>)> = BTreeMap::new();
     for step in &schedule.steps {
@@ -71,7 +74,11 @@ pub(super) fn lives(schedule: &Schedule) -> Vec<Life> {
             moments.entry(*at).or_default().1.push(*peer);
         }
     }
+    for (at, _) in sittings.iter().filter(|(at, _)| *at < schedule.end) {
+        moments.entry(*at).or_default();
+    }
     for (now, (actions, doomed)) in moments {
+        sweep.councils = sittings.iter().rfind(|(at, _)| *at <= now).map_or(&[], |(_, it)| it);
         sweep.write_off(now);
         for peer in doomed {
             sweep.peers[peer as usize].doomed = true;
@@ -87,6 +94,28 @@ pub(super) fn lives(schedule: &Schedule) -> Vec<Life> {
         Life { cheater: plan.cheater, ..state.life }
     };
     sweep.peers.into_iter().zip(&schedule.peers).map(finish).collect()
+}
+
+impl Schedule {
+    /// The cuts that a running peer is inside of, which name its side, or nothing unless it is able.
+    pub fn side(&self, peer: PeerIx, in_force: &InForce) -> Option<Vec<u32>> {
+        let round_ms = f64::from(self.scenario.world.round_ms());
+        let mut cuts = Vec::new();
+        for condition in in_force.conditions(peer) {
+            match condition.effect {
+                Effect::Cut { .. } => cuts.push(condition.id),
+                Effect::Pause | Effect::Isolate | Effect::FullDisk => return None,
+                Effect::Intercept(_) => return None,
+                Effect::SlowDisk { sync_ms } if sync_ms > round_ms => return None,
+                Effect::DeadLinks { share } if share > 1.0 - CARRYING_SHARE => return None,
+                Effect::Link(link) if link.loss > RUINOUS_LOSS => return None,
+                Effect::Link(link) if link.down_mbit_s.is_some() => return None,
+                Effect::Link(link) if link.delay_ms > 2.0 * round_ms => return None,
+                _ => {}
+            }
+        }
+        Some(cuts)
+    }
 }
 
 impl Life {
@@ -147,40 +176,37 @@ impl Sweep<'_> {
         }
     }
 
-    /// The cuts that an able peer is inside of, which name its side.
     fn side(&self, peer: PeerIx) -> Option<Vec<u32>> {
         let state = &self.peers[peer as usize];
         state.running_since.filter(|_| !state.doomed)?;
-        let round_ms = f64::from(self.schedule.scenario.world.round_ms());
-        let mut cuts = Vec::new();
-        for condition in self.in_force.conditions(peer) {
-            match condition.effect {
-                Effect::Cut { .. } => cuts.push(condition.id),
-                Effect::Pause | Effect::Isolate | Effect::FullDisk => return None,
-                Effect::Intercept(_) => return None,
-                Effect::SlowDisk { sync_ms } if sync_ms > round_ms => return None,
-                Effect::DeadLinks { share } if share > 1.0 - QUORUM => return None,
-                Effect::Link(link) if link.loss > RUINOUS_LOSS => return None,
-                Effect::Link(link) if link.down_mbit_s.is_some() => return None,
-                Effect::Link(link) if link.delay_ms > 2.0 * round_ms => return None,
-                _ => {}
-            }
-        }
-        Some(cuts)
+        self.schedule.side(peer, &self.in_force)
+    }
+
+    /// The side that carries on, if any does.
+    fn main_side<'s>(&self, sides: &'s [Option<Vec<u32>>]) -> Option<&'s Vec<u32>> {
+        let honest_side = |peer: PeerIx| {
+            sides[peer as usize].as_ref().filter(|_| !self.schedule.peers[peer as usize].cheater)
+        };
+        let members = || (0..).zip(&self.peers).filter(|(_, it)| it.member).map(|(peer, _)| peer);
+        let mut sizes = BTreeMap::<_, usize>::new();
+        members().filter_map(honest_side).for_each(|side| *sizes.entry(side).or_default() += 1);
+        let largest = sizes.values().max().copied();
+        let carries_on = |&(side, size): &(&Vec<u32>, usize)| match self.councils {
+            _ if self.schedule.scenario.must_carry_on => Some(size) == largest,
+            [] => size >= carrying(members().count()),
+            councils => councils.iter().all(|council| {
+                council.count(|peer| honest_side(peer) == Some(side)) >= council.carrying()
+            }),
+        };
+        sizes.into_iter().find(carries_on).map(|(side, _)| side)
     }
 
     fn assess(&mut self, now: Micros) {
         let sides: Vec<_> = (0..self.peers.len() as PeerIx).map(|peer| self.side(peer)).collect();
-        let mut sizes = BTreeMap::<_, usize>::new();
-        let mut members = 0;
-        for (side, _) in sides.iter().zip(&self.peers).filter(|(_, state)| state.member) {
-            members += 1;
-            side.iter().for_each(|side| *sizes.entry(side).or_default() += 1);
-        }
-        let main = sizes.into_iter().find(|(_, size)| *size as f64 >= QUORUM * f64::from(members));
+        let main = self.main_side(&sides);
         self.carrying_on = main.is_some();
         for ((peer, state), side) in (0..).zip(&mut self.peers).zip(&sides) {
-            let present = main.is_some_and(|(main, _)| side.as_ref() == Some(main));
+            let present = main.is_some() && side.as_ref() == main;
             state.member |= present;
             state.absent_since = if present { None } else { state.absent_since.or(Some(now)) };
             if present && self.in_force.effects(peer).all(|effect| effect != Effect::StopReading) {

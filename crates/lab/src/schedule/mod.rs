@@ -23,6 +23,7 @@ pub use conditions::{Condition, Effect, InForce};
 pub use health::Life;
 pub use payload::{MIN_PAYLOAD_BYTES, call_of};
 
+use crate::council::Council;
 use crate::link;
 use crate::scenario::{Jump, Scenario};
 
@@ -194,7 +195,12 @@ impl Schedule {
 
     /// When each peer runs, and when it is healthy.
     pub fn lives(&self) -> Vec<Life> {
-        health::lives(self)
+        self.lives_under(&[])
+    }
+
+    /// The same, given which councils sat from when on.
+    pub fn lives_under(&self, sittings: &[(Micros, Vec<Council>)]) -> Vec<Life> {
+        health::lives(self, sittings)
     }
 
     /// The backbone, for the model of links.

@@ -1,4 +1,6 @@
 use super::*;
+use crate::council::Size;
+use crate::history::Answer;
 
 /// A world of 100 with no churn, whose load runs from 0 to 60 s and whose run ends at 80 s.
 fn quiet(rest: &str) -> Schedule {
@@ -99,12 +101,63 @@ fn an_even_cut_excuses_everyone_until_it_has_healed() {
 
 #[test]
 fn a_second_crash_is_survived_only_once_the_first_is_written_off() {
-    let crash = |at_s| fault(at_s, "on.random = 0.2; do.stop.how = 'crash'");
+    let crash = |at_s| fault(at_s, "on.random = 0.35; do.stop.how = 'crash'");
     let survivors = |second_s| {
         let lives = quiet(&(crash(5) + &crash(second_s))).lives();
         lives.iter().filter(|life| life.healthy_through(0..80 * SECOND)).count()
     };
-    assert_eq!([survivors(10), survivors(30)], [0, 64]);
+    assert_eq!([survivors(10), survivors(30)], [0, 43]);
+}
+
+#[test]
+fn a_side_carries_on_with_62_percent_in_honest_hands_or_if_the_scenario_says_that_it_must() {
+    let survivors = |head: &str, lost: u32| {
+        let crash = fault(10, &format!("on.random = {lost}; do.stop.how = 'crash'"));
+        let lives = quiet(&format!("{head}\n{crash}")).lives();
+        lives.iter().filter(|life| life.healthy_through(0..80 * SECOND)).count()
+    };
+    assert_eq!([survivors("", 38), survivors("", 39)], [62, 0]);
+    assert_eq!(survivors("cheaters.share = 0.1", 38), 0);
+    assert_eq!(survivors("must_carry_on = true", 60), 40);
+}
+
+#[test]
+fn where_councils_are_samples_a_side_needs_enough_of_the_sitting_one_and_of_the_next() {
+    let schedule = quiet(&fault(10, "on.first_contacts = 30; do.stop.how = 'crash'"));
+    let survivors = |size, dead_seats: [u32; 2]| {
+        let council =
+            |dead| Council { size, ..Council::of_everyone((30 - dead..50 - dead).map(Some)) };
+        let lives = schedule.lives_under(&[(SECOND, dead_seats.map(council).into())]);
+        lives.iter().filter(|life| life.healthy_through(0..80 * SECOND)).count()
+    };
+    // Of 20 seats, 62% is 13, and a quorum is 12.
+    assert_eq!([[7, 7], [8, 7], [7, 8]].map(|dead| survivors(Size::Planned, dead)), [70, 0, 0]);
+    assert_eq!([[8, 8], [8, 9]].map(|dead| survivors(Size::Set, dead)), [70, 0]);
+}
+
+#[test]
+fn a_game_backs_off_from_refusals_and_repeats_an_unknown_call_only_with_its_key() {
+    let call = quiet("").calls().next().unwrap();
+    let again = |call: &Call| call.again(Answer::Refused, call.at, 100);
+    let tries: Vec<_> = std::iter::successors(Some(call), again).collect();
+    let pauses: Vec<_> = tries.windows(2).map(|two| (two[1].at - two[0].at) / 1000).collect();
+    assert!(pauses.iter().map(|ms| (ms / 100).ilog2()).eq(0..4), "{pauses:?}");
+    assert_eq!(call.again(Answer::Unknown, 0, 100), None);
+    assert!(Call { keyed: true, ..call }.again(Answer::Unknown, 0, 100).is_some());
+}
+
+#[test]
+fn a_keyed_call_is_retried_after_any_kind_of_restart() {
+    for disk in ["same", "rolled_back", "empty"] {
+        let stop =
+            format!("for_s = 40; on.busiest = 1; do.stop = {{ how = 'crash', disk = '{disk}' }}");
+        let schedule = quiet(&format!("load.retried = 1\n{}", fault(5, &stop)));
+        let calls = schedule.calls().filter(|call| call.peer == schedule.groups["at 5"][0]);
+        let (retries, firsts): (Vec<_>, Vec<_>) = calls.partition(|call| call.retry);
+        let retried = |first: &Call| retries.iter().any(|retry| retry.number == first.number);
+        assert!(firsts[0].at < SECOND, "{disk}");
+        assert!(firsts.iter().filter(|call| call.at < 5 * SECOND).all(retried), "{disk}");
+    }
 }
 
 #[test]

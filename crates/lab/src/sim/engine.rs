@@ -3,8 +3,9 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use murmuration_core::{Bearings, Peer, PeerId, Shared, Status};
+use murmuration_core::{Bearings, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::host::{Host, Order};
@@ -13,9 +14,10 @@ use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
 use super::totals::Totals;
-use crate::history::Observation;
+use crate::council::{Council, Size};
+use crate::history::{Observation, What};
 use crate::schedule::Micros;
-use crate::schedule::{Action, Call, Disk, Effect, PeerIx, Schedule, Step};
+use crate::schedule::{Action, Call, Disk, Effect, PeerIx, SECOND, Schedule, Step};
 
 /// A thread that finishes early takes another's shard, which matters on a busy machine.
 const SHARDS_PER_THREAD: usize = 4;
@@ -37,6 +39,9 @@ pub struct Simulation<'a> {
     calls: Peekable<Box<dyn Iterator<Item = Call> + 'a>>,
     ports: Vec<u16>,
     now: Micros,
+    indexes: FxHashMap<PeerId, PeerIx>,
+    /// The councils that were last reported.
+    samples: Vec<Council>,
 }
 
 impl<'a> Simulation<'a> {
@@ -62,6 +67,8 @@ impl<'a> Simulation<'a> {
         let calls: Box<dyn Iterator<Item = Call>> = Box::new(schedule.calls());
         Self {
             shards: dealt.into_iter().map(shard).collect(),
+            indexes: stage.ids.iter().copied().zip(0..).collect(),
+            samples: Vec::new(),
             stage,
             pool,
             steps: schedule.steps.iter().peekable(),
@@ -107,8 +114,36 @@ impl<'a> Simulation<'a> {
             }
             observations.append(&mut self.shards[from].observations);
         }
+        if (until - self.stage.window_us) / SECOND < until / SECOND {
+            observations.extend(self.handover());
+        }
         observations.sort_by_key(|observation| (observation.at, observation.peer));
         observations
+    }
+
+    /// Reports the councils that are samples, if they have changed.
+    fn handover(&mut self) -> Option<Observation> {
+        let (peer, _) = self.furthest()?;
+        let mut councils = self.councils(peer);
+        councils.retain(|council| council.size != Size::Everyone);
+        let before = std::mem::replace(&mut self.samples, councils);
+        let what = (before != self.samples).then(|| What::Seated(self.samples.clone()))?;
+        Some(Observation { peer, at: self.now(), what })
+    }
+
+    /// The running honest peer that has applied the most rounds, and the last of those.
+    pub fn furthest(&self) -> Option<(PeerIx, Round)> {
+        let honest = (0..).zip(&self.schedule().peers).filter(|(_, plan)| !plan.cheater);
+        let heads = honest.filter_map(|(peer, _)| Some((peer, self.status(peer)?)));
+        let (peer, status) = heads.max_by_key(|(_, status)| (status.round, status.members))?;
+        Some((peer, status.round))
+    }
+
+    /// The councils that a running peer knows of.
+    pub fn councils(&self, peer: PeerIx) -> Vec<Council> {
+        let index = |id: &PeerId| self.indexes.get(id).copied();
+        let running = self.peer(peer).zip(self.status(peer));
+        running.map_or(Vec::new(), |(peer, status)| Council::known_to(peer, status.round, index))
     }
 
     /// Makes a call that is not in the schedule, once that has run out.

@@ -1,17 +1,21 @@
-//! The client of one peer: it waits for answers and reads the stream.
+//! The client of one peer: it waits for answers, tries again, and reads the stream.
+
+use std::collections::BTreeSet;
 
 use murmuration_core::{Gap, Position, Record, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::disk::Disk;
 use crate::history::What;
-use crate::schedule::Call;
+use crate::schedule::{Call, Micros};
 
 /// What a game remembers. It outlives its peer's crashes.
 #[derive(Default)]
 pub struct Game {
     /// The calls that await an answer.
     pub calls: FxHashMap<Ticket, Call>,
+    /// The calls that it is backing off from, by the simulation's time of their next try.
+    pub retries: BTreeSet<(Micros, Call)>,
     /// The last position that it has read.
     position: Position,
 }

@@ -167,13 +167,18 @@ impl Host {
             let active = self.process.as_ref().filter(|_| !self.paused);
             let others = self.disk.due().min(self.interceptor.due());
             let process = active.map_or(Micros::MAX, |process| process.due(others));
-            let now = self.next_second.min(order).min(process);
+            let retry = self.game.retries.first().map_or(Micros::MAX, |(at, _)| *at);
+            let now = self.next_second.min(order).min(process).min(retry);
             if now >= until {
                 return;
             } else if now == self.next_second {
                 self.each_second(now, outside);
             } else if now == process {
                 self.wake(now, outside);
+            } else if now == retry
+                && let Some((_, call)) = self.game.retries.pop_first()
+            {
+                self.obey(now, Order::Call(call), outside);
             } else if let Some((_, order)) = self.agenda.pop_front() {
                 self.obey(now, order, outside);
             }
@@ -287,6 +292,13 @@ impl Host {
 
     fn answer(&mut self, now: Micros, ticket: Ticket, answer: Answer, outside: &mut Outside) {
         let call = self.game.calls.remove(&ticket).expect("a peer answers each ticket once");
+        self.answered(now, call, answer, outside);
+    }
+
+    fn answered(&mut self, now: Micros, call: Call, answer: Answer, outside: &mut Outside) {
+        let Stage { origin, world, .. } = outside.stage;
+        let again = call.again(answer, now - origin, world.round_ms);
+        self.game.retries.extend(again.map(|call| (origin + call.at, call)));
         let fatal = call.fatal.filter(|_| matches!(answer, Answer::Accepted(_)));
         outside.observe(now, self.peer, What::Answered { call: call.number, answer });
         if let Some(how) = fatal {
@@ -368,8 +380,7 @@ impl Host {
                 {
                     self.game.calls.insert(ticket, call);
                 } else {
-                    let what = What::Answered { call: call.number, answer: Answer::Refused };
-                    outside.observe(now, self.peer, what);
+                    self.answered(now, call, Answer::Refused, outside);
                 }
             }
             Order::JumpClock(jump) => process.node.jump_clock(local, jump),
@@ -467,6 +478,7 @@ impl Host {
         self.disk.stop(now, how);
         self.transport.shut(now, matches!(how, Exit::Leave), outside);
         self.game.calls.clear();
+        self.game.retries.clear();
         self.report_upload(now, outside);
     }
 

@@ -123,6 +123,16 @@ fn other_traffic_is_reported_for_the_homes_and_seconds_that_had_it() {
 }
 
 #[test]
+fn a_game_that_is_refused_tries_again_until_its_newcomer_is_live() {
+    let text = "peers = 4\nseconds = 12\nchurn.per_minute = 0\nload = { rate = 40, zipf = 0, backoffs = 9 }\n\
+        fault = [{ name = 'wave', at_s = 1, do.join = 1 }]";
+    let (history, _) = simulate(&Scenario::parse(text).unwrap(), 1);
+    assert!(history.calls.values().any(|call| call.refusals > 1));
+    assert!(history.calls.values().all(|call| call.accepted.is_some()));
+    assert_eq!(judge(&history, &Scope::default()).figures.violations, 0);
+}
+
+#[test]
 fn an_isolated_or_paused_peer_delivers_nothing_new() {
     for fault in ["isolate", "pause"] {
         let text =

@@ -259,11 +259,22 @@ impl Keeper {
         let Some(Running { client: Some((api, _)), fatal, .. }) = &self.running else { return };
         let (api, fatal) = (api.clone(), fatal.0.clone());
         tokio::spawn(async move {
-            let answer = api.publish(stage.schedule.payload(&call), call.key()).await;
-            let accepted = matches!(answer, Answer::Accepted(_));
-            stage.observe(peer, What::Answered { call: call.number, answer });
-            if let Some(how) = call.fatal.filter(|_| accepted) {
-                let _ = fatal.send(how); // The process may have ended some other way.
+            let (round_ms, mut call) = (stage.schedule.scenario.world.round_ms(), call);
+            // The channel closes when this process ends, and its game's pauses end with it.
+            while !fatal.is_closed() {
+                let answer = api.publish(stage.schedule.payload(&call), call.key()).await;
+                stage.observe(peer, What::Answered { call: call.number, answer });
+                if let (Some(how), Answer::Accepted(_)) = (call.fatal, answer) {
+                    let _ = fatal.send(how); // The process may have ended some other way.
+                }
+                // The record must not end between an acceptance and the delivery that it reports.
+                let last = stage.schedule.end.saturating_sub(u64::from(round_ms) * 40_000);
+                let again = call.again(answer, stage.now(), round_ms).filter(|it| it.at < last);
+                let Some((again, clock)) = again.zip(stage.clock()) else { return };
+                // Recorded ahead, so that a record which is cut short never says "refused" of it.
+                stage.observe_at(peer, again.at, What::Called(again));
+                clock.until(again.at).await;
+                call = again;
             }
         });
     }

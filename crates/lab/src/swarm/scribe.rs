@@ -10,7 +10,7 @@ use murmuration_core::{Gap, Position};
 use super::journal::Journal;
 use super::meter::Meter;
 use crate::history::{History, Observation, Recorder, What};
-use crate::schedule::{Micros, PeerIx};
+use crate::schedule::{Call, Micros, PeerIx};
 
 /// A harness that is killed loses about this much of its record.
 const COMMIT_EVERY: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ pub enum Dictation {
 pub struct Past {
     /// How far each peer's game had read.
     pub positions: BTreeMap<PeerIx, Position>,
-    /// How many calls had been made.
+    /// How many of the schedule's calls had been made.
     pub calls: usize,
     /// The time of the last observation.
     pub until: Micros,
@@ -51,7 +51,7 @@ impl Past {
         self.until = self.until.max(*at);
         let position = self.positions.entry(*peer).or_default();
         match what {
-            What::Called(_) => self.calls += 1,
+            What::Called(Call { backoffs: 0, .. }) => self.calls += 1,
             What::Started { forgot: true, .. } => *position = Position(0),
             What::Delivered(events) => *position = events.last().map_or(*position, |e| e.position),
             What::Gap(Gap::Lost { through, .. }) => *position = *through,

@@ -6,6 +6,8 @@ use murmuration_core::{
     Block, Event, EventId, Gap, Identity, PeerId, Position, Receipt, Round, Timestamp,
 };
 
+mod limits;
+
 use super::Breach::*;
 use super::*;
 use crate::history::{Answer, Observation, Recorder, Runner, What};
@@ -27,12 +29,17 @@ enum Item {
     Restart { forgot: bool },
 }
 
+/// Makes an observation.
+type Later = Box<dyn Fn() -> What>;
+
 /// A run as it should be, for a test to spoil.
 struct Trial {
     schedule: Schedule,
     ids: Vec<PeerId>,
     calls: Vec<(Call, Answer)>,
     streams: Vec<Vec<Item>>,
+    /// What else was observed, after the calls.
+    more: Vec<(u32, Micros, Later)>,
     runner: Runner,
 }
 
@@ -56,7 +63,7 @@ impl Trial {
             }
         }
         let runner = Runner { machines: 1, ordered_calls: true, ..Runner::default() };
-        Self { schedule, ids, calls, streams, runner }
+        Self { schedule, ids, calls, streams, more: Vec::new(), runner }
     }
 
     /// The history of one machine, whose peers are those with its index as their remainder.
@@ -72,6 +79,7 @@ impl Trial {
             record(call.peer, call.at, What::Called(call));
             record(call.peer, call.at + LATENCY, What::Answered { call: call.number, answer });
         }
+        self.more.iter().for_each(|(peer, at, what)| record(*peer, *at, what()));
         for ((peer, stream), &id) in (0..).zip(&self.streams).zip(&self.ids) {
             record(peer, 0, What::Started { id, forgot: false });
             for item in stream.iter().cloned() {
@@ -92,7 +100,7 @@ impl Trial {
 
     fn breaches(&self) -> Vec<Breach> {
         let report = self.report();
-        assert_eq!(report.passed, report.figures.violations == 0);
+        assert_eq!(report.passed, report.figures.violations + report.figures.hung_calls == 0);
         report.breaches.counts.into_keys().collect()
     }
 
@@ -379,7 +387,7 @@ fn pass_conditions_see_only_their_scope_and_fail_on_nothing() {
     let mut trial = Trial::new(&(scopes.map(limit).concat() + fault));
     trial.edit(PEER, trial.calls.len() - 1, |at, _| *at += SECOND);
     let report = trial.report();
-    let passed: Vec<_> = report.conditions.iter().map(|verdict| verdict.passed).collect();
+    let passed: Vec<_> = report.conditions[3..].iter().map(|verdict| verdict.passed).collect();
     assert_eq!((report.passed, passed), (false, vec![false, true, true, false, false]));
 }
 
