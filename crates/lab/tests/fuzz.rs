@@ -2,7 +2,7 @@
 
 mod known;
 
-use murmuration_lab::fuzz::{FIRST_AMBUSH, Outcome, scenario, trial};
+use murmuration_lab::fuzz::{FIRST_AMBUSH, FIRST_HOME, Outcome, scenario, trial};
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
 use rayon::prelude::*;
@@ -49,6 +49,12 @@ fn small_worlds_stay_safe_through_any_faults_and_then_recover() {
 fn several_faults_in_one_second_do_not_split_a_vote() {
     let recovered = try_all(FIRST_AMBUSH..FIRST_AMBUSH + 150);
     assert!(recovered >= 140, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
+fn small_worlds_in_homes_stay_safe_and_recover() {
+    let recovered = try_all((FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100));
+    assert!(recovered >= 80, "only {recovered} recovered: the rest were excused");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::measure::View;
 use super::upload::divide;
 use crate::history::Meter;
 use crate::link::OtherTally;
-use crate::report::OtherTraffic;
+use crate::report::{OtherTraffic, Relays};
 
 impl View<'_> {
     pub fn other_traffic(&self) -> OtherTraffic {
@@ -22,6 +22,22 @@ impl View<'_> {
             worst_carried_share: homes.map(share).reduce(f64::min).unwrap_or(0.0),
             queue_ms: queue_ms(all),
             worst_queue_ms: seconds().map(queue_ms).fold(0.0, f64::max),
+        }
+    }
+
+    pub fn relays(&self) -> Relays {
+        let (seconds, peers) = (self.seconds(), || 0..self.peers.len());
+        let carried = |peer| self.meters(peer).map(|it| it.relayed_bytes).sum::<u64>() as f64;
+        let refused = peers().flat_map(|peer| self.meters(peer)).map(|it| it.relay_refused_bytes);
+        let (all, refused) = (peers().map(carried).sum(), refused.sum::<u64>() as f64);
+        let uploads = self.peers.iter().map(|(_, stream, _)| stream.uploads.iter());
+        let sent: u64 = uploads.flat_map(|it| it.take(seconds.end).skip(seconds.start)).sum();
+        let mbit_s = |bytes| divide(bytes * 8e-6, seconds.len() as f64);
+        Relays {
+            mbit_s: mbit_s(all),
+            busiest_mbit_s: mbit_s(peers().map(carried).fold(0.0, f64::max)),
+            share_of_bytes: divide(all, sent as f64),
+            refused_share: divide(refused, all + refused),
         }
     }
 

@@ -70,6 +70,7 @@ impl<'a> View<'a> {
             }),
             latency_ms: owed.latency(),
             upload: self.upload(),
+            relays: self.relays(),
             other_traffic: self.other_traffic(),
         }
     }

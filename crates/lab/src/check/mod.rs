@@ -22,7 +22,7 @@ use serde::Serialize;
 use crate::history::{CallRecord, History, Millis, Payload, Seen, Stream, millis};
 use crate::report::{Figures, Group, Report, Verdict};
 use crate::scenario::{Pass, Scenario, Scope};
-use crate::schedule::{Life, PeerIx};
+use crate::schedule::{Life, PeerIx, Reach};
 use measure::View;
 
 /// How many violations of each kind are described in the report.
@@ -133,6 +133,7 @@ fn groups(
     let network = &history.scenario.network;
     let regions = network.regions.iter().map(|region| &region.name);
     let names = regions.chain(network.links.iter().map(|class| &class.name));
+    let routers = Reach::ALL.map(|reach| reach.name().to_owned());
     let some_but_not_all = 1..history.streams.len();
     let telling = |name: &&String| {
         let peers = history.plan.groups.get(*name).map_or(0, Vec::len);
@@ -143,7 +144,7 @@ fn groups(
             figures(&Scope { group: Some(name.clone()), ..scope.clone() });
         Group { name: name.clone(), misses, latency_ms, upload }
     };
-    names.filter(telling).map(measure).collect()
+    names.chain(&routers).filter(telling).map(measure).collect()
 }
 
 /// A stopped world, a hung call and an event that never came fail any run, unless its scenario

@@ -1,6 +1,7 @@
 //! Simulates random scenarios: any mix of faults, then calm, in which the world must work again.
 
 mod draw;
+mod homes;
 mod hostile;
 mod terms;
 mod trial;
@@ -10,7 +11,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-pub use draw::{FIRST_AMBUSH, FIRST_HOSTILE, scenario};
+pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, scenario};
 use rayon::prelude::*;
 pub use terms::Excuse;
 pub use trial::{Outcome, trial};

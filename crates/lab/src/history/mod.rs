@@ -150,6 +150,10 @@ pub struct Stream {
 pub struct Meter {
     /// How the rest of the household's traffic fared.
     pub other: OtherTally,
+    /// What it carried as a relay, with headers.
+    pub relayed_bytes: u64,
+    /// What it dropped as a relay, for want of budget.
+    pub relay_refused_bytes: u64,
 }
 
 /// One thing in a stream.

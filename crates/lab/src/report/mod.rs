@@ -102,6 +102,8 @@ pub struct Figures {
     pub upload: Upload,
     /// How the rest of their households' traffic fared.
     pub other_traffic: OtherTraffic,
+    /// What they carried for peers behind NAT.
+    pub relays: Relays,
 }
 
 /// How some of the peers fared.
@@ -162,6 +164,19 @@ pub struct OtherTraffic {
     pub queue_ms: f64,
     /// The same in the worst second of any home.
     pub worst_queue_ms: f64,
+}
+
+/// What relays carried, with every header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Relays {
+    /// All of them together.
+    pub mbit_s: f64,
+    /// The one that carried most.
+    pub busiest_mbit_s: f64,
+    /// Its share of all that the peers sent, which includes it.
+    pub share_of_bytes: f64,
+    /// The share of what they were given that was over their budgets.
+    pub refused_share: f64,
 }
 
 /// One limit of a pass condition.

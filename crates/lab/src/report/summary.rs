@@ -53,6 +53,17 @@ impl Report {
             ("world stopped", format!("{} ms", figures.world_stopped_ms)),
             ("upload", upload),
         ];
+        let relays = figures.relays;
+        if relays != Default::default() {
+            let text = format!(
+                "{:.1} Mbit/s (busiest {:.1}), {:.1}% of all bytes; {:.1}% refused",
+                relays.mbit_s,
+                relays.busiest_mbit_s,
+                relays.share_of_bytes * 100.0,
+                relays.refused_share * 100.0
+            );
+            rows.push(("relays", text));
+        }
         let other = figures.other_traffic;
         if other.packets > 0 {
             let text = format!(

@@ -140,6 +140,24 @@ pub struct Network {
     pub links: Vec<LinkClass>,
     /// How many of the busiest publishers get the class with the fastest uplink.
     pub busiest_on_best_link: u32,
+    /// Home routers and relays. Without this every peer can be dialled.
+    pub nat: Option<Nat>,
+}
+
+/// Who is behind a home router, and who helps them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nat {
+    /// The share of the peers whose router shows everyone the same port.
+    pub port_keeping: f64,
+    /// The share whose router shows each far end another port.
+    pub random_port: f64,
+    /// A router forgets a mapping that has been idle this long.
+    pub mapping_s: f64,
+    /// How many of the other peers relay.
+    pub relays: Amount,
+    /// The most that each carries for others.
+    pub relay_mbit_s: f64,
 }
 
 /// Spells of heavy loss. They, and the calm between them, have exponential lengths.
@@ -220,6 +238,8 @@ pub struct Churn {
     pub empty: f64,
     /// The share of returns at a new address.
     pub new_address: f64,
+    /// If not zero, a newcomer's contacts are this many that never answer, and one that does.
+    pub stale_contacts: u32,
 }
 
 impl Scenario {
@@ -364,6 +384,7 @@ impl Default for Network {
                 link("weak", 0.02, 1.0),
             ],
             busiest_on_best_link: 20,
+            nat: None,
         }
     }
 }
@@ -386,6 +407,7 @@ impl Default for Churn {
             rolled_back: 0.0,
             empty: 0.0,
             new_address: 0.0,
+            stale_contacts: 0,
         }
     }
 }

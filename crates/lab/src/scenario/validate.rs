@@ -8,7 +8,7 @@ use toml::de::{DeTable, DeValue};
 use super::{Amount, Fault, FaultKind, Jump, Scenario, Scope, Tactic, Target};
 use crate::link::OtherTraffic;
 use crate::report::Figures;
-use crate::schedule::MIN_PAYLOAD_BYTES;
+use crate::schedule::{MIN_PAYLOAD_BYTES, Reach};
 
 /// Large enough for any run, and small enough that no time or count overflows.
 const HUGE: f64 = 1e6;
@@ -113,6 +113,17 @@ impl Scenario {
         share("network.duplicates", network.duplicates)?;
         share("network.reordering", network.reordering)?;
         within("network.mtu", network.mtu.into(), 1280.0..=65_535.0)?;
+        if let Some(nat) = network.nat {
+            share("network.nat.port_keeping", nat.port_keeping)?;
+            within(
+                "network.nat.random_port",
+                nat.random_port,
+                0.0..=1.0 - nat.port_keeping + 1e-9,
+            )?;
+            within("network.nat.mapping_s", nat.mapping_s, TINY..=HUGE)?;
+            amount("network.nat.relays", nat.relays, 1.0)?;
+            within("network.nat.relay_mbit_s", nat.relay_mbit_s, 0.0..=HUGE)?;
+        }
         shares("network.links", network.links.iter().map(|class| class.share))?;
         for (index, class) in network.links.iter().enumerate() {
             let field = |name| format!("network.links.{index}.{name}");
@@ -130,6 +141,7 @@ impl Scenario {
         within("churn.per_minute", churn.per_minute, 0.0..=60.0)?;
         share("churn.crash", churn.crash)?;
         within("churn.power_loss", churn.power_loss, 0.0..=1.0 - churn.crash + 1e-9)?;
+        within("churn.stale_contacts", churn.stale_contacts.into(), 0.0..=1000.0)?;
         share("churn.torn", churn.torn)?;
         share("churn.restarted", churn.restarted)?;
         between("churn.away_s", churn.away_s, 0.0..=HUGE)?;
@@ -227,9 +239,14 @@ impl Scenario {
         let name = group.strip_prefix("not ").unwrap_or(group);
         let known = name == "newcomers"
             || is_fault(name)
+            || self.network.nat.is_some() && Reach::ALL.map(Reach::name).contains(&name)
             || self.network.regions.iter().any(|region| region.name == name)
             || self.network.links.iter().any(|class| class.name == name);
-        require("group", known, "must name a fault, a region, a class of link or \"newcomers\"")
+        require(
+            "group",
+            known,
+            "must name a fault, a region, a class of link or router, or \"newcomers\"",
+        )
     }
 }
 

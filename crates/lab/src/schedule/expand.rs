@@ -125,6 +125,7 @@ impl<'a> Expansion<'a> {
             secret: self.rng.random(),
             region,
             link,
+            reach: super::Reach::Open,
             access_us: self.between(network.access_ms.map(|ms| ms / 1e3))
                 + micros(network.links[link].delay_ms / 1e3),
             timer_speed: 1.0 + self.rng.random_range(-1.0..1.0) * machines.timer_drift_ppm / 1e6,

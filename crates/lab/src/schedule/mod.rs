@@ -7,6 +7,7 @@ mod calls;
 mod conditions;
 mod expand;
 mod health;
+mod homes;
 mod payload;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use calls::Call;
 pub use conditions::{Condition, Effect, InForce};
 pub use health::Life;
+pub use homes::Reach;
 pub use payload::{MIN_PAYLOAD_BYTES, call_of};
 
 use crate::council::Council;
@@ -67,6 +69,8 @@ pub struct PeerPlan {
     pub region: usize,
     /// An index into the network's classes of link.
     pub link: usize,
+    /// Whether it can be dialled.
+    pub reach: Reach,
     /// What its access link adds, each way.
     pub access_us: u64,
     /// How fast its timer runs; 1 is exact.
@@ -180,7 +184,9 @@ enum Surge {
 impl Schedule {
     /// Expands a valid scenario.
     pub fn new(scenario: &Scenario) -> Self {
-        expand::expand(scenario)
+        let mut schedule = expand::expand(scenario);
+        homes::add_homes(&mut schedule);
+        schedule
     }
 
     /// Every call, in order of time. They are drawn as they are asked for.

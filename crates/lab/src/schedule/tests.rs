@@ -225,3 +225,26 @@ fn a_class_of_link_adds_its_own_loss_and_delay_in_both_directions() {
         assert!(delays.iter().all(|&delay| delay == 42_001));
     }
 }
+
+#[test]
+fn routers_have_their_shares_and_newcomers_one_live_contact_and_nothing_else_changes() {
+    let text = include_str!("../../../../scenarios/home-routers.toml");
+    let mut scenario = Scenario { peers: 1000, ..Scenario::parse(text).unwrap() };
+    let schedule = Schedule::new(&scenario);
+    let count = |reach| schedule.peers[..1000].iter().filter(|plan| plan.reach == reach).count();
+    assert_eq!(Reach::ALL.map(count), [50, 100, 700, 150]);
+    assert!(schedule.groups["relays"][1..].iter().all(|it| schedule.groups["fibre"].contains(it)));
+    let (lives, mut newcomers) = (schedule.lives(), 0);
+    for step in &schedule.steps {
+        if let Action::Start { disk: Disk::Empty, contacts, .. } = &step.action {
+            let runs = |&&it: &&PeerIx| {
+                lives[it as usize].running.iter().any(|run| run.contains(&step.at))
+            };
+            assert_eq!((contacts.len(), contacts.iter().filter(runs).count()), (5, 1));
+            newcomers += 1;
+        }
+    }
+    assert!(newcomers > 30);
+    (scenario.network.nat, scenario.churn.stale_contacts) = (None, 0);
+    assert!(schedule.calls().eq(Schedule::new(&scenario).calls()));
+}

@@ -14,6 +14,7 @@ use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
 use super::totals::Totals;
+use super::transport::first_contact;
 use crate::council::{Council, Size};
 use crate::history::{Observation, What};
 use crate::schedule::Micros;
@@ -209,9 +210,14 @@ impl<'a> Simulation<'a> {
         match action {
             &Action::Start { peer, disk, new_address, ref contacts } => {
                 self.ports[peer as usize] += u16::from(new_address);
-                let contact =
-                    |&other: &PeerIx| self.stage.contact(other, self.ports[other as usize]);
-                let contacts = contacts.iter().map(contact).collect();
+                let contact = |&other: &PeerIx| {
+                    Some(
+                        self.host(other)?
+                            .transport
+                            .contact(&self.stage, self.ports[other as usize]),
+                    )
+                };
+                let contacts = contacts.iter().filter_map(contact).collect();
                 self.order(
                     peer,
                     at,
@@ -249,7 +255,7 @@ impl<'a> Simulation<'a> {
 /// Every machine. Those of the first world have their logs, and orders to start.
 fn hosts<'a>(stage: &'a Stage) -> impl Iterator<Item = Host> + 'a {
     let schedule = stage.schedule;
-    let members: Vec<_> = (0..schedule.initial).map(|peer| stage.contact(peer, 1)).collect();
+    let members: Vec<_> = (0..schedule.initial).map(|peer| first_contact(stage, peer)).collect();
     let mut logs = match members.len() {
         1 => Vec::new(),
         _ => stage.protocol.genesis(&stage.world, &members, entropy(schedule, "genesis", 0)),

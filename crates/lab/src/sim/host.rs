@@ -22,7 +22,7 @@ use super::snapshots::Shelf;
 use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
-use super::transport::Transport;
+use super::transport::{Incoming, Transport};
 use crate::history::{Answer, Meter, What};
 use crate::link::{Line, Link};
 use crate::schedule::Micros;
@@ -100,7 +100,7 @@ impl Host {
             peer,
             agenda: VecDeque::new(),
             process: None,
-            transport: Transport::new(peer, link),
+            transport: Transport::new(stage, peer, link),
             interceptor: Interceptor::default(),
             timer: Timer::new(),
             disk: Disk::new(log, retained_blocks, rng.random()),
@@ -133,7 +133,7 @@ impl Host {
 
     /// Adds what all its runs have counted.
     pub fn count(&self, now: Micros, totals: &mut Totals) {
-        totals.add(&self.transport.wire.traffic);
+        totals.add(&self.transport.wire().traffic);
         totals.add(&self.interceptor.counts);
         totals.add(&self.totals.0);
         totals.add(&self.node().map(Node::deeds));
@@ -145,7 +145,9 @@ impl Host {
         let ran = catch_unwind(AssertUnwindSafe(|| {
             for packet in packets {
                 self.work_before(packet.at, outside);
-                self.receive(packet.at, packet, packet.datagram(bytes), outside);
+                if self.transport.wire_mut().lets_in(packet) {
+                    self.receive(packet.at, packet, packet.datagram(bytes), outside);
+                }
             }
             self.work_before(until, outside);
         }));
@@ -191,10 +193,20 @@ impl Host {
             if process.held_packets.len() < SOCKET_PACKETS {
                 process.held_packets.push_back((*packet, Bytes::copy_from_slice(datagram)));
             }
-        } else if let Some(from) = self.transport.receive(now, packet, outside)
-            && !self.interceptor.takes(now, (packet.from.peer, self.peer), datagram)
-        {
-            process.node.handle_datagram(self.timer.read(now), from, datagram);
+        } else if let Some(incoming) = self.transport.receive(now, packet, datagram, outside) {
+            let local = self.timer.read(now);
+            match incoming {
+                Incoming::Datagram(from, bytes) => {
+                    if self.interceptor.takes(now, (from, self.peer), bytes) {
+                        return;
+                    }
+                    process.node.handle_datagram(local, outside.stage.ids[from as usize], bytes);
+                }
+                Incoming::Moved(Contact { addr, relay, .. }) => {
+                    let Some(core) = process.node.peer_mut() else { return };
+                    core.set_address(local, addr, relay);
+                }
+            }
             self.drain(now, outside);
         }
     }
@@ -309,7 +321,7 @@ impl Host {
     fn each_second(&mut self, now: Micros, outside: &mut Outside) {
         self.next_second += SECOND;
         self.report_upload(now, outside);
-        let meter = Meter { other: self.transport.wire.link.take_other_tally(now) };
+        let meter = self.transport.take_meter(now);
         if meter != Meter::default() && now > outside.stage.origin {
             outside.observe(now, self.peer, What::Metered(meter));
         }
@@ -332,7 +344,7 @@ impl Host {
     }
 
     fn report_upload(&mut self, now: Micros, outside: &mut Outside) {
-        let total = self.transport.wire.traffic.wire_bytes;
+        let total = self.transport.wire().traffic.wire_bytes;
         let bytes = total - std::mem::replace(&mut self.reported_bytes, total);
         if bytes > 0 && now > outside.stage.origin {
             outside.observe(now, self.peer, What::Uploaded(bytes));
@@ -343,7 +355,7 @@ impl Host {
         match order {
             Order::Start { disk, port, contacts } => {
                 self.stop(now, Exit::Crash, outside);
-                self.transport.wire.me.port = port;
+                self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
                 self.start(now, disk, contacts, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
@@ -402,7 +414,8 @@ impl Host {
     ) {
         let (stage, peer) = (outside.stage, self.peer);
         let forgot = self.swap_disk(disk);
-        let Contact { id, addr, relay } = stage.contact(peer, self.transport.wire.me.port);
+        let Contact { id, addr, relay } =
+            self.transport.contact(stage, self.transport.wire().me.port);
         outside.observe(now, peer, What::Started { id, forgot });
         for what in self.game.resume(&self.disk) {
             outside.observe(now, peer, what);
@@ -501,7 +514,7 @@ impl Host {
         self.disk.sync_us = sync_ms * 1e3;
         self.paused = self.under(Effect::Pause);
         let line = schedule.line(self.peer, &self.conditions);
-        self.transport.wire.link.set_line(now, line);
+        self.transport.wire_mut().link.set_line(now, line);
     }
 
     /// Follows a change of conditions, and lets a process that was held up do what it missed.

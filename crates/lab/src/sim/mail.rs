@@ -12,7 +12,7 @@ use crate::schedule::PeerIx;
 const PAGE_BYTES: usize = 16 << 10;
 
 /// What a packet is for. See [`super::transport`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
     /// Dials whoever listens on the port.
     Hello,
@@ -31,11 +31,19 @@ pub enum Kind {
     Close,
 }
 
+/// Whose connection a packet belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Peers,
+    ToRelay,
+    FromRelay,
+}
+
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Endpoint {
     pub peer: PeerIx,
-    /// A peer that moves to a new address gets the next port.
+    /// A peer that moves to a new address gets the next port. Its router may show another.
     pub port: u16,
     /// How often its process had stopped. Connections do not outlive a run.
     pub run: u16,
@@ -52,6 +60,7 @@ pub struct Packet {
     pub serial: u32,
     pub wire_bytes: u16,
     pub kind: Kind,
+    pub lane: Lane,
     /// Whether it has been through the receiver's downlink queue.
     pub queued: bool,
     /// Where its datagram is in the [`Bag`] that holds it.

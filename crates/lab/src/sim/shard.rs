@@ -66,8 +66,10 @@ impl Shard {
             if std::mem::replace(&mut packet.queued, true) {
                 return true;
             }
-            let link =
-                &mut self.hosts[packet.to.peer as usize / self.outbox.len()].transport.wire.link;
+            let link = &mut self.hosts[packet.to.peer as usize / self.outbox.len()]
+                .transport
+                .wire_mut()
+                .link;
             let Some(at) = link.receive(packet.at, packet.wire_bytes.into()) else { return false };
             packet.at = at;
             if at >= until {

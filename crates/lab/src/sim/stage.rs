@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use murmuration_core::{Contact, Identity, PeerId, Shared, World};
+use murmuration_core::{Identity, PeerId, Shared, World};
 
+use super::Options;
 use super::mail::{Bag, Packet};
 use super::node::Protocol;
 use super::snapshots::States;
-use super::{Options, transport};
 use crate::history::{Observation, What};
 use crate::link::{Fate, Network, Site};
 use crate::schedule::Micros;
@@ -74,10 +74,6 @@ impl<'a> Stage<'a> {
             origin,
             cuts: cuts(schedule, origin),
         }
-    }
-
-    pub fn contact(&self, peer: PeerIx, port: u16) -> Contact {
-        Contact { id: self.ids[peer as usize], addr: transport::address(peer, port), relay: None }
     }
 
     pub fn cuts_during(&self, window: Range<Micros>) -> Vec<&Cut> {

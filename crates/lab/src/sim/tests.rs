@@ -23,7 +23,7 @@ fault = [
 
 const CALM: &str = "peers = 8\nseconds = 5\nload.rate = 20\nchurn.per_minute = 0\n";
 
-fn simulate(scenario: &Scenario, threads: usize) -> (History, Totals) {
+pub(super) fn simulate(scenario: &Scenario, threads: usize) -> (History, Totals) {
     simulate_with(scenario, &Options { threads, ..Options::default() })
 }
 

@@ -309,7 +309,7 @@ impl Keeper {
             if bytes > 0 {
                 self.stage.observe_at(self.peer, at, What::Uploaded(bytes));
             }
-            let meter = Meter { other: router.take_other_tally(self.peer) };
+            let meter = Meter { other: router.take_other_tally(self.peer), ..Meter::default() };
             if meter != Meter::default() {
                 self.stage.observe_at(self.peer, at, What::Metered(meter));
             }

@@ -21,6 +21,10 @@ pub fn review(
         scenario.cheaters.share == 0.0,
         "real peers cannot be made to cheat: use `sim`, or add `--cheaters 0`"
     );
+    ensure!(
+        scenario.network.nat.is_none(),
+        "a swarm has no home routers: use `sim`, or scripts/home-routers for real ones"
+    );
     for fault in &scenario.faults {
         match fault.kind {
             JumpClock(_) | TimerSpeed(_) | SlowDiskMs(_) | FullDisk if shipped => bail!(

@@ -29,6 +29,8 @@ const FIXED: &str = "";
 const KNOWN: &[(&str, Case, &str)] = &[
     ("one of two loses its log", Seed(137), "Stuck"),
     ("one of two loses its log before the first round", Seed(286), "Stuck"),
+    ("a newcomer ten rounds away never catches up", Seed(5_000_015), "Stuck"),
+    ("a publisher on a 20 ms queue never publishes again", Seed(5_000_047), "Stuck"),
     ("one of three restores a backup", Seed(1_001_419), "Split"),
     ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), "AtMostOnce"),
     ("a region is lost", Sim("region-lost", 100), "world_stopped_ms"),
