@@ -46,6 +46,10 @@ impl Cheater {
 
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
+            // Half of them say that the fork began before the asker's own head.
+            Message::ChainHash(_, hash) if self.forked && self.identity.id().0[0] % 2 == 0 => {
+                *hash = [0xbd; 16];
+            }
             Message::Directions(directions) if self.forked => {
                 directions.advisers.clear();
                 self.count(Cheat::LyingContact);
