@@ -29,6 +29,8 @@ const FLOOD_PARCELS: usize = 16;
 const FLOOD_COPIES: usize = 3;
 /// A quiet flood's payloads in one round, from the whole gang: the default world's capacity.
 const QUIET_FLOOD_BYTES: usize = 100_000;
+/// So many accusations and complaints fit in one parcel.
+const MOST_ACCUSED: usize = 100;
 /// It backdates by up to this many rounds, well past where that stops working.
 const MOST_BACKDATING: u64 = 16;
 /// A backdated bid's payload, which ends in its number of rounds and names a counter in the report.
@@ -130,7 +132,12 @@ impl Cheater {
             Cheat::Accuse => {
                 let accuse =
                     |&slot| [Change::Accuse(slot), Change::Complain(slot)].map(Item::Change);
-                self.publish(way, header, &Vec::from_iter(slots.iter().flat_map(accuse)), victims);
+                self.publish(
+                    way,
+                    header,
+                    &Vec::from_iter(slots.iter().take(MOST_ACCUSED).flat_map(accuse)),
+                    victims,
+                );
             }
             _ => self.publish(way, header, &bid, victims),
         }

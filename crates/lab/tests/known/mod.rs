@@ -35,7 +35,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), "AtMostOnce"),
     ("delays alone split the vote", Trial("known/split-vote", 1), "Split"),
     ("a lying contact erases an event", Trial("known/lying-contact", 16), "Split"),
-    ("a lying contact stops honest peers", Seed(2_000_078), "PeerFailed"),
+    ("a lying contact stops honest peers", Trial("known/lying-contact", 1), "PeerFailed"),
     ("a region is lost", Sim("region-lost", 100), "world_stopped_ms"),
     ("a clump overflows a short queue", Sim("short-queue", 60), "hung_calls"),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), "hung_calls"),
