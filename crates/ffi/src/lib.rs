@@ -148,17 +148,3 @@ pub unsafe extern "C" fn murmuration_free(peer: *mut Peer) {
         Ok(Code::Ok)
     });
 }
-
-#[cfg(test)]
-#[test]
-fn the_header_matches_the_code() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
-    let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
-    let (mut generated, path) = (Vec::new(), root.join("include/murmuration.h"));
-    builder.generate().unwrap().write(&mut generated);
-    if std::env::var_os("UPDATE").is_some() {
-        std::fs::write(&path, &generated).unwrap();
-    }
-    assert!(std::fs::read(path).unwrap() == generated, "run this test again with UPDATE=1");
-}

@@ -10,9 +10,6 @@ use murmuration::{PublishError, Refused, Stopped};
 
 use crate::Problem;
 
-/// When to come back to a peer that is not live. A state seldom changes faster.
-const NOT_LIVE_RETRY: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Debug)]
 pub(super) struct ApiError {
     pub status: StatusCode,
@@ -21,8 +18,7 @@ pub(super) struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, code: impl ToString, message: impl ToString) -> Self {
-        let (error, message) = (code.to_string(), message.to_string());
-        Self { status, problem: Problem { error, message, retry_after_ms: None } }
+        Self { status, problem: Problem::new(code, message) }
     }
 
     pub fn bad_request(message: impl ToString) -> Self {
@@ -38,45 +34,39 @@ impl ApiError {
     }
 
     pub fn unavailable(code: impl ToString, message: impl ToString) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, code, message).retry_after(NOT_LIVE_RETRY)
+        let problem = Problem::unavailable(code, message);
+        Self { status: StatusCode::SERVICE_UNAVAILABLE, problem }
     }
 
     pub fn busy(message: impl ToString, wait: Duration) -> Self {
-        Self::new(StatusCode::TOO_MANY_REQUESTS, "busy", message).retry_after(wait)
-    }
-
-    fn retry_after(mut self, wait: Duration) -> Self {
-        self.problem.retry_after_ms = Some(wait.as_micros().div_ceil(1000) as u64);
-        self
+        Self { status: StatusCode::TOO_MANY_REQUESTS, problem: Problem::busy(message, wait) }
     }
 }
 
 impl From<Refused> for ApiError {
     fn from(refused: Refused) -> Self {
-        match refused {
-            Refused::TooLarge => Self::too_large(refused),
-            Refused::KeyReused => Self::new(StatusCode::CONFLICT, "key_reused", refused),
-            Refused::Busy { retry_after } => Self::busy(refused, retry_after),
-            Refused::NotLive(phase) => Self::unavailable(phase, refused),
-            Refused::Leaving => Self::unavailable("leaving", refused),
-        }
+        PublishError::from(refused).into()
     }
 }
 
 impl From<Stopped> for ApiError {
     fn from(stopped: Stopped) -> Self {
-        Self::unavailable("stopped", stopped)
+        PublishError::from(stopped).into()
     }
 }
 
 impl From<PublishError> for ApiError {
     fn from(error: PublishError) -> Self {
-        match error {
-            PublishError::Refused(refused) => refused.into(),
-            PublishError::Stopped(stopped) => stopped.into(),
-            PublishError::Skipped => Self::new(StatusCode::FAILED_DEPENDENCY, "skipped", error),
-            PublishError::Unknown => Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
-        }
+        let status = match error {
+            PublishError::Refused(Refused::TooLarge) => StatusCode::PAYLOAD_TOO_LARGE,
+            PublishError::Refused(Refused::KeyReused) => StatusCode::CONFLICT,
+            PublishError::Refused(Refused::Busy { .. }) => StatusCode::TOO_MANY_REQUESTS,
+            PublishError::Refused(Refused::NotLive(_) | Refused::Leaving)
+            | PublishError::Stopped(_) => StatusCode::SERVICE_UNAVAILABLE,
+            PublishError::Skipped => StatusCode::FAILED_DEPENDENCY,
+            PublishError::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        };
+        Self { status, problem: error.into() }
     }
 }
 

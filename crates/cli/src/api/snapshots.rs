@@ -57,13 +57,12 @@ pub(super) async fn get(State(api): Shared, uri: Uri) -> Result<Response, ApiErr
 
 impl From<SnapshotError> for ApiError {
     fn from(error: SnapshotError) -> Self {
-        match error {
-            SnapshotError::TooLarge => Self::too_large(error),
-            SnapshotError::NotDelivered(_) => {
-                Self::new(StatusCode::CONFLICT, "not_delivered", error)
-            }
-            SnapshotError::Disk(_) => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk", error),
-            SnapshotError::Stopped(stopped) => stopped.into(),
-        }
+        let status = match error {
+            SnapshotError::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            SnapshotError::NotDelivered(_) => StatusCode::CONFLICT,
+            SnapshotError::Disk(_) => StatusCode::INSUFFICIENT_STORAGE,
+            SnapshotError::Stopped(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self { status, problem: error.into() }
     }
 }

@@ -1,0 +1,188 @@
+using System;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
+using System.Text;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Murmuration
+{
+    /// <summary>One peer inside your game, on threads of its own. Call <see cref="Poll"/> every frame.</summary>
+    /// <remarks>Any thread may call it. Nothing calls back from native code.</remarks>
+    public sealed unsafe class Peer : IDisposable
+    {
+        readonly PeerHandle handle;
+        readonly ConcurrentDictionary<ulong, OpenCall> openCalls = new ConcurrentDictionary<ulong, OpenCall>();
+        /// <summary>An item's data is valid only until the next native poll.</summary>
+        readonly object polling = new object();
+        long lastTag;
+        volatile bool leaving;
+
+        /// <summary>Writes the file of a new world, and its owner's key beside it. It never overwrites.</summary>
+        public static void CreateWorld(string path)
+        {
+            fixed (byte* text = Interop.CString(path)) Interop.Check(Native.murmuration_world_new(text));
+        }
+
+        /// <summary>Starts a peer. It blocks until the log is recovered; the peer then joins by itself.</summary>
+        public Peer(PeerOptions options)
+        {
+            fixed (byte* worldFile = Interop.CString(options.WorldFile),
+                dataDir = Interop.CString(options.DataDir),
+                listen = Interop.CString(options.Listen),
+                contacts = Interop.CString(string.Join(" ", options.Join ?? new string[0])),
+                certificate = Interop.CString(options.Certificate))
+            {
+                var native = new NativeOptions
+                {
+                    world_file = worldFile,
+                    data_dir = dataDir,
+                    listen = listen,
+                    join = contacts,
+                    certificate = certificate,
+                    retention_bytes = options.RetentionBytes,
+                    relay_bytes_per_s = options.RelayBytesPerSecond,
+                    after = options.After,
+                    found = options.Found,
+                };
+                handle = new PeerHandle(&native);
+            }
+        }
+
+        /// <summary>What the peer is doing. It can publish once it is <see cref="State.Live"/>.</summary>
+        public Status Status
+        {
+            get
+            {
+                NativeStatus status;
+                NativeStatus* into = &status;
+                handle.Use(peer => Native.murmuration_status((void*)peer, into));
+                return Interop.Read(into);
+            }
+        }
+
+        /// <summary>What has come since the last frame, in order. Never blocks, and a loop that breaks early loses nothing.</summary>
+        /// <exception cref="StoppedException">The peer stopped, other than by <see cref="LeaveAsync"/>.</exception>
+        public IEnumerable<Item> Poll() => Drain.Until(Next);
+
+        /// <summary>Publishes one event. Events keep the order of these calls.</summary>
+        /// <param name="payload">The game's own bytes.</param>
+        /// <param name="key">Calls with the same key make one event. Give your own if the call might be repeated after a restart.</param>
+        /// <returns>
+        /// The event's position, or <see cref="RefusedException"/> or <see cref="UnknownException"/>.
+        /// The task completes in <see cref="Poll"/>, so never block the frame loop on it.
+        /// </returns>
+        public Task<ulong> PublishAsync(byte[] payload, string key = null)
+        {
+            key = key ?? Guid.NewGuid().ToString("N");
+            return Begin(key, (peer, tag) =>
+            {
+                fixed (byte* bytes = payload, text = Interop.CString(key))
+                    return Native.murmuration_publish((void*)peer, bytes, (UIntPtr)payload.Length, text, tag);
+            });
+        }
+
+        /// <summary>Publishes text as UTF-8. See <see cref="PublishAsync(byte[], string)"/>.</summary>
+        public Task<ulong> PublishAsync(string payload, string key = null) =>
+            PublishAsync(Encoding.UTF8.GetBytes(payload), key);
+
+        /// <summary>
+        /// Stores the game's state as it is after the event at a position, for restarts and for newcomers. Every copy
+        /// of the game must do so at the same positions, with the same bytes. The task completes in <see cref="Poll"/>.
+        /// </summary>
+        public Task PutSnapshotAsync(ulong position, byte[] state) => Begin(null, (peer, tag) =>
+        {
+            fixed (byte* bytes = state)
+                return Native.murmuration_put_snapshot((void*)peer, position, bytes, (UIntPtr)state.Length, tag);
+        });
+
+        /// <summary>
+        /// Asks for this game's newest snapshot from a position on, or else one that other peers agree on.
+        /// The next item is <see cref="Kind.Snapshot"/> or <see cref="Kind.NoSnapshot"/>.
+        /// </summary>
+        public void LoadSnapshot(ulong atLeast = 0) =>
+            handle.Use(peer => Native.murmuration_load_snapshot((void*)peer, atLeast));
+
+        /// <summary>Leaves the world gracefully, which takes up to 10 s. Dispose of the peer afterwards.</summary>
+        public Task LeaveAsync()
+        {
+            leaving = true;
+            return Task.Run(() => handle.Use(peer => Native.murmuration_leave((void*)peer)));
+        }
+
+        /// <summary>Stops the peer, if it has not left, as a crash would. Its port and directory are then free.</summary>
+        public void Dispose()
+        {
+            handle.Dispose();
+            foreach (ulong tag in openCalls.Keys)
+                Take(tag)?.Doubt("the peer was disposed of before it answered; retry with the same key");
+        }
+
+        Task<ulong> Begin(string key, Func<IntPtr, ulong, Code> start)
+        {
+            ulong tag = (ulong)Interlocked.Increment(ref lastTag);
+            var call = openCalls[tag] = new OpenCall(key);
+            try
+            {
+                handle.Use(peer => start(peer, tag));
+            }
+            catch
+            {
+                Take(tag);
+                throw;
+            }
+            return call.Task;
+        }
+
+        /// <summary>The next item of the stream, or null.</summary>
+        Item Next()
+        {
+            Item item = null;
+            try
+            {
+                lock (polling) handle.Use(peer => NextAt(peer, out item));
+            }
+            catch (StoppedException) when (leaving) { }
+            return item;
+        }
+
+        /// <summary>Polls up to the stream's next item, and settles the calls whose answers it passes.</summary>
+        Code NextAt(IntPtr peer, out Item item)
+        {
+            NativeItem native;
+            Code code;
+            while ((code = Native.murmuration_poll((void*)peer, &native)) == Code.Ok && native.tag != 0)
+                Take(native.tag)?.Settle(Interop.Read(&native));
+            item = code == Code.Ok ? Interop.Read(&native) : null;
+            return code;
+        }
+
+        OpenCall Take(ulong tag) => openCalls.TryRemove(tag, out OpenCall call) ? call : null;
+    }
+
+    /// <summary>A call that waits for its answer. Whoever awaits it resumes after the poll, not inside it.</summary>
+    internal sealed class OpenCall : TaskCompletionSource<ulong>
+    {
+        readonly string key;
+
+        internal OpenCall(string key) : base(TaskCreationOptions.RunContinuationsAsynchronously) { this.key = key; }
+
+        internal void Settle(Item answer)
+        {
+            if (answer.Kind == Kind.Refused) SetException(new RefusedException(answer.Text));
+            else if (answer.Kind == Kind.Unknown) Doubt("the event is still pending; retry with the same key");
+            else SetResult(answer.Position);
+        }
+
+        internal void Doubt(string message) => SetException(new UnknownException(message, key));
+    }
+
+    /// <summary>Apart from <see cref="Peer"/>, because C# allows no iterator in unsafe code.</summary>
+    internal static class Drain
+    {
+        internal static IEnumerable<Item> Until(Func<Item> next)
+        {
+            for (Item item; (item = next()) != null;) yield return item;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+using System;
+using System.Text;
+
+namespace Murmuration
+{
+    /// <summary>How to run a peer. A first run needs Found or Join; a restart needs neither.</summary>
+    public sealed class PeerOptions
+    {
+        /// <summary>The path of the world's file.</summary>
+        public string WorldFile { get; set; }
+        /// <summary>This peer's own directory, for its key and its log.</summary>
+        public string DataDir { get; set; }
+        /// <summary>Whether this is the world's first peer.</summary>
+        public bool Found { get; set; }
+        /// <summary>The <see cref="Status.Contact"/> of some members.</summary>
+        public string[] Join { get; set; }
+        /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
+        public string Listen { get; set; }
+        /// <summary>The owner's certificate for this peer's key, if the world asks for one.</summary>
+        public string Certificate { get; set; }
+        /// <summary>How much log to keep. 0 means 1 GiB.</summary>
+        public ulong RetentionBytes { get; set; }
+        /// <summary>How much to carry for players behind NAT. 0 means nothing.</summary>
+        public ulong RelayBytesPerSecond { get; set; }
+        /// <summary>The last position that your saved game has applied. 0 is the very beginning.</summary>
+        public ulong After { get; set; }
+    }
+
+    /// <summary>Something from the stream. Its <see cref="Kind"/> says which properties it fills.</summary>
+    public sealed class Item
+    {
+        /// <summary>What it is. Skip kinds that your game does not know.</summary>
+        public Kind Kind { get; internal set; }
+        /// <summary>A place in the stream, counted from 1. It is the same at every peer.</summary>
+        public ulong Position { get; internal set; }
+        /// <summary>How many events a gap stands for.</summary>
+        public ulong Count { get; internal set; }
+        /// <summary>Logical time, not the time of day.</summary>
+        public ulong Timestamp { get; internal set; }
+        /// <summary>The <see cref="Status.Id"/> of the peer that published the event.</summary>
+        public string Broadcaster { get; internal set; }
+        /// <summary>An event's payload, or a snapshot's state.</summary>
+        public byte[] Data { get; internal set; }
+        /// <summary><see cref="Data"/>, read as UTF-8.</summary>
+        public string Text => Encoding.UTF8.GetString(Data);
+    }
+
+    /// <summary>A peer's account of itself.</summary>
+    public sealed class Status
+    {
+        /// <summary>What it is doing.</summary>
+        public State State { get; internal set; }
+        /// <summary>Why, in a sentence for people.</summary>
+        public string Reason { get; internal set; }
+        /// <summary>Its public key, in hex.</summary>
+        public string Id { get; internal set; }
+        /// <summary>What other peers put in <see cref="PeerOptions.Join"/>.</summary>
+        public string Contact { get; internal set; }
+        /// <summary>How many members it knows of, itself included.</summary>
+        public ulong Members { get; internal set; }
+        /// <summary>The last position that it delivered.</summary>
+        public ulong Position { get; internal set; }
+    }
+
+    /// <summary>A call failed. The message says what to do about it.</summary>
+    public class MurmurationException : Exception
+    {
+        internal MurmurationException(string message) : base(message) { }
+    }
+
+    /// <summary>The call had no effect, and never will.</summary>
+    public sealed class RefusedException : MurmurationException
+    {
+        internal RefusedException(string message) : base(message) { }
+    }
+
+    /// <summary>The event may yet be delivered. To settle it, publish it again with its key.</summary>
+    public sealed class UnknownException : MurmurationException
+    {
+        internal UnknownException(string message, string key) : base(message) { Key = key; }
+
+        /// <summary>The key of the publish in doubt.</summary>
+        public string Key { get; }
+    }
+
+    /// <summary>The peer is no longer running. Dispose of it, and start another.</summary>
+    public sealed class StoppedException : MurmurationException
+    {
+        internal StoppedException(string message) : base(message) { }
+    }
+}

@@ -1,0 +1,142 @@
+// What the package promises, checked in a real world. Run it in an empty directory.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Murmuration;
+
+static class Contract
+{
+    static readonly Dictionary<Peer, List<Item>> Seen = new Dictionary<Peer, List<Item>>();
+
+    static void Main()
+    {
+        Peer.CreateWorld("wörld.toml");
+        Peer ann = Enter("ann"), bob = Enter("bob", ann), cat = Enter("cat", ann);
+        AllSeeOneOrderAndEachKeepsItsOwn(ann, bob, cat);
+        MistakesAreExplained(ann);
+        ASnapshotReachesAPeerThatHasNone(ann, bob, cat);
+        cat = ACrashLeavesACallInDoubtAndItsKeySettlesIt(cat);
+
+        Task left = cat.LeaveAsync();
+        Until(() => left.IsCompleted);
+        left.Wait();
+        Check(!cat.Poll().Any(), "a peer that has left is quiet");
+        foreach (Peer peer in Seen.Keys) peer.Dispose();
+        Console.WriteLine("The C# contract holds.");
+    }
+
+    static void AllSeeOneOrderAndEachKeepsItsOwn(params Peer[] peers)
+    {
+        var calls = peers.ToDictionary(peer => peer, peer => Enumerable.Range(0, 50)
+            .Select(n => peer.PublishAsync(new byte[] { 255, 0, (byte)n })).ToList());
+        Until(() => peers.All(peer => Events(peer).Count == 150 && calls[peer].All(call => call.IsCompleted)));
+        foreach (Peer peer in peers)
+        {
+            Check(Events(peer).Select(Line).SequenceEqual(Events(peers[0]).Select(Line)), "one order");
+            var own = Events(peers[0]).Where(item => item.Broadcaster == peer.Status.Id).ToList();
+            Check(own.Select(item => (int)item.Data[2]).SequenceEqual(Enumerable.Range(0, 50)), "the order of calls");
+            Check(own.Select(item => item.Position).SequenceEqual(calls[peer].Select(call => call.Result)), "receipts");
+            Check(peer.Status.Contact.StartsWith(peer.Status.Id) && peer.Status.Members == 3, "the status");
+        }
+    }
+
+    static void MistakesAreExplained(Peer peer)
+    {
+        Throws<RefusedException>("at most", () => Finish(peer.PublishAsync(new byte[20000])));
+        Throws<RefusedException>("only what it delivered", () => Finish(peer.PutSnapshotAsync(999, new byte[0])));
+        Throws<MurmurationException>("another peer is using", () => Enter("ann"));
+        Throws<ArgumentException>("data_dir", () => Enter(null));
+
+        Peer.CreateWorld("other.toml");
+        var options = Options("lost", peer);
+        options.WorldFile = "other.toml";
+        using (var lost = new Peer(options))
+            Throws<StoppedException>("another world", () => Until(() => lost.Poll().Any()));
+    }
+
+    static void ASnapshotReachesAPeerThatHasNone(Peer ann, Peer bob, Peer cat)
+    {
+        Finish(Task.WhenAll(ann.PutSnapshotAsync(149, new byte[] { 0, 7 }), bob.PutSnapshotAsync(149, new byte[] { 0, 7 })));
+        do
+        {
+            Seen[cat].Clear();
+            cat.LoadSnapshot(149);
+            Until(() => Seen[cat].Any(item => item.Kind != Kind.LateGap));
+        } while (Seen[cat].Any(item => item.Kind == Kind.NoSnapshot));
+        Until(() => Events(cat).Any());
+        Item snapshot = Seen[cat].First();
+        Check(snapshot.Kind == Kind.Snapshot && snapshot.Position == 149 && snapshot.Text == "\0\a", "the snapshot");
+        Check(Events(cat).Single().Position == 150, "the stream follows on from it");
+    }
+
+    static Peer ACrashLeavesACallInDoubtAndItsKeySettlesIt(Peer cat)
+    {
+        Task call = cat.PublishAsync("é");
+        cat.Dispose();
+        Seen.Remove(cat);
+        string key = Throws<UnknownException>("same key", () => Finish(call)).Key;
+        Throws<ObjectDisposedException>("", () => cat.PublishAsync("never"));
+
+        Peer again = Enter("cat", null, 150);
+        Finish(again.PublishAsync("é", key));
+        Finish(again.PublishAsync(""));
+        Until(() => Events(again).Any(item => item.Text == ""));
+        Check(Events(again).Select(item => item.Text).SequenceEqual(new[] { "é", "" }), "delivered once");
+        return again;
+    }
+
+    static PeerOptions Options(string name, Peer through) => new PeerOptions
+    {
+        WorldFile = "wörld.toml",
+        DataDir = name,
+        Listen = "127.0.0.1:0",
+        Found = through == null,
+        Join = through == null ? null : new[] { through.Status.Contact },
+    };
+
+    static Peer Enter(string name, Peer through = null, ulong after = 0)
+    {
+        var options = Options(name, through);
+        options.After = after;
+        var peer = new Peer(options);
+        Seen[peer] = new List<Item>();
+        Until(() => peer.Status.State == State.Live);
+        return peer;
+    }
+
+    static List<Item> Events(Peer peer) => Seen[peer].Where(item => item.Kind == Kind.Event).ToList();
+
+    static string Line(Item item) => $"{item.Position} {item.Timestamp} {item.Broadcaster} {BitConverter.ToString(item.Data)}";
+
+    /// <summary>Runs every peer's frame loop until the condition holds.</summary>
+    static void Until(Func<bool> condition)
+    {
+        for (int frame = 0; !condition(); frame++)
+        {
+            Check(frame < 12000, "an answer within two minutes");
+            foreach (var pair in Seen) pair.Value.AddRange(pair.Key.Poll());
+            Thread.Sleep(10);
+        }
+    }
+
+    static void Finish(Task call)
+    {
+        Until(() => call.IsCompleted);
+        call.GetAwaiter().GetResult();
+    }
+
+    static T Throws<T>(string words, Action action) where T : Exception
+    {
+        try { action(); }
+        catch (T error) when (error.Message.Contains(words)) { return error; }
+        throw new Exception($"expected a {typeof(T).Name}");
+    }
+
+    static void Check(bool holds, string what)
+    {
+        if (!holds) throw new Exception($"expected: {what}");
+    }
+}

@@ -1,0 +1,206 @@
+/** Requests to a peer in another process, and when to repeat them. */
+
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { type IncomingMessage, request } from "node:http";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Item, Receipt, Snapshot, Status } from "./types.js";
+import { parseItem, Refused, Unknown } from "./types.js";
+
+/** The peer sends a heartbeat after 5 s, and answers a publish within 10 s. */
+const SILENCE_MS = 15_000;
+const PAUSE_MS = 200;
+const BUSY = [429, 503];
+
+export interface ClientOptions {
+  /** How long a call is repeated while the peer is down, busy or not live. A minute by default. */
+  timeoutMs?: number;
+}
+
+interface Request {
+  method: string;
+  path: string;
+  body?: Uint8Array | string;
+  headers?: Record<string, string>;
+  signal?: AbortSignal;
+  timeoutMs?: number;
+}
+
+/**
+ * Talks to a peer started with `murmuration run`. A call that fails for good throws `Refused` if it
+ * surely had no effect, and `Unknown` otherwise.
+ */
+export class Client {
+  #locate: () => string;
+  readonly #token: string;
+  readonly #timeoutMs: number;
+
+  /** A client of the API at `address`, written `IP:PORT`. */
+  constructor(address: string, token: string, { timeoutMs = 60_000 }: ClientOptions = {}) {
+    this.#locate = () => address;
+    this.#token = token;
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** A client of the peer run with `--data path`, even if it restarts on another port. */
+  static fromDataDir(path: string, options?: ClientOptions): Client {
+    const read = (name: string) => readFileSync(join(path, name), "utf8");
+    const client = new Client("", read("api-token").trim(), options);
+    client.#locate = () => JSON.parse(read("addresses.json")).api;
+    return client;
+  }
+
+  /** What the peer is doing. */
+  async status(): Promise<Status> {
+    const { body } = await this.#call({ method: "GET", path: "/v1/status" });
+    return JSON.parse(body.toString());
+  }
+
+  /**
+   * Publishes one event, once, and resolves when it has its place in the order. Give a `key` of
+   * your own if the call might be repeated after this program restarts.
+   */
+  async publish(payload: Uint8Array | string, key: string = randomUUID()): Promise<Receipt> {
+    try {
+      const headers = { "Idempotency-Key": key };
+      const answer = await this.#call({
+        method: "POST",
+        path: "/v1/events",
+        body: payload,
+        headers,
+      });
+      return JSON.parse(answer.body.toString());
+    } catch (error) {
+      if (!(error instanceof Unknown)) throw error;
+      const message = `the event is still pending: ${await this.#explain()}; ask again with its key`;
+      throw Object.assign(new Unknown("unknown", message), { key });
+    }
+  }
+
+  /** What the peer is doing, if it says so within a second. */
+  async #explain(): Promise<string> {
+    try {
+      const { body } = await this.#call({ method: "GET", path: "/v1/status", timeoutMs: 1000 });
+      const { state, reason } = JSON.parse(body.toString());
+      return `the peer is ${state} (${reason})`;
+    } catch {
+      return "the peer does not answer";
+    }
+  }
+
+  /** Everything after position `after`, until `signal`: nothing twice, and nothing skipped. */
+  async *events(after = 0, signal?: AbortSignal): AsyncGenerator<Item, void> {
+    while (!signal?.aborted) {
+      for await (const line of this.#lines(`/v1/events?after=${after}`, signal)) {
+        const item = parseItem(JSON.parse(line));
+        if (item?.type === "event") after = item.position;
+        else if (item?.reason === "lost") after = item.through;
+        if (item) yield item;
+      }
+      await sleep(PAUSE_MS);
+    }
+  }
+
+  /** The position last committed under `name`, or 0. Pass it to `events`. */
+  async cursor(name: string): Promise<number> {
+    const { response, body } = await this.#call(
+      { method: "GET", path: `/v1/cursors/${name}` },
+      404,
+    );
+    return response.statusCode === 404 ? 0 : JSON.parse(body.toString()).position;
+  }
+
+  /** Records durably, in the peer, that the consumer `name` has got to `position`. */
+  async commit(name: string, position: number): Promise<void> {
+    const [body, headers] = [JSON.stringify({ position }), { "Content-Type": "application/json" }];
+    await this.#call({ method: "PUT", path: `/v1/cursors/${name}`, body, headers });
+  }
+
+  /** Offers the game's state to newcomers. All copies must pick the same positions. */
+  async putSnapshot(position: number, data: Uint8Array): Promise<void> {
+    await this.#call({ method: "PUT", path: `/v1/snapshots/${position}`, body: data });
+  }
+
+  /** A state to load after a `lost` gap through `atLeast`, if the world has one. */
+  async snapshot(atLeast: number): Promise<Snapshot | undefined> {
+    const path = `/v1/snapshot?at_least=${atLeast}`;
+    const { response, body } = await this.#call({ method: "GET", path }, 404);
+    if (response.statusCode === 404) return undefined;
+    return { position: Number(response.headers["murmuration-position"]), data: body };
+  }
+
+  /** The whole lines of one connection, until it breaks. */
+  async *#lines(path: string, signal?: AbortSignal): AsyncGenerator<string, void> {
+    try {
+      const response = await this.#send({ method: "GET", path, signal }, SILENCE_MS);
+      if (response.statusCode !== 200) {
+        const { error, message } = parseError(await buffer(response));
+        if (BUSY.includes(response.statusCode!)) return;
+        throw new Refused(error, message);
+      }
+      let rest = "";
+      for await (const chunk of response.setEncoding("utf8")) {
+        const lines = (rest + chunk).split("\n");
+        rest = lines.pop()!;
+        yield* lines;
+      }
+    } catch (error) {
+      if (error instanceof Refused) throw error;
+    }
+  }
+
+  async #call(call: Request, allow = 200): Promise<{ response: IncomingMessage; body: Buffer }> {
+    const deadline = performance.now() + (call.timeoutMs ?? this.#timeoutMs);
+    // Once one attempt may have landed, no later refusal can vouch for the whole call.
+    let inDoubt = false;
+    for (;;) {
+      let [failure, final, sent] = [{} as Failure, false, false];
+      try {
+        const patienceMs = Math.min(SILENCE_MS, Math.max(deadline - performance.now(), PAUSE_MS));
+        const response = await this.#send(call, patienceMs, () => (sent = true));
+        const [status, body] = [response.statusCode!, await buffer(response)];
+        if (status === 200 || status === allow) return { response, body };
+        failure = parseError(body);
+        inDoubt ||= status >= 500 && !BUSY.includes(status);
+        final = status < 500 && !BUSY.includes(status);
+      } catch (error) {
+        failure = { error: "unreachable", message: `is the peer running? ${error}` };
+        inDoubt ||= sent;
+      }
+      const pauseMs = failure.retry_after_ms ?? PAUSE_MS;
+      if (final || performance.now() + pauseMs > deadline) {
+        throw new (inDoubt ? Unknown : Refused)(failure.error, failure.message);
+      }
+      await sleep(pauseMs);
+    }
+  }
+
+  /** A new connection each time, so that one that fails before `connected` surely sent nothing. */
+  #send(call: Request, timeout: number, connected = () => {}): Promise<IncomingMessage> {
+    return new Promise((resolve, reject) => {
+      const headers = { Authorization: `Bearer ${this.#token}`, ...call.headers };
+      const options = { method: call.method, signal: call.signal, headers, timeout, agent: false };
+      const sending = request(`http://${this.#locate()}${call.path}`, options, resolve);
+      sending.on("socket", (socket) => socket.once("connect", connected));
+      sending.on("timeout", () => sending.destroy(new Error("the peer is silent")));
+      sending.on("error", reject).end(call.body);
+    });
+  }
+}
+
+interface Failure {
+  error: string;
+  message: string;
+  retry_after_ms?: number;
+}
+
+function parseError(body: Buffer): Failure {
+  try {
+    return JSON.parse(body.toString());
+  } catch {
+    return { error: "unreachable", message: "what answered here is not a Murmuration peer" };
+  }
+}

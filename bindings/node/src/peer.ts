@@ -1,0 +1,162 @@
+/** A peer inside this program. */
+
+import { randomUUID } from "node:crypto";
+import { createRequire } from "node:module";
+
+import type { Item, Receipt, Snapshot, Status } from "./types.js";
+import { parseItem, Refused, Stopped, Unknown } from "./types.js";
+
+/** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
+export interface PeerOptions {
+  /** The path of the world's file. */
+  world: string;
+  /** This peer's own directory, for its key and its log. */
+  dataDir: string;
+  /** Whether this is the world's first peer. */
+  found?: boolean;
+  /** The `contact` of some members. */
+  join?: string[];
+  /** The UDP address to use, as `IP:PORT`. Any, by default. */
+  listen?: string;
+  /** The address that others should dial, when a forwarded port makes it differ from `listen`. */
+  advertise?: string;
+  /** The owner's certificate for this peer's key, if the world asks for one. */
+  certificate?: string;
+  /** How much log to keep. 1 GiB by default. */
+  retentionBytes?: number;
+  /** How much to carry for players behind NAT. Nothing by default. */
+  relayBytesPerS?: number;
+}
+
+/**
+ * Writes the file of a new world, and its owner's key beside it. It never overwrites. `settings`
+ * are those of `murmuration world new`, such as `{ roundMs: 10 }` for a LAN.
+ */
+export async function createWorld(
+  path: string,
+  settings: Record<string, number | boolean> = {},
+): Promise<void> {
+  await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
+}
+
+/** A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. */
+export class Peer {
+  /** Resolves when the peer has stopped, with a sentence that says why. */
+  readonly stopped: Promise<string>;
+  readonly #call: Call;
+  #streams = 0;
+  #ending = false;
+
+  private constructor(
+    call: Call,
+    /** Its public key, which is the `broadcaster` of its events. */
+    readonly id: string,
+  ) {
+    this.#call = call;
+    this.stopped = call({ call: "stopped" }).then(({ ok }) => {
+      running.delete(this);
+      return ok;
+    });
+    running.add(this);
+  }
+
+  /** Resolves once the log is recovered. The peer then joins by itself. */
+  static async start(options: PeerOptions): Promise<Peer> {
+    const call = openBridge();
+    return new Peer(call, (await call({ call: "start", options: snakeCase(options) })).ok);
+  }
+
+  /** What the peer is doing. */
+  async status(): Promise<Status> {
+    return (await this.#call({ call: "status" })).ok;
+  }
+
+  /** Resolves once the peer can publish. */
+  async live(): Promise<void> {
+    await this.#call({ call: "live" });
+  }
+
+  /**
+   * Publishes one event, and resolves when it has its place in the order. Events keep the order of
+   * these calls. A peer that is not live, or is over its share of a busy world, throws `Refused`.
+   * Give a `key` of your own if the call might be repeated after this program restarts.
+   */
+  async publish(payload: Uint8Array | string, key: string = randomUUID()): Promise<Receipt> {
+    const data = typeof payload === "string" ? Buffer.from(payload) : payload;
+    return (await this.#call({ call: "publish", key }, data)).ok;
+  }
+
+  /**
+   * Everything after position `after`: nothing twice, and nothing skipped. It ends on `signal` or
+   * when the game stops its peer, and throws `Stopped` if anything else does.
+   */
+  async *events(after = 0, signal?: AbortSignal): AsyncGenerator<Item, void> {
+    const stream = this.#streams++;
+    let giveUp = () => {};
+    const onAbort = () => giveUp();
+    signal?.addEventListener("abort", onAbort);
+    try {
+      while (!signal?.aborted) {
+        const { ok } = await new Promise<{ ok: unknown[] }>((resolve, reject) => {
+          giveUp = () => resolve({ ok: [] });
+          this.#call({ call: "read", stream, after }).then(resolve, reject);
+        });
+        for (const item of ok.map(parseItem)) if (item && !signal?.aborted) yield item;
+      }
+    } catch (error) {
+      if (!(error instanceof Stopped && this.#ending)) throw error;
+    } finally {
+      signal?.removeEventListener("abort", onAbort);
+      await this.#call({ call: "forget", stream });
+    }
+  }
+
+  /** Stores the game's state, and offers it to newcomers. All must pick the same positions. */
+  async putSnapshot(position: number, data: Uint8Array): Promise<void> {
+    await this.#call({ call: "put_snapshot", position }, data);
+  }
+
+  /** This game's newest snapshot from `atLeast` on, or else one that other peers agree on. */
+  async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
+    const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
+    return ok === null ? undefined : { position: ok, data };
+  }
+
+  /** Leaves the world gracefully, which takes up to 10 s, and frees the port and directory. */
+  async leave(): Promise<void> {
+    this.#ending = true;
+    await this.#call({ call: "leave" });
+  }
+
+  /** Stops at once, without telling the world, and frees the port and directory. */
+  async stop(): Promise<void> {
+    this.#ending = true;
+    await this.#call({ call: "stop" });
+  }
+}
+
+/** A peer whose bridge is garbage-collected stops, so running ones are kept here. */
+const running = new Set<Peer>();
+
+type Call = (
+  request: Record<string, unknown>,
+  data?: Uint8Array,
+) => Promise<{ ok: any; data: Buffer }>;
+
+/** Loads the native half only now, so that `Client` works on a platform that has none. */
+function openBridge(): Call {
+  const file = `../native/${process.platform}-${process.arch}.node`;
+  const bridge = new (createRequire(import.meta.url)(file).Bridge)();
+  return async (request, bytes = new Uint8Array()) => {
+    const [json, data] = await bridge.call(JSON.stringify(request), bytes);
+    const { ok, error, message } = JSON.parse(json);
+    if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
+    if (error) throw new (error === "stopped" ? Stopped : Refused)(error, message);
+    return { ok, data };
+  };
+}
+
+function snakeCase(fields: object): object {
+  const rename = (name: string) => name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+  return Object.fromEntries(Object.entries(fields).map(([name, value]) => [rename(name), value]));
+}

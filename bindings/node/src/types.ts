@@ -1,0 +1,82 @@
+/** What the peer answers. */
+
+/** An event in its place. `position` is the same at every peer. */
+export interface Event {
+  type: "event";
+  position: number;
+  id: string;
+  timestamp: number;
+  broadcaster: string;
+  payload: Buffer;
+}
+
+/** `count` events came after their place had passed. No peer has them: the world is intact. */
+export interface LateGap {
+  type: "gap";
+  reason: "late";
+  after: number;
+  count: number;
+}
+
+/** This stream lacks positions `after + 1` to `through`. Load a snapshot before going on. */
+export interface LostGap {
+  type: "gap";
+  reason: "lost";
+  after: number;
+  through: number;
+}
+
+export type Item = Event | LateGap | LostGap;
+
+/** An item from its JSON, unless this package does not know its kind. */
+export function parseItem(it: any): Item | undefined {
+  if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
+  return it.type === "gap" ? it : undefined;
+}
+
+/** The proof that an event was accepted. */
+export interface Receipt {
+  id: string;
+  position: number;
+}
+
+/** The game's state just after the event at `position`. */
+export interface Snapshot {
+  position: number;
+  data: Buffer;
+}
+
+/** What the peer is doing, and why. */
+export interface Status {
+  state: "joining" | "catching_up" | "live" | "holding" | "diverged";
+  reason: string;
+  contact: string;
+  members: number;
+  position: number;
+}
+
+/** A call failed. `code` is the API's error code, or `unreachable`. */
+export class MurmurationError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The call had no effect, and never will. */
+export class Refused extends MurmurationError {
+  override name = "Refused";
+}
+
+/** The embedded peer is no longer running. Start another on the same directory. */
+export class Stopped extends Refused {
+  override name = "Stopped";
+}
+
+/** The call may yet take effect. To settle a `publish`, repeat it with `key`. */
+export class Unknown extends MurmurationError {
+  override name = "Unknown";
+  key?: string;
+}

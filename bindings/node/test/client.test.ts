@@ -1,0 +1,88 @@
+import assert from "node:assert/strict";
+import { dirname } from "node:path";
+import { test } from "node:test";
+
+import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
+import { readmeExample, threePeers, waitUntil } from "./peers.js";
+
+/** Reads up to the event `end`. */
+async function read(client: Client, into: Event[], signal: AbortSignal): Promise<Event[]> {
+  for await (const item of client.events(0, signal)) {
+    if (item.type === "gap") assert.equal(item.reason, "late");
+    else if (item.payload.toString() === "end") break;
+    else into.push(item);
+  }
+  return into;
+}
+
+test("every event arrives once, though the peer is killed mid-call", async (t) => {
+  const [, victim, witness] = await threePeers(t);
+  const [seen, receipts] = [[] as Event[], new Map<string, Receipt>()];
+  const reading = read(victim.client, seen, t.signal);
+  let enough = false;
+  const writers = Array.from({ length: 10 }, async (_, writer) => {
+    for (let turn = 0; !enough; turn++) {
+      const payload = `é\n${writer}.${turn}`;
+      receipts.set(payload, await victim.client.publish(payload));
+    }
+  });
+  const readMore = (goal = seen.length + 40) => waitUntil(() => seen.length >= goal);
+  for (let crash = 0; crash < 3; crash++) {
+    await readMore();
+    await victim.kill();
+    await victim.start();
+  }
+  await readMore();
+  enough = true;
+  await Promise.all(writers);
+  await witness.client.publish("end");
+  await reading;
+
+  const positions = Array.from({ length: receipts.size }, (_, index) => index + 1);
+  assert.deepEqual(
+    seen.map((event) => event.position),
+    positions,
+  );
+  const placed = seen.map(({ payload, id, position }) => [`${payload}`, { id, position }] as const);
+  assert.deepEqual(new Map(placed), receipts);
+  assert.deepEqual(await read(witness.client, [], t.signal), seen);
+});
+
+test("errors say whether the event may still be delivered", async (t) => {
+  const [, peer] = await threePeers(t);
+  const hasty = Client.fromDataDir(peer.data, { timeoutMs: 500 });
+  const oversized = peer.client.publish(new Uint8Array(20_000));
+  await assert.rejects(oversized, { name: "Refused", code: "too_large" });
+
+  peer.process.kill("SIGSTOP");
+  const unknown = await hasty.publish("maybe").catch((error) => error);
+  assert(unknown instanceof Unknown);
+  peer.process.kill("SIGCONT");
+  assert.equal((await peer.client.publish("maybe", unknown.key)).position, 1);
+  await peer.client.commit("reader", 1);
+
+  await peer.kill();
+  await assert.rejects(hasty.publish("never"), { name: "Refused" });
+  await peer.start();
+  assert.deepEqual([await peer.client.cursor("reader"), await peer.client.cursor("other")], [1, 0]);
+  assert.equal((await peer.client.publish("next")).position, 2);
+});
+
+test("a snapshot reaches a peer that has none", async (t) => {
+  const [first, second, third] = (await threePeers(t)).map((peer) => peer.client);
+  const { position } = await first.publish("end");
+  const data = Buffer.from("\0state");
+  for (const client of [first, second]) {
+    await read(client, [], t.signal);
+    await client.putSnapshot(position, data);
+  }
+  await waitUntil(async () => (await third.snapshot(position)) !== undefined);
+  assert.deepEqual(await third.snapshot(position), { position, data });
+  assert.equal(await third.snapshot(position + 1), undefined);
+});
+
+test("the README's example runs in a project that installs the package", async (t) => {
+  const [peer] = await threePeers(t);
+  const run = readmeExample(dirname(peer.data), 2);
+  for (const position of [1, 2]) assert.equal(run(), `${position} claim island 7\n`);
+});

@@ -1,0 +1,99 @@
+/** The embedded peer, in real worlds. */
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
+import { test, type TestContext } from "node:test";
+
+import { type Client, createWorld, type Event, Peer } from "../src/index.js";
+import { readmeExample, threePeers, waitUntil } from "./peers.js";
+
+function newFolder(): string {
+  const folder = mkdtempSync(join(tmpdir(), "murmuration-"));
+  process.once("exit", () => rmSync(folder, { recursive: true }));
+  return folder;
+}
+
+async function enter(t: TestContext, world: string, dataDir: string, contact?: string) {
+  const how = contact ? { join: [contact] } : { found: true };
+  const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", ...how });
+  t.after(() => peer.stop());
+  await peer.live();
+  return peer;
+}
+
+async function newWorld(): Promise<string> {
+  const world = join(newFolder(), "world.toml");
+  await createWorld(world, { roundMs: 25 });
+  return world;
+}
+
+async function read(peer: Peer | Client, count: number, after = 0): Promise<Event[]> {
+  const events = [];
+  for await (const item of peer.events(after)) {
+    if (item.type === "event" && events.push(item) === count) break;
+  }
+  return events;
+}
+
+test("it shares one order with daemons, and keeps its own", async (t) => {
+  const daemons = await threePeers(t);
+  const world = join(dirname(daemons[0].data), "world.toml");
+  const peer = await enter(t, world, newFolder(), daemons[0].contact);
+  const ours = Array.from({ length: 200 }, (_, n) => Buffer.from([255, 0, n]));
+  const receipts = await Promise.all([
+    ...daemons.map(({ client }) => client.publish("theirs")),
+    ...ours.map((payload) => peer.publish(payload)),
+  ]);
+
+  const seen = await read(peer, 203);
+  const own = seen.filter((event) => event.broadcaster === peer.id);
+  assert.deepEqual(
+    own.map((event) => event.payload),
+    ours,
+  );
+  for (const { id, position } of receipts) assert.equal(seen[position - 1].id, id);
+  const data = Buffer.from("\0state");
+  for (const { client } of daemons) {
+    assert.deepEqual(await read(client, 203), seen);
+    await client.putSnapshot(200, data);
+  }
+  await waitUntil(async () => (await peer.snapshot(200)) !== undefined);
+  assert.deepEqual(await peer.snapshot(200), { position: 200, data });
+});
+
+test("a restart resumes after its snapshot", async (t) => {
+  const [world, dataDir] = [await newWorld(), newFolder()];
+  let peer = await enter(t, world, dataDir);
+  const [first] = await Promise.all([peer.publish("first", "key"), peer.publish("second")]);
+  await peer.putSnapshot(1, Buffer.from("state"));
+  const endless = read(peer, Infinity, 2);
+  await peer.stop();
+  assert.deepEqual(await endless, []);
+  await assert.rejects(peer.publish("never"), { name: "Stopped" });
+
+  peer = await enter(t, world, dataDir);
+  assert.deepEqual(await peer.snapshot(), { position: 1, data: Buffer.from("state") });
+  assert.equal(`${(await read(peer, 1, 1))[0].payload}`, "second");
+  assert.deepEqual(await peer.publish("first", "key"), first);
+  for await (const item of peer.events(2, AbortSignal.timeout(50))) assert.fail(item.type);
+});
+
+test("mistakes are explained", async (t) => {
+  const [world, dataDir] = [await newWorld(), newFolder()];
+  const peer = await enter(t, world, dataDir);
+  await assert.rejects(enter(t, world, dataDir), /another peer is using/);
+  await assert.rejects(enter(t, world, newFolder(), "nobody"), /`join`/);
+  await assert.rejects(peer.publish(new Uint8Array(20_000)), { code: "too_large" });
+  const { contact } = await peer.status();
+  const lost = enter(t, await newWorld(), newFolder(), contact);
+  await assert.rejects(lost, { name: "Stopped", message: /another world/ });
+});
+
+test("the README's example runs in a project that installs the package", () => {
+  assert.match(
+    readmeExample(newFolder(), 1)(),
+    /^Ann sees that (Ann|Bob) won\nBob sees that \1 won\n$/,
+  );
+});

@@ -1,0 +1,193 @@
+"""Requests to a peer in another process, and when to repeat them."""
+
+import json
+import os
+import threading
+import time
+import uuid
+from collections.abc import Callable, Generator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from pathlib import Path
+
+from ._publication import Publication
+from ._types import (
+    Event,
+    Item,
+    LostGap,
+    MurmurationError,
+    Receipt,
+    Refused,
+    Snapshot,
+    Status,
+    Unknown,
+    parse,
+    parse_item,
+)
+
+# The peer sends a heartbeat after 5 s, and answers a publish within 10 s.
+_SILENCE_S = 15.0
+_PAUSE_S = 0.2
+_GLANCE_S = 1.0
+_BUSY = (429, 503)
+
+
+class Client:
+    """Talks to a peer started with `murmuration run`. Threads may share it.
+
+    A call is repeated for up to `timeout` seconds while the peer is down, busy or not live. Then it
+    raises `Refused` if it surely had no effect, and `Unknown` otherwise.
+    """
+
+    def __init__(self, address: str, token: str, *, timeout: float = 60.0) -> None:
+        """A client of the API at `address`, written `IP:PORT`."""
+        self._locate: Callable[[], str] = lambda: address
+        self._token = token
+        self._timeout = timeout
+        self._per_thread = threading.local()
+
+    @classmethod
+    def from_data_dir(cls, path: str | os.PathLike[str], *, timeout: float = 60.0) -> "Client":
+        """A client of the peer run with `--data path`, even if it restarts on another port."""
+        client = cls("", Path(path, "api-token").read_text().strip(), timeout=timeout)
+        client._locate = lambda: json.loads(Path(path, "addresses.json").read_text())["api"]
+        return client
+
+    def status(self) -> Status:
+        """What the peer is doing."""
+        return parse(Status, json.loads(self._call("GET", "/v1/status")[1]))
+
+    def publish(self, payload: bytes | str, *, key: str | None = None) -> Publication:
+        """Publishes one event, once, and returns at once.
+
+        Each thread's events are sent one after another, so they keep their order. Give a `key` of
+        your own if the call might be repeated after this program restarts.
+        """
+        key = key or uuid.uuid4().hex
+        data = payload.encode() if isinstance(payload, str) else bytes(memoryview(payload))
+        if not hasattr(self._per_thread, "sender"):
+            self._per_thread.sender = ThreadPoolExecutor(1)
+        deadline = time.monotonic() + self._timeout
+        outcome = self._per_thread.sender.submit(self._publish, data, key, deadline)
+        return Publication(key, outcome, self._explain)
+
+    def _publish(self, payload: bytes, key: str, deadline: float) -> Receipt:
+        headers = {"Idempotency-Key": key}
+        try:
+            answer = self._call("POST", "/v1/events", payload, headers, deadline=deadline)[1]
+        except Unknown:
+            message = f"the event is still pending: {self._explain()}; ask again with its key"
+            raise Unknown("unknown", message, key) from None
+        return parse(Receipt, json.loads(answer))
+
+    def _explain(self) -> str:
+        """What the peer is doing, if it says so within a second."""
+        try:
+            answer = self._call("GET", "/v1/status", deadline=time.monotonic() + _GLANCE_S)[1]
+        except MurmurationError:
+            return "the peer does not answer"
+        return str(parse(Status, json.loads(answer)))
+
+    def events(self, after: int = 0) -> Generator[Item, None, None]:
+        """Everything after position `after`, without end: nothing twice, and nothing skipped."""
+        while True:
+            try:
+                with closing(self._connect(_SILENCE_S)) as connection:
+                    response = self._send(connection, "GET", f"/v1/events?after={after}")
+                    if response.status != 200:
+                        refusal = Refused(*_error(response.read())[:2])
+                        if response.status not in _BUSY:
+                            raise refusal
+                    # A line without its end is what a dying peer left half written.
+                    while (line := response.readline()).endswith(b"\n"):
+                        item = parse_item(json.loads(line))
+                        if isinstance(item, Event):
+                            after = item.position
+                        elif isinstance(item, LostGap):
+                            after = item.through
+                        if item is not None:
+                            yield item
+            except (OSError, HTTPException):
+                pass
+            time.sleep(_PAUSE_S)
+
+    def cursor(self, name: str) -> int:
+        """The position last committed under `name`, or 0. Pass it to `events`."""
+        response, body = self._call("GET", f"/v1/cursors/{name}", allow=404)
+        return 0 if response.status == 404 else int(json.loads(body)["position"])
+
+    def commit(self, name: str, position: int) -> None:
+        """Records durably, in the peer, that the consumer `name` has got to `position`."""
+        body = json.dumps({"position": position}).encode()
+        self._call("PUT", f"/v1/cursors/{name}", body, {"Content-Type": "application/json"})
+
+    def put_snapshot(self, position: int, data: bytes) -> None:
+        """Offers the game's state to newcomers. All copies must pick the same positions."""
+        self._call("PUT", f"/v1/snapshots/{position}", data)
+
+    def snapshot(self, at_least: int) -> Snapshot | None:
+        """A state to load after a `LostGap` through `at_least`, if the world has one."""
+        response, body = self._call("GET", f"/v1/snapshot?at_least={at_least}", allow=404)
+        if response.status == 404:
+            return None
+        return Snapshot(int(response.headers["Murmuration-Position"]), body)
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+        allow: int = 200,
+        deadline: float | None = None,
+    ) -> tuple[HTTPResponse, bytes]:
+        deadline = deadline or time.monotonic() + self._timeout
+        # Once one attempt may have landed, no later refusal can vouch for the whole call.
+        in_doubt = False
+        while True:
+            sent = False
+            try:
+                patience = min(_SILENCE_S, max(deadline - time.monotonic(), _PAUSE_S))
+                with closing(self._connect(patience)) as connection:
+                    sent = True
+                    response = self._send(connection, method, path, body, headers)
+                    answer = response.read()
+                if response.status in (200, allow):
+                    return response, answer
+                code, message, pause = _error(answer)
+                in_doubt |= response.status >= 500 and response.status not in _BUSY
+                final = response.status < 500 and response.status not in _BUSY
+            except (OSError, HTTPException) as error:
+                code, message, pause = "unreachable", f"is the peer running? {error}", _PAUSE_S
+                in_doubt |= sent
+                final = False
+            if final or time.monotonic() + pause > deadline:
+                raise (Unknown if in_doubt else Refused)(code, message)
+            time.sleep(pause)
+
+    def _connect(self, timeout: float) -> HTTPConnection:
+        connection = HTTPConnection(self._locate(), timeout=timeout)
+        connection.connect()
+        return connection
+
+    def _send(
+        self,
+        connection: HTTPConnection,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> HTTPResponse:
+        headers = {"Authorization": f"Bearer {self._token}", **(headers or {})}
+        connection.request(method, path, body, headers)
+        return connection.getresponse()
+
+
+def _error(body: bytes) -> tuple[str, str, float]:
+    """An error's code and message, and how long to wait before another try."""
+    try:
+        it = json.loads(body)
+        return it["error"], it["message"], it.get("retry_after_ms", _PAUSE_S * 1000) / 1000
+    except (ValueError, KeyError):
+        return "unreachable", "what answered at this address is not a Murmuration peer", _PAUSE_S

@@ -1,0 +1,244 @@
+"""A peer inside this program."""
+
+import asyncio
+import itertools
+import json
+import os
+import threading
+import uuid
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent import futures
+from functools import partial
+from typing import Any, TypeVar
+
+from . import _native
+from ._publication import Publication
+from ._types import (
+    Item,
+    Receipt,
+    Refused,
+    Snapshot,
+    Status,
+    StillPending,
+    Stopped,
+    Unknown,
+    parse,
+    parse_item,
+)
+
+_T = TypeVar("_T")
+_Path = str | os.PathLike[str]
+_Open = dict[int, tuple["futures.Future[Any]", Callable[[Any, bytes], Any], str | None]]
+
+
+def create_world(path: _Path, **settings: int | bool) -> None:
+    """Writes the file of a new world, and its owner's key beside it. It never overwrites.
+
+    `settings` are those of `murmuration world new`, such as `round_ms=10` for a LAN.
+    """
+    _Calls().make("create_world", _plain, path=os.fspath(path), settings=settings).result()
+
+
+class Peer:
+    """A peer of the world in the file `world`, with its key and its log in `data_dir`.
+
+    The world's first peer passes `found=True`, and the others `join` a member's `status().contact`.
+    A restart needs neither. It runs on threads of its own, and threads may share it.
+
+    The end of a `with` block leaves the world gracefully. A peer that is merely dropped stops as a
+    crash would, and the world needs some seconds to notice.
+    """
+
+    def __init__(
+        self,
+        world: _Path,
+        data_dir: _Path,
+        *,
+        found: bool = False,
+        join: str | Sequence[str] = (),
+        listen: str | None = None,
+        advertise: str | None = None,
+        certificate: str | None = None,
+        retention_bytes: int | None = None,
+        relay_bytes_per_s: int | None = None,
+    ) -> None:
+        options = {
+            "world": os.fspath(world),
+            "data_dir": os.fspath(data_dir),
+            "found": found,
+            "join": [join] if isinstance(join, str) else list(join),
+            "listen": listen,
+            "advertise": advertise,
+            "certificate": certificate,
+            "retention_bytes": retention_bytes,
+            "relay_bytes_per_s": relay_bytes_per_s,
+        }
+        self._call = _Calls().make
+        self._ending = False
+        self.id: str = self._call("start", _plain, options=options).result()
+        """Its public key, which is the `broadcaster` of its events."""
+
+    def status(self) -> Status:
+        """What the peer is doing."""
+        return self._call("status", lambda it, _: parse(Status, it)).result()
+
+    def wait_until_live(self, timeout: float | None = None) -> None:
+        """Waits until the peer can publish, or raises `StillPending` after `timeout` seconds."""
+        try:
+            self._call("live", _plain).result(timeout)
+        except futures.TimeoutError:
+            raise StillPending("pending", str(self.status())) from None
+
+    def publish(self, payload: bytes | str, *, key: str | None = None) -> Publication:
+        """Publishes one event, and returns at once. Events keep the order of these calls.
+
+        A peer that is not live, or is over its share of a busy world, refuses the event. Give a
+        `key` of your own if the call might be repeated after this program restarts.
+        """
+        key = key or uuid.uuid4().hex
+        data = payload.encode() if isinstance(payload, str) else payload
+        outcome = self._call("publish", lambda it, _: parse(Receipt, it), data, key=key)
+        return Publication(key, outcome, lambda: str(self.status()))
+
+    def events(self, after: int = 0) -> "Stream":
+        """Everything after position `after`: nothing twice, and nothing skipped."""
+        return Stream(self, after)
+
+    def put_snapshot(self, position: int, data: bytes) -> None:
+        """Stores the game's state, and offers it to newcomers. All must pick the same positions."""
+        self._call("put_snapshot", _plain, data, position=position).result()
+
+    def snapshot(self, at_least: int = 0) -> Snapshot | None:
+        """This game's newest snapshot from `at_least` on, or else one that other peers agree on."""
+
+        def decode(position: int | None, data: bytes) -> Snapshot | None:
+            return None if position is None else Snapshot(position, data)
+
+        return self._call("snapshot", decode, at_least=at_least).result()
+
+    def leave(self) -> None:
+        """Leaves the world gracefully, which takes up to 10 s, and frees the port and directory."""
+        self._ending = True
+        self._call("leave", _plain).result()
+
+    def stop(self) -> None:
+        """Stops at once, without telling the world, and frees the port and directory."""
+        self._ending = True
+        self._call("stop", _plain).result()
+
+    def __enter__(self) -> "Peer":  # noqa: PYI034 (`Self` needs Python 3.11)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if not self._ending:
+            self.leave()
+
+
+class Stream:
+    """One reader of a peer's stream: use `for`, `async for`, or `poll()` once a frame.
+
+    It ends when the game stops its peer, and raises `Stopped` if anything else does.
+    """
+
+    _numbers = itertools.count()
+
+    def __init__(self, peer: Peer, after: int) -> None:
+        number = next(self._numbers)
+        self._peer = peer
+        self._read = partial(peer._call, "read", _items, stream=number, after=after)
+        self._ready: deque[Item] = deque()
+        self._coming = self._read()
+        weakref.finalize(self, peer._call, "forget", _plain, stream=number).atexit = False
+
+    def poll(self) -> Iterator[Item]:
+        """The items that have come. Never blocks, and a loop that breaks early loses none."""
+        if not self._ready and self._coming.done():
+            self._refill()
+        while self._ready:
+            yield self._ready.popleft()
+
+    def __iter__(self) -> "Stream":
+        return self
+
+    def __next__(self) -> Item:
+        while not self._ready:
+            if not self._refill():
+                raise StopIteration
+        return self._ready.popleft()
+
+    def __aiter__(self) -> "Stream":
+        return self
+
+    async def __anext__(self) -> Item:
+        while not self._ready:
+            # `_refill` raises any error; an awaited one would skip its test for a wanted end.
+            await asyncio.gather(asyncio.wrap_future(self._coming), return_exceptions=True)
+            if not self._refill():
+                raise StopAsyncIteration
+        return self._ready.popleft()
+
+    def _refill(self) -> bool:
+        """Waits for the open read and starts the next. False at the end of the stream."""
+        try:
+            self._ready.extend(self._coming.result())
+        except Stopped:
+            if self._peer._ending:
+                return False
+            raise
+        self._coming = self._read()
+        return True
+
+
+class _Calls:
+    """Turns calls over the native bridge into futures."""
+
+    def __init__(self) -> None:
+        self._bridge, answers = _native.open_bridge()
+        self._tags = itertools.count()
+        self._open: _Open = {}
+        # The thread holds no reference to the bridge, and ends when that is dropped.
+        threading.Thread(target=_settle, args=(answers, self._open), daemon=True).start()
+
+    def make(
+        self, call: str, decode: Callable[[Any, bytes], _T], data: bytes = b"", **arguments: Any
+    ) -> "futures.Future[_T]":
+        future: futures.Future[_T] = futures.Future()
+        future.set_running_or_notify_cancel()
+        request, data = json.dumps({"call": call, **arguments}), bytes(memoryview(data))
+        tag = next(self._tags)
+        self._open[tag] = future, decode, arguments.get("key")
+        self._bridge.call(tag, request, data)
+        return future
+
+
+def _settle(answers: "_native.Answers", open_calls: _Open) -> None:
+    while answer := answers.next():
+        tag, text, data = answer
+        _resolve(*open_calls.pop(tag), json.loads(text), data)
+
+
+def _resolve(
+    future: "futures.Future[_T]",
+    decode: Callable[[Any, bytes], _T],
+    key: str | None,
+    answer: dict[str, Any],
+    data: bytes,
+) -> None:
+    match answer:
+        case {"ok": value}:
+            future.set_result(decode(value, data))
+        case {"error": "unknown", "message": message}:
+            future.set_exception(Unknown("unknown", message, key))
+        case _:
+            kind = Stopped if answer["error"] == "stopped" else Refused
+            future.set_exception(kind(answer["error"], answer["message"]))
+
+
+def _plain(value: Any, _: bytes) -> Any:
+    return value
+
+
+def _items(items: list[dict[str, Any]], _: bytes) -> list[Item]:
+    return [item for it in items if (item := parse_item(it))]

@@ -1,0 +1,115 @@
+"""What the peer answers."""
+
+import base64
+from dataclasses import dataclass
+from typing import Any, Literal, TypeVar
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True)
+class Event:
+    """An event in its place. `position` is the same at every peer."""
+
+    position: int
+    id: str
+    timestamp: int
+    broadcaster: str
+    payload: bytes
+
+
+@dataclass(frozen=True)
+class LateGap:
+    """`count` events came after their place had passed. No peer has them: the world is intact."""
+
+    after: int
+    count: int
+
+
+@dataclass(frozen=True)
+class LostGap:
+    """This stream lacks positions `after + 1` to `through`. Load a snapshot before going on."""
+
+    after: int
+    through: int
+
+
+Item = Event | LateGap | LostGap
+
+# The class of each `type` and `reason` in the stream's JSON.
+_ITEMS: dict[tuple[str, str | None], type[Item]] = {
+    ("event", None): Event,
+    ("gap", "late"): LateGap,
+    ("gap", "lost"): LostGap,
+}
+
+
+def parse_item(it: dict[str, Any]) -> Item | None:
+    """An item from its JSON, unless this package does not know its kind."""
+    kind = _ITEMS.get((it["type"], it.get("reason")))
+    if "payload" in it:
+        it["payload"] = base64.b64decode(it["payload"])
+    return parse(kind, it) if kind else None
+
+
+def parse(kind: type[_T], it: dict[str, Any]) -> _T:
+    """A dataclass from a JSON object, which may have more fields."""
+    return kind(*[it[name] for name in kind.__annotations__])
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The proof that an event was accepted."""
+
+    id: str
+    position: int
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The game's state just after the event at `position`."""
+
+    position: int
+    data: bytes
+
+
+@dataclass(frozen=True)
+class Status:
+    """What the peer is doing, and why."""
+
+    state: Literal["joining", "catching_up", "live", "holding", "diverged"]
+    reason: str
+    contact: str
+    members: int
+    position: int
+
+    def __str__(self) -> str:
+        return f"the peer is {self.state} ({self.reason})"
+
+
+class MurmurationError(Exception):
+    """A call failed. `code` is the API's error code, or `unreachable`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class Refused(MurmurationError):
+    """The call had no effect, and never will."""
+
+
+class Stopped(Refused):
+    """The embedded peer is no longer running. Start another on the same directory."""
+
+
+class StillPending(MurmurationError, TimeoutError):
+    """The wait is over, and what it waited for is still on its way."""
+
+
+class Unknown(MurmurationError):
+    """The call may yet take effect. To settle a `publish`, repeat it with `key`."""
+
+    def __init__(self, code: str, message: str, key: str | None = None) -> None:
+        super().__init__(code, message)
+        self.key = key

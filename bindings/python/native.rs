@@ -1,0 +1,48 @@
+//! `murmuration_peer._native`: the bridge, for Python.
+//!
+//! Answers queue up here, and a Python thread fetches them. So no thread of the peer ever waits for
+//! the interpreter, or enters one that is shutting down.
+
+use std::sync::{Mutex, PoisonError, mpsc};
+
+use murmuration_bridge::Answer;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+#[pyclass(frozen)]
+struct Bridge {
+    bridge: murmuration_bridge::Bridge,
+    reply: mpsc::Sender<(u64, Answer)>,
+}
+
+#[pyclass(frozen)]
+struct Answers(Mutex<mpsc::Receiver<(u64, Answer)>>);
+
+#[pyfunction]
+fn open_bridge() -> PyResult<(Bridge, Answers)> {
+    let (reply, answers) = mpsc::channel();
+    Ok((Bridge { bridge: murmuration_bridge::Bridge::new()?, reply }, Answers(answers.into())))
+}
+
+#[pymethods]
+impl Bridge {
+    fn call(&self, tag: u64, request: &str, data: &[u8]) {
+        let reply = self.reply.clone();
+        self.bridge.call(request, data, move |answer| drop(reply.send((tag, answer))));
+    }
+}
+
+#[pymethods]
+impl Answers {
+    /// Waits for an answer. `None` once the bridge is gone and every call is answered.
+    fn next<'py>(&self, py: Python<'py>) -> Option<(u64, String, Bound<'py, PyBytes>)> {
+        let wait = || self.0.lock().unwrap_or_else(PoisonError::into_inner).recv();
+        let (tag, Answer { json, data }) = py.detach(wait).ok()?;
+        Some((tag, json, PyBytes::new(py, &data)))
+    }
+}
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(open_bridge, module)?)
+}

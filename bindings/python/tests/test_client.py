@@ -1,0 +1,122 @@
+import itertools
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import Daemon, wait_until
+
+from murmuration_peer import (
+    Client,
+    Event,
+    LostGap,
+    Receipt,
+    Refused,
+    Snapshot,
+    StillPending,
+    Unknown,
+)
+
+
+def read(client: Client, into: list[Event]) -> list[Event]:
+    """Reads up to the event `end`."""
+    for item in client.events():
+        assert not isinstance(item, LostGap)
+        if isinstance(item, Event):
+            if item.payload == b"end":
+                break
+            into.append(item)
+    return into
+
+
+def test_every_event_arrives_once_though_the_peer_is_killed_mid_call(peers: list[Daemon]) -> None:
+    victim, witness = peers[1], peers[2]
+    seen: list[Event] = []
+    receipts: dict[bytes, Receipt] = {}
+    enough = threading.Event()
+
+    def write(writer: int) -> None:
+        for turn in itertools.takewhile(lambda _: not enough.is_set(), itertools.count()):
+            payload = b"\xff\n%d.%d" % (writer, turn)
+            receipts[payload] = victim.client.publish(payload).result()
+
+    def read_more() -> None:
+        goal = len(seen) + 40
+        wait_until(lambda: len(seen) >= goal or reading.done() and reading.result())
+
+    with ThreadPoolExecutor(11) as threads:
+        reading = threads.submit(read, victim.client, seen)
+        writing = threads.map(write, range(10))
+        try:
+            for _ in range(3):
+                read_more()
+                victim.kill()
+                victim.restart()
+            read_more()
+            enough.set()
+            list(writing)
+        finally:
+            enough.set()
+            witness.client.publish(b"end").result()
+        reading.result()
+
+    assert [event.position for event in seen] == list(range(1, len(receipts) + 1))
+    assert {event.payload: Receipt(event.id, event.position) for event in seen} == receipts
+    assert read(witness.client, []) == seen
+
+
+def test_errors_say_whether_the_event_may_still_be_delivered(peers: list[Daemon]) -> None:
+    peer = peers[1]
+    hasty = Client.from_data_dir(peer.data, timeout=0.5)
+    with pytest.raises(Refused) as refused:
+        peer.client.publish(bytes(20_000)).result()
+    assert refused.value.code == "too_large"
+
+    peer.process.send_signal(signal.SIGSTOP)
+    with pytest.raises(Unknown) as unknown:
+        hasty.publish(b"maybe").result()
+    peer.process.send_signal(signal.SIGCONT)
+    assert peer.client.publish(b"maybe", key=unknown.value.key).result().position == 1
+    peer.client.commit("reader", 1)
+
+    peer.kill()
+    with pytest.raises(Refused):
+        hasty.publish(b"never").result()
+    peer.restart()
+    assert (peer.client.cursor("reader"), peer.client.cursor("other")) == (1, 0)
+    assert peer.client.publish(b"next").result().position == 2
+
+
+def test_a_snapshot_reaches_a_peer_that_has_none(peers: list[Daemon]) -> None:
+    position = peers[0].client.publish(b"move").result().position
+    for peer in peers[:2]:
+        next(item for item in peer.client.events() if isinstance(item, Event))
+        peer.client.put_snapshot(position, b"\x00state")
+    wait_until(lambda: peers[2].client.snapshot(position) == Snapshot(position, b"\x00state"))
+    assert peers[2].client.snapshot(position + 1) is None
+
+
+def test_the_readme_example_resumes_from_its_cursor(peers: list[Daemon]) -> None:
+    readme = (Path(__file__).parent.parent / "README.md").read_text()
+    example = [sys.executable, "-c", readme.split("```python")[-1].split("```")[0]]
+    for position in (1, 2):
+        output = subprocess.check_output(example, cwd=peers[0].data.parent, text=True)
+        assert output == f"{position} claim island 7\n"
+
+
+def test_a_publish_that_the_world_cannot_seal_looks_pending(peers: list[Daemon]) -> None:
+    hasty = Client.from_data_dir(peers[0].data, timeout=3)
+    for peer in peers[1:]:
+        peer.process.send_signal(signal.SIGSTOP)
+    publication = hasty.publish("bid")
+    assert publication.state == "pending"
+    with pytest.raises(StillPending, match="pending for .* the peer is (live|holding)"):
+        publication.result(timeout=0.1)
+    with pytest.raises(Unknown, match="still pending: the peer is (live|holding)"):
+        publication.result()
+    for peer in peers[1:]:
+        peer.process.send_signal(signal.SIGCONT)
+    assert peers[0].client.publish("bid", key=publication.key).result().position == 1

@@ -1,0 +1,150 @@
+"""The embedded peer, in real worlds."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import Daemon, wait_until
+
+from murmuration_peer import (
+    Event,
+    Item,
+    Peer,
+    Refused,
+    Snapshot,
+    StillPending,
+    Stopped,
+    create_world,
+)
+
+HERE = "127.0.0.1:0"
+
+
+def enter(folder: Path, name: str, contact: str | None = None) -> Peer:
+    if not (world := folder / "world.toml").exists():
+        create_world(world, round_ms=25)
+    peer = Peer(world, folder / name, found=not contact, join=contact or (), listen=HERE)
+    peer.wait_until_live(120)
+    return peer
+
+
+def events(items: list[Item]) -> list[Event]:
+    return [item for item in items if isinstance(item, Event)]
+
+
+def test_it_shares_one_order_with_daemons_and_keeps_its_own(peers: list[Daemon]) -> None:
+    peer = enter(peers[0].data.parent, "game", peers[0].contact)
+    theirs = [daemon.client.publish(b"theirs") for daemon in peers]
+    ours = {b"\xff\0%d" % n: peer.publish(b"\xff\0%d" % n) for n in range(200)}
+    receipts = [publication.result(120) for publication in [*ours.values(), *theirs]]
+
+    stream, seen = peer.events(), list[Item]()
+
+    def frame() -> bool:
+        seen.extend(stream.poll())
+        return len(events(seen)) >= 203
+
+    wait_until(frame)
+    assert [it.payload for it in events(seen) if it.broadcaster == peer.id] == list(ours)
+    assert {(it.position, it.id) for it in events(seen)} == {(r.position, r.id) for r in receipts}
+    elsewhere = (item for item in peers[2].client.events() if isinstance(item, Event))
+    assert [next(elsewhere) for _ in range(203)] == events(seen)
+
+    for daemon in peers[:2]:
+        next(item for item in daemon.client.events(202) if isinstance(item, Event))
+        daemon.client.put_snapshot(200, b"\0state")
+    wait_until(lambda: peer.snapshot(200) == Snapshot(200, b"\0state"))
+    peer.stop()
+
+
+def test_a_publish_stays_pending_until_the_world_can_seal_it(peers: list[Daemon]) -> None:
+    peer = enter(peers[0].data.parent, "game", peers[0].contact)
+    for daemon in peers:
+        daemon.process.send_signal(signal.SIGSTOP)
+    publication = peer.publish("bid")
+    wait_until(lambda: peer.status().state == "holding")
+    with pytest.raises(StillPending, match="pending for .* the peer is holding"):
+        publication.result(timeout=0.1)
+    assert repr(publication) == "<Publication pending>"
+    with pytest.raises(Refused) as refused:
+        peer.publish("too late").result()
+    assert refused.value.code == "holding"
+
+    for daemon in peers:
+        daemon.process.send_signal(signal.SIGCONT)
+    assert (publication.result(120).position, publication.state) == (1, "accepted")
+    peer.stop()
+
+
+def test_a_restart_resumes_after_its_snapshot(tmp_path: Path) -> None:
+    peer = enter(tmp_path, "game")
+    first = peer.publish("first")
+    peer.publish("second").result(120)
+    peer.put_snapshot(1, b"state")
+    stream = peer.events()
+    assert isinstance(next(stream), Event)
+    peer.stop()
+    assert [event.payload for event in events(list(stream))] == [b"second"]
+    with pytest.raises(Stopped):
+        peer.publish("never").result()
+
+    with enter(tmp_path, "game") as peer:
+        assert peer.snapshot() == Snapshot(1, b"state")
+        assert events([next(peer.events(after=1))])[0].payload == b"second"
+        assert peer.publish("first", key=first.key).result(120) == first.result()
+
+
+def test_asyncio_loses_nothing_to_a_wait_that_times_out(tmp_path: Path) -> None:
+    peer = enter(tmp_path, "game")
+
+    async def play() -> list[Item]:
+        stream = peer.events()
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(stream), 0.05)
+        assert (await peer.publish("move")).position == 1
+        first = await anext(stream)
+        peer.stop()
+        return [first] + [item async for item in stream]
+
+    assert [event.payload for event in events(asyncio.run(play()))] == [b"move"]
+
+
+def test_mistakes_are_explained(tmp_path: Path) -> None:
+    peer = enter(tmp_path, "game")
+    with pytest.raises(Refused, match="another peer is using"):
+        enter(tmp_path, "game")
+    with pytest.raises(Refused, match="`join`"):
+        enter(tmp_path, "other", "nobody")
+    with pytest.raises(Refused, match="no setting `round`"):
+        create_world(tmp_path / "other.toml", round=10)
+    ignored = peer.publish(bytes(20_000))
+    peer.publish("answered after it").result(120)
+    with pytest.warns(RuntimeWarning, match="unnoticed: a payload holds at most"):
+        del ignored
+
+    create_world(tmp_path / "other.toml")
+    lost = Peer(tmp_path / "other.toml", tmp_path / "lost", join=peer.status().contact, listen=HERE)
+    with pytest.raises(Stopped, match="another world"):
+        next(lost.events())
+
+
+def test_a_dropped_peer_frees_its_directory(tmp_path: Path) -> None:
+    enter(tmp_path, "game").events()
+
+    def starts() -> bool:
+        try:
+            return bool(enter(tmp_path, "game"))
+        except Refused:
+            return False
+
+    wait_until(starts)
+
+
+def test_the_readme_example_runs(tmp_path: Path) -> None:
+    readme = (Path(__file__).parent.parent / "README.md").read_text()
+    example = [sys.executable, "-Werror", "-c", readme.split("```python")[1].split("```")[0]]
+    output = subprocess.check_output(example, cwd=tmp_path, text=True, timeout=120)
+    assert output in (f"Ann sees that {it} won\nBob sees that {it} won\n" for it in ("Ann", "Bob"))

@@ -1,0 +1,164 @@
+//! An embedded peer behind one asynchronous call.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use futures_executor::ThreadPool;
+use futures_util::future::{BoxFuture, FutureExt, ready};
+use murmuration::{Bytes, Node, Position, PublishError, Refused, Subscription};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::request::{Request, bad_request, create_world, failed};
+use crate::{Accepted, Item, Problem};
+
+/// The most items in one answer, which bounds the pause while a script parses it.
+const ITEMS_PER_READ: usize = 1024;
+
+type Outcome = Result<Answer, Problem>;
+type Reader = Arc<futures_util::lock::Mutex<Subscription>>;
+
+/// What a call ends in.
+#[derive(Debug)]
+pub struct Answer {
+    /// `{"ok": ...}`, or a [`Problem`].
+    pub json: String,
+    /// A snapshot's bytes, or else nothing.
+    pub data: Bytes,
+}
+
+/// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
+pub struct Bridge {
+    node: Arc<OnceLock<Node>>,
+    streams: Mutex<HashMap<u64, Reader>>,
+    waiter: ThreadPool,
+}
+
+impl Bridge {
+    /// A bridge with no peer yet. The call `start` gives it one.
+    pub fn new() -> std::io::Result<Self> {
+        let waiter =
+            ThreadPool::builder().pool_size(1).name_prefix("murmuration-bridge").create()?;
+        Ok(Self { node: Arc::default(), streams: Mutex::default(), waiter })
+    }
+
+    /// Makes a call, such as `{"call": "publish", "key": "k"}` with the payload as `data`.
+    ///
+    /// It never blocks, and events are published in the order of their calls. `done` runs exactly
+    /// once, on the bridge's thread.
+    pub fn call(&self, request: &str, data: &[u8], done: impl FnOnce(Answer) + Send + 'static) {
+        let request = serde_json::from_str(request).map_err(bad_request);
+        let begun = request.and_then(|request| self.begin(request, Bytes::copy_from_slice(data)));
+        let outcome = begun.unwrap_or_else(|problem| ready(Err(problem)).boxed());
+        self.waiter.spawn_ok(async move {
+            let bug = |_| Err(Problem::new("unknown", "a bug in Murmuration; please report it"));
+            let outcome = AssertUnwindSafe(outcome).catch_unwind().await.unwrap_or_else(bug);
+            done(outcome.unwrap_or_else(|problem| answer(&problem)));
+        });
+    }
+
+    /// Hands a request to the peer at once, and returns the wait for its outcome.
+    fn begin(&self, request: Request, data: Bytes) -> Result<BoxFuture<'static, Outcome>, Problem> {
+        let not_started = || Problem::new("not_started", "start the peer first");
+        let node = self.node.get().cloned().ok_or_else(not_started);
+        Ok(match request {
+            Request::CreateWorld { path, settings } => {
+                async move { ok(create_world(&path, settings)?) }.boxed()
+            }
+            Request::Start { options } => {
+                let place = self.node.clone();
+                async move {
+                    let node = Node::start(options.options()?).map_err(failed)?;
+                    let id = node.id().to_string();
+                    place.set(node).map_err(|_| bad_request("this peer was started before"))?;
+                    ok(id)
+                }
+                .boxed()
+            }
+            Request::Status => ready(status(&node?)).boxed(),
+            Request::Live => node?.live().map(|live| ok(live?)).boxed(),
+            Request::Publish { key } => {
+                let node = node?;
+                let call = node.publish_with_key(data, key.as_bytes());
+                call.map(move |it| ok(Accepted::from(it.map_err(|it| explained(&node, it))?)))
+                    .boxed()
+            }
+            Request::Read { stream, after } => {
+                let node = node?;
+                let open = || Arc::new(node.subscribe(Position(after)).into());
+                read(self.streams().entry(stream).or_insert_with(open).clone()).boxed()
+            }
+            Request::Forget { stream } => {
+                ready(ok(self.streams().remove(&stream).map(drop))).boxed()
+            }
+            Request::PutSnapshot { position } => {
+                node?.put_snapshot(Position(position), data).map(|it| ok(it.map(drop)?)).boxed()
+            }
+            Request::Snapshot { at_least } => {
+                let call = node?.snapshot(Position(at_least));
+                async move {
+                    let Some(found) = call.await? else { return ok(()) };
+                    Ok(Answer { data: found.bytes, ..ok(found.position.0)? })
+                }
+                .boxed()
+            }
+            Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
+            Request::Stop => node?.stop().map(ok).boxed(),
+            Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
+        })
+    }
+
+    fn streams(&self) -> MutexGuard<'_, HashMap<u64, Reader>> {
+        self.streams.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Bridge {
+    fn drop(&mut self) {
+        // Calls that are still open hold handles, which would keep the peer running.
+        drop(self.node.get().map(Node::stop));
+    }
+}
+
+/// Waits for the next item, and takes those that are ready with it.
+async fn read(reader: Reader) -> Outcome {
+    let mut stream = reader.lock().await;
+    let first = stream.next().await?;
+    let rest = std::iter::from_fn(|| stream.try_next().ok().flatten());
+    ok([first].into_iter().chain(rest).take(ITEMS_PER_READ).map(Item::from).collect::<Vec<_>>())
+}
+
+fn status(node: &Node) -> Outcome {
+    let status = node.status();
+    ok(json!({
+        "state": status.phase,
+        "reason": status.reason,
+        "contact": status.contact.to_string(),
+        "members": status.members,
+        "position": status.position.0,
+    }))
+}
+
+/// A peer that is not live says why.
+fn explained(node: &Node, error: PublishError) -> Problem {
+    let not_live = matches!(error, PublishError::Refused(Refused::NotLive(_)));
+    let mut problem = Problem::from(error);
+    if not_live {
+        problem.message += &format!(" ({})", node.status().reason);
+    }
+    problem
+}
+
+fn ok<T: Serialize>(ok: T) -> Outcome {
+    #[derive(Serialize)]
+    struct Success<T> {
+        ok: T,
+    }
+    Ok(answer(&Success { ok }))
+}
+
+fn answer(body: &impl Serialize) -> Answer {
+    let json = serde_json::to_string(body).expect("an answer is plain data");
+    Answer { json, data: Bytes::new() }
+}

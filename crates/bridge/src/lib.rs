@@ -1,0 +1,25 @@
+//! A Murmuration peer as other languages see it.
+//!
+//! The daemon's HTTP API and the packages for Python and Node.js share the JSON defined here, so a
+//! new kind of [`Item`] reaches all three at once. The packages embed a peer through
+//! [`Bridge::call`], their only native function, so a new call needs no native code in either.
+//!
+//! ```
+//! use murmuration_bridge::Bridge;
+//!
+//! let (reply, answers) = std::sync::mpsc::channel();
+//! Bridge::new()?.call(r#"{"call": "status"}"#, &[], move |answer| reply.send(answer).unwrap());
+//! assert!(answers.recv()?.json.contains("not_started"));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod bridge;
+mod problem;
+mod request;
+mod stream;
+
+pub use bridge::{Answer, Bridge};
+pub use problem::Problem;
+pub use stream::{Accepted, GapItem, Item, Payload};

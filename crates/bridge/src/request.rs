@@ -1,0 +1,106 @@
+//! The calls that a package can make, and how their arguments become the library's.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use murmuration::{Options, World, WorldFile};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::Problem;
+
+/// One call. `Publish` and `PutSnapshot` also take the bytes that come with it.
+#[derive(Deserialize)]
+#[serde(tag = "call", rename_all = "snake_case", deny_unknown_fields)]
+pub(crate) enum Request {
+    CreateWorld {
+        path: PathBuf,
+        settings: Map<String, Value>,
+    },
+    Start {
+        options: Start,
+    },
+    Status,
+    Live,
+    Publish {
+        key: String,
+    },
+    /// The next items of a stream that the caller numbers. Its first read opens it after `after`.
+    Read {
+        stream: u64,
+        after: u64,
+    },
+    Forget {
+        stream: u64,
+    },
+    PutSnapshot {
+        position: u64,
+    },
+    Snapshot {
+        at_least: u64,
+    },
+    Leave,
+    Stop,
+    Stopped,
+}
+
+/// [`Options`], with addresses and certificates as text.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Start {
+    world: PathBuf,
+    data_dir: PathBuf,
+    #[serde(default)]
+    found: bool,
+    #[serde(default)]
+    join: Vec<String>,
+    listen: Option<String>,
+    advertise: Option<String>,
+    certificate: Option<String>,
+    retention_bytes: Option<u64>,
+    relay_bytes_per_s: Option<u64>,
+}
+
+impl Start {
+    pub fn options(self) -> Result<Options, Problem> {
+        let mut options =
+            Options::new(WorldFile::load(&self.world).map_err(failed)?, self.data_dir);
+        options.found = self.found;
+        options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
+        options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
+        options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
+        options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
+        options.retention_bytes = self.retention_bytes.unwrap_or(options.retention_bytes);
+        options.relay_bytes_per_s = self.relay_bytes_per_s;
+        // No connection is held open, so a call can stay pending for as long as its event does.
+        options.publish_timeout = Duration::MAX;
+        Ok(options)
+    }
+}
+
+/// Writes a new world's file. `settings` are fields of [`World`], so a new one needs no code here.
+pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
+    let mut world = serde_json::to_value(WorldFile::generate().0.world).map_err(failed)?;
+    for (name, value) in settings {
+        let setting = world.get_mut(&name).filter(|_| name != "owner");
+        *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
+    }
+    let chosen: World = serde_json::from_value(world).map_err(bad_request)?;
+    let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
+    WorldFile::create(path, adjust).map(drop).map_err(failed)
+}
+
+fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
+    text.parse().map_err(|error| bad_request(format!("`{name}`: {error}")))
+}
+
+pub(crate) fn bad_request(error: impl Display) -> Problem {
+    Problem::new("bad_request", error)
+}
+
+/// A file, the data directory or the port cannot be used.
+pub(crate) fn failed(error: impl Display) -> Problem {
+    Problem::new("failed", error)
+}

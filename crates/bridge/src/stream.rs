@@ -1,0 +1,140 @@
+//! The stream and its receipts as JSON. `docs/openapi.yaml` describes them.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use murmuration::{Bytes, Delivery, Gap, Phase, Receipt};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// An event's bytes, written as base64.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payload(pub Bytes);
+
+impl Serialize for Payload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Payload {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
+        bytes
+            .map(|bytes| Self(bytes.into()))
+            .map_err(|_| de::Error::custom("expected padded base64"))
+    }
+}
+
+/// One item of a stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Item {
+    /// A delivered event.
+    Event {
+        /// Its place in the stream.
+        position: u64,
+        /// Its name and sort key.
+        id: String,
+        /// Its logical time.
+        timestamp: u64,
+        /// The peer that published it.
+        broadcaster: String,
+        /// The game's own bytes.
+        payload: Payload,
+    },
+    /// Something that the stream does not contain.
+    Gap(GapItem),
+    /// The peer is there, and has had nothing to deliver.
+    Heartbeat {
+        /// What the peer is doing.
+        state: Phase,
+    },
+    /// An item from a newer peer, to be skipped.
+    #[serde(other)]
+    Unknown,
+}
+
+/// A gap in a stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum GapItem {
+    /// Events came after their place had passed. The world is intact.
+    Late {
+        /// The last position before this report.
+        after: u64,
+        /// How many events.
+        count: u64,
+        /// The same, for people.
+        message: String,
+    },
+    /// This stream lacks events that others delivered.
+    Lost {
+        /// The last position before the gap.
+        after: u64,
+        /// The last missing position.
+        through: u64,
+        /// The same, for people.
+        message: String,
+    },
+}
+
+impl Item {
+    /// The position to resume after, if this item moves it.
+    pub fn resume_after(&self) -> Option<u64> {
+        match self {
+            Self::Event { position, .. } => Some(*position),
+            Self::Gap(GapItem::Lost { through, .. }) => Some(*through),
+            _ => None,
+        }
+    }
+}
+
+impl From<Delivery> for Item {
+    fn from(delivery: Delivery) -> Self {
+        match delivery {
+            Delivery::Event(event) => Self::Event {
+                position: event.position.0,
+                id: event.id.to_string(),
+                timestamp: event.id.timestamp.0,
+                broadcaster: event.id.broadcaster.to_string(),
+                payload: Payload(event.payload),
+            },
+            Delivery::Gap(gap) => Self::Gap(gap.into()),
+        }
+    }
+}
+
+impl From<Gap> for GapItem {
+    fn from(gap: Gap) -> Self {
+        match gap {
+            Gap::Late { after, count } => Self::Late {
+                after: after.0,
+                count,
+                message: format!("{count} came after their place had passed, and were dropped"),
+            },
+            Gap::Lost { after, through } => Self::Lost {
+                after: after.0,
+                through: through.0,
+                message: format!(
+                    "positions {} to {through} are outside this peer's retention; load a \
+                     snapshot, or read them from a peer that keeps more history",
+                    after + 1
+                ),
+            },
+        }
+    }
+}
+
+/// The answer for an accepted event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    /// Its name.
+    pub id: String,
+    /// Its place in the stream.
+    pub position: u64,
+}
+
+impl From<Receipt> for Accepted {
+    fn from(receipt: Receipt) -> Self {
+        Self { id: receipt.id.to_string(), position: receipt.position.0 }
+    }
+}

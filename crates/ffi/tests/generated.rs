@@ -1,0 +1,49 @@
+//! The C header and the C# declarations are generated from this crate. `UPDATE=1` rewrites them.
+
+use std::path::Path;
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+
+#[test]
+fn the_header_matches_the_code() {
+    let root = Path::new(ROOT);
+    let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
+    let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
+    let mut generated = Vec::new();
+    builder.generate().unwrap().write(&mut generated);
+    compare("include/murmuration.h", &generated);
+}
+
+#[test]
+fn the_csharp_declarations_match_the_code() {
+    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR")).join("Native.g.cs");
+    csbindgen::Builder::default()
+        .input_extern_file(Path::new(ROOT).join("src/lib.rs"))
+        .input_extern_file(Path::new(ROOT).join("src/types.rs"))
+        .csharp_namespace("Murmuration")
+        .csharp_class_name("Native")
+        .csharp_dll_name("murmuration_ffi")
+        // Unity's compiler and Mono's lack `nuint`.
+        .csharp_use_nint_types(false)
+        .csharp_type_rename(|name| match name.as_str() {
+            "Options" | "Item" | "Status" => format!("Native{name}"),
+            "Peer" => "void".to_owned(),
+            _ => name,
+        })
+        .generate_csharp_file(&scratch)
+        .unwrap();
+    // Games use these two as they are, so a new kind of item needs no C# of its own.
+    let generated = std::fs::read_to_string(scratch)
+        .unwrap()
+        .replace("internal enum Kind", "public enum Kind")
+        .replace("internal enum State", "public enum State");
+    compare("../../bindings/csharp/Runtime/Native.g.cs", generated.as_bytes());
+}
+
+fn compare(file: &str, generated: &[u8]) {
+    let path = Path::new(ROOT).join(file);
+    if std::env::var_os("UPDATE").is_some() {
+        std::fs::write(&path, generated).unwrap();
+    }
+    assert!(std::fs::read(path).unwrap() == generated, "run this test again with UPDATE=1");
+}
