@@ -86,7 +86,7 @@ impl Terms {
         let steps = simulation.schedule().steps[self.steps..].iter();
         for step in steps.take_while(|step| step.at < simulation.now()) {
             (self.steps, self.next_watch) = (self.steps + 1, 0);
-            self.follow(step.at, &step.action);
+            self.follow(step.at, &step.action, simulation);
         }
         if simulation.now() < self.next_watch {
             return;
@@ -104,14 +104,17 @@ impl Terms {
         self.exceeded = self.exceeded.or_else(|| self.excess(simulation, furthest));
     }
 
-    fn follow(&mut self, at: Micros, action: &Action) {
+    fn follow(&mut self, at: Micros, action: &Action, simulation: &Simulation) {
         self.in_force.apply(action);
         let Action::Start { peer, disk, new_address, contacts } = action else { return };
         self.starts[*peer as usize] = (at, contacts.clone());
         if *new_address {
             self.moved[*peer as usize] = at;
         }
-        if !self.ran.insert(*peer) {
+        if *disk == Disk::Empty && self.sits_nowhere(*peer, simulation) {
+            // It is a newcomer, or as good as one: no open round has a vote of its to forget.
+            self.restarted.remove(peer);
+        } else if self.ran.contains(peer) {
             let seat = match disk {
                 Disk::Same => Seat::Restarted,
                 Disk::RolledBack { .. } => Seat::RolledBack,
@@ -121,6 +124,14 @@ impl Terms {
             // It may have voted a window ahead, and learns that from others only to within another.
             self.restarted.insert(*peer, (worst, self.head + 2 * OPEN_ROUNDS));
         }
+        self.ran.insert(*peer);
+    }
+
+    /// Whether a running peer that is up to date shows that this one has no seat.
+    fn sits_nowhere(&self, peer: PeerIx, simulation: &Simulation) -> bool {
+        let current = simulation.furthest().filter(|(_, head)| *head >= self.head);
+        let councils = current.map_or(Vec::new(), |(furthest, _)| simulation.councils(furthest));
+        !councils.is_empty() && councils.iter().all(|it| !it.seats.contains(&Some(peer)))
     }
 
     fn seat(&self, peer: PeerIx, simulation: &Simulation) -> Seat {
@@ -155,6 +166,21 @@ impl Terms {
         let councils = simulation.furthest().map(|(peer, _)| simulation.councils(peer));
         let goes_on = |council| must_go_on(council, |peer| self.seat(peer, simulation));
         councils.as_ref().is_some_and(|all| !all.is_empty() && all.iter().all(goes_on))
+    }
+
+    /// How many seats of each kind those councils have, in words.
+    pub fn describe_seats(&self, simulation: &Simulation) -> String {
+        let councils = simulation.furthest().map(|(peer, _)| simulation.councils(peer));
+        let describe = |council: &Council| {
+            let mut kinds = BTreeMap::<_, usize>::new();
+            for seat in &council.seats {
+                *kinds
+                    .entry(seat.map_or(Seat::Liar, |peer| self.seat(peer, simulation)))
+                    .or_default() += 1;
+            }
+            format!("{kinds:?}")
+        };
+        councils.iter().flatten().map(describe).collect::<Vec<_>>().join(" then ")
     }
 
     /// Whether a peer that is not live knows no live peer's address, from its contacts or its roster.

@@ -84,7 +84,11 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         (Some((_, examples)), _, None) => Outcome::Failed(kinds, examples[0].clone()),
         (None, None, _) => {
             let census = census(&trial.simulation).join("; ");
-            Outcome::Stuck(format!("no recovery, {} published: {census}", trial.published.len()))
+            let (seats, published) =
+                (trial.terms.describe_seats(&trial.simulation), trial.published.len());
+            Outcome::Stuck(format!(
+                "no recovery with seats {seats}, {published} published: {census}"
+            ))
         }
     }
 }

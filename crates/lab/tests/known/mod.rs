@@ -18,6 +18,9 @@ enum Case {
     Seed(u64),
     /// `murmuration-lab fuzz --scenario FILE --seed K`
     Trial(&'static str, u64),
+    /// `murmuration-lab fuzz --scenario FILE --seeds N`, for a bug that needs lucky timing. Any change
+    /// to the core moves it to other seeds.
+    Trials(&'static str, u64),
     /// `murmuration-lab sim FILE --peers N`
     Sim(&'static str, u32),
 }
@@ -31,7 +34,10 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("one of two loses its log before the first round", Seed(286), "Stuck"),
     ("a newcomer ten rounds away never catches up", Seed(5_000_015), "Stuck"),
     ("a publisher on a 20 ms queue never publishes again", Seed(5_000_047), "Stuck"),
-    ("one of three restores a backup", Seed(1_001_419), "Split"),
+    ("one of two loses its log, with no other fault", Trial("known/one-of-two-wiped", 1), "Stuck"),
+    ("one of three restores a backup", Trials("known/restored-backup", 10), "Split"),
+    ("an emptied disk votes twice", Trials("known/empty-disk-votes-twice", 20), "Split"),
+    ("a quorum with intact disks holds for ever", Trials("known/quorum-holds", 200), "Stuck"),
     ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), "AtMostOnce"),
     ("delays alone split the vote", Trial("known/split-vote", 1), "Split"),
     ("a lying contact erases an event", Trial("known/lying-contact", 16), "Split"),
@@ -52,6 +58,10 @@ impl Case {
         match *self {
             Seed(seed) => of_trial(&scenario(seed)),
             Trial(name, seed) => of_trial(&Scenario { seed, ..file(name) }),
+            Trials(name, seeds) => {
+                let mut failures = (0..seeds).map(|seed| Trial(name, seed).failures());
+                failures.find(|found| !found.is_empty()).unwrap_or_default()
+            }
             Sim(name, peers) => of_sim(&Scenario { peers, ..file(name) }),
         }
     }
