@@ -7,6 +7,7 @@ use clap::Parser;
 use murmuration_lab::args::ReportArgs;
 use murmuration_lab::fuzz::FuzzArgs;
 use murmuration_lab::history::{History, Outage};
+use murmuration_lab::scenario::Pass;
 use murmuration_lab::sim::SimArgs;
 
 /// A simulation allocates millions of small buffers a second, on every core.
@@ -45,6 +46,9 @@ enum Command {
         /// seconds. With no end, it lasted.
         #[arg(long, value_name = "KIND:MACHINES:FROM..TO")]
         outage: Vec<Outage>,
+        /// Those outages are expected to stop the world, for at most this long.
+        #[arg(long, value_name = "S", requires = "outage")]
+        may_stop_s: Option<f64>,
         #[command(flatten)]
         output: ReportArgs,
     },
@@ -80,9 +84,13 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Swarm(args) => args.run(),
         #[cfg(target_os = "linux")]
         Command::Peer(args) => murmuration_lab::swarm::peer::run(&args).map(|()| ExitCode::SUCCESS),
-        Command::Check { histories, outage, output } => {
+        Command::Check { histories, outage, may_stop_s, output } => {
             let mut history = History::load(&histories)?;
             Outage::declare(&outage, &mut history)?;
+            history.scenario.pass.extend(may_stop_s.map(|seconds| Pass {
+                at_most: [("world_stopped_ms".into(), seconds * 1e3)].into(),
+                ..Pass::default()
+            }));
             output.conclude(&history)
         }
     }
