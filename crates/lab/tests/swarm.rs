@@ -109,7 +109,7 @@ fn shipped_program() -> Option<PathBuf> {
 
 fn folder_with(scenario: &str) -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("scenario.toml"), format!("{scenario}{UNTIMED}")).unwrap();
+    fs::write(folder.path().join("scenario.toml"), format!("{scenario}\n{UNTIMED}")).unwrap();
     folder
 }
 
