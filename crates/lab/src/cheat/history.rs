@@ -47,7 +47,9 @@ impl Cheater {
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
             // Half of them say that the fork began before the asker's own head.
-            Message::ChainHash(_, hash) if self.forked && self.identity.id().0[0] % 2 == 0 => {
+            Message::ChainHash(_, hash)
+                if self.forked && self.identity.id().0[0].is_multiple_of(2) =>
+            {
                 *hash = [0xbd; 16];
             }
             Message::Directions(directions) if self.forked => {
