@@ -2,7 +2,8 @@
 
 **Problem.** Someone outside the project tried it, and reproduced seven failures that a player would see.
 The lab had passed or excused every one. It said "100% accepted" of a world that had stopped for good.
-All figures here are simulated. "Before" is 1cd41b3 and "now" is ad01c43, with the same protocol.
+All figures here are simulated. "Before" is 1cd41b3. "Now" is ad01c43, with the same protocol; some counts were
+taken while it and 9fa26c3 were being written.
 
 One mistake was behind most of them: **the lab had learnt its standards from the protocol.** A side was
 healthy if it was as large as the vote needed. A split was excused if the core said that it had trusted
