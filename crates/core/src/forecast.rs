@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
-use crate::net::uplink::PACKET_OVERHEAD_BYTES;
+use crate::net::pacer::PACKET_OVERHEAD_BYTES;
 use crate::order::jury::LEAST_PRESENT;
 use crate::params;
 use crate::params::FOLLOW_ROUNDS;

@@ -25,8 +25,10 @@ pub enum Frame<'a> {
     Have(Round, Vec<ParcelId>),
     /// The sender asks for these parcels. The names rise.
     Want(Round, Vec<ParcelId>),
-    /// This many bytes of nothing, to measure the uplink with.
-    Padding(usize),
+    /// A numbered packet of a probe of the sender's uplink, with this many bytes of padding.
+    Probe(u8, usize),
+    /// The packet of this number came at this time, by the timer of [`Heartbeat::sent`].
+    ProbeAck(u8, u16),
     /// Anything else.
     Message(Message),
 }
@@ -37,8 +39,6 @@ pub enum Frame<'a> {
 pub struct Heartbeat {
     /// Yes-or-no facts about the sender.
     pub flags: Flags,
-    /// Its part in measuring an uplink.
-    pub probe: Probing,
     /// Counts the heartbeats on this link.
     pub number: u8,
     /// Counts those that the sender did not get.
@@ -78,15 +78,6 @@ pub struct Flags {
     pub full: bool,
     /// It has just seen the world flooded with events.
     pub flooded: bool,
-}
-
-/// A heartbeat's part in measuring an uplink.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Probing {
-    /// The number, from 1 to 15, of the probe that it went behind, or 0. It asks for a prompt answer.
-    pub asks: u8,
-    /// The number of the probe that its echo answers, or 0.
-    pub answers: u8,
 }
 
 /// A ballot on its way to one listener.
@@ -222,7 +213,8 @@ impl<'a> Frame<'a> {
             2 => Self::Have(Round(input.number()?), read_names(input)?),
             3 => Self::Want(Round(input.number()?), read_names(input)?),
             4 => Self::Message(unpack(input.sized()?)?),
-            5 => Self::Padding(input.sized()?.len()),
+            5 => Self::Probe(input.byte()?, input.sized()?.len()),
+            6 => Self::ProbeAck(input.byte()?, input.short()?),
             _ => return Err(Malformed),
         })
     }
@@ -238,9 +230,12 @@ impl<'a> Frame<'a> {
             }
             Self::Have(round, names) => write_names(out, 2, *round, names),
             Self::Want(round, names) => write_names(out, 3, *round, names),
-            Self::Padding(bytes) => {
-                out.push(5);
+            Self::Probe(number, bytes) => {
+                out.extend([5, *number]);
                 put_sized(out, &vec![0; *bytes]);
+            }
+            Self::ProbeAck(number, arrived) => {
+                out.extend([6, *number].into_iter().chain(arrived.to_le_bytes()));
             }
             Self::Message(message) => {
                 out.push(4);
@@ -277,14 +272,24 @@ fn read_names(input: &mut Reader) -> Result<Vec<ParcelId>, Malformed> {
 }
 
 impl Heartbeat {
+    /// Moves on the `timer` and the `clock` in the heartbeat frame that `bytes` starts with, so that
+    /// the time that it waited to be sent does not count as delay on the way.
+    pub(crate) fn postpone(bytes: &mut [u8], timer: u16, clock: u16) {
+        let Some(Ok(Frame::Heartbeat(mut it))) = Frame::parse(bytes).next() else { return };
+        (it.sent, it.clock) = (it.sent.wrapping_add(timer), it.clock.saturating_add(clock));
+        it.echo = it.echo.map(|echo| echo.wrapping_add(timer));
+        let mut later = Vec::with_capacity(bytes.len());
+        it.write(&mut later);
+        bytes[..later.len()].copy_from_slice(&later);
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         let Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded } =
             self.flags;
         let bits = [needs_you, voting, on_time, busy, listening, announcing, full];
         let flags =
             bits.iter().fold(u8::from(self.echo.is_some()), |all, &b| all << 1 | u8::from(b));
-        let probe = self.probe.asks | self.probe.answers << 4;
-        out.extend([0, flags, probe, self.number, self.missed, self.uplink]);
+        out.extend([0, flags, self.number, self.missed, self.uplink]);
         for short in [self.sent, self.echo.unwrap_or(0), self.clock] {
             out.extend(short.to_le_bytes());
         }
@@ -297,7 +302,7 @@ impl Heartbeat {
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
-        let [bits, probe, number, missed, uplink] = input.array()?;
+        let [bits, number, missed, uplink] = input.array()?;
         let [echoes, needs_you, voting, on_time, busy, listening, announcing, full] =
             std::array::from_fn(|index| bits << index >= 0x80);
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
@@ -311,21 +316,8 @@ impl Heartbeat {
         for vote in &mut votes {
             vote.read(input)?;
         }
-        let (echo, probe) =
-            (echoes.then_some(echo), Probing { asks: probe & 15, answers: probe >> 4 });
-        Ok(Self {
-            flags,
-            probe,
-            number,
-            missed,
-            sent,
-            echo,
-            head,
-            chain_hash,
-            clock,
-            uplink,
-            votes,
-        })
+        let echo = echoes.then_some(echo);
+        Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink, votes })
     }
 }
 

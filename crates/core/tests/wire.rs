@@ -4,7 +4,7 @@ use fastrand::Rng;
 use murmuration_core::vote::{Ballot, Digest, Stance};
 use murmuration_core::wire::{
     Flags, Frame, Header, Heartbeat, Item, ListPart, Malformed, Message, Object, Parcel, ParcelId,
-    Probing, Slot, Vote, abbreviated,
+    Slot, Vote, abbreviated,
 };
 use murmuration_core::{Identity, Round};
 
@@ -43,7 +43,6 @@ fn heartbeat(rng: &mut Rng) -> Heartbeat {
     let head = Round(number(rng, 56));
     Heartbeat {
         flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded },
-        probe: Probing { asks: rng.u8(..16), answers: rng.u8(..16) },
         number: rng.u8(..),
         missed: rng.u8(..),
         sent: rng.u16(..),
@@ -73,7 +72,8 @@ fn frame(rng: &mut Rng) -> Frame<'static> {
         2 => Frame::Ball(number(rng, 32) as u32, &[5; 200][..rng.usize(..=200)]),
         3 => Frame::Have(round, names(rng)),
         4 => Frame::Want(round, names(rng)),
-        5 => Frame::Padding(rng.usize(..200)),
+        5 if rng.bool() => Frame::Probe(rng.u8(..), rng.usize(..200)),
+        5 => Frame::ProbeAck(rng.u8(..), rng.u16(..)),
         6 => Frame::Message(Message::Fetch(
             Object::Sets(round, rng.u16(..)),
             rng.u32(..),

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use crate::chain::parcel::ParcelId;
-use crate::net::uplink::Echo;
 use crate::types::{Contact, PeerId, Round, Time};
 use crate::wire::Heartbeat;
 
@@ -74,12 +73,14 @@ pub(crate) struct Link {
     heartbeats_missed: u8,
     /// How many heartbeats were lately lost each way, for each that arrived.
     loss_odds: f32,
-    /// The probe that the next heartbeat goes behind, or 0.
-    pub probing: u8,
+    /// How many it has been sent since its last one came.
+    heartbeats_unechoed: u8,
     pub heartbeat_sent_at: Option<Time>,
     pub flushed: Time,
     /// Frames waiting for company in one datagram.
     pub outbox: Vec<u8>,
+    /// Where a heartbeat starts in the outbox.
+    pub heartbeat_at: Option<usize>,
     pub haves: Vec<(Round, ParcelId)>,
     pub wants: Vec<(Round, ParcelId)>,
     /// What is waiting should not wait for company.
@@ -93,6 +94,18 @@ pub(crate) struct Sample {
     pub pace: Option<f64>,
 }
 
+/// What a heartbeat showed about the way out, and about the way back.
+pub(crate) type Echo = [Way; 2];
+
+#[derive(Clone, Copy)]
+pub(crate) struct Way {
+    /// How far the delay is above its least.
+    pub delay: Duration,
+    /// How many heartbeats went this way since the last echo, and how many were found missing.
+    pub sent: u8,
+    pub lost: u8,
+}
+
 /// The least of a one-way delay's recent readings. They span two timers, so only their differences
 /// mean anything.
 struct Floor {
@@ -104,17 +117,21 @@ struct Floor {
 impl Floor {
     /// How far `reading` is above the least.
     fn excess(&mut self, now: Time, reading: u16) -> Duration {
-        let above = |least: u16| reading.wrapping_sub(least) as i16;
         if now.since(self.since) > FLOOR_SPAN {
             *self = Self { young: reading, old: self.young, since: now };
-        } else if above(self.young) < 0 {
+        } else if (reading.wrapping_sub(self.young) as i16) < 0 {
             self.young = reading;
         }
-        span(above(self.young).max(above(self.old)) as u16)
+        self.peek(reading)
+    }
+
+    fn peek(&self, reading: u16) -> Duration {
+        let above = |least: u16| reading.wrapping_sub(least) as i16;
+        span(above(self.young).max(above(self.old)).max(0) as u16)
     }
 }
 
-fn quarters(time: Time) -> u16 {
+pub(crate) fn quarters(time: Time) -> u16 {
     (time.0 / QUARTER_MS) as u16
 }
 
@@ -150,10 +167,11 @@ impl Link {
             heartbeats_sent: 0,
             heartbeats_missed: 0,
             loss_odds: 0.0,
-            probing: 0,
+            heartbeats_unechoed: 0,
             heartbeat_sent_at: None,
             flushed: Time(0),
             outbox: Vec::new(),
+            heartbeat_at: None,
             haves: Vec::new(),
             wants: Vec::new(),
             urgent: false,
@@ -186,9 +204,7 @@ impl Link {
     /// Fills in the parts of a heartbeat that belong to this link.
     pub fn address(&mut self, now: Time, heartbeat: &mut Heartbeat) {
         self.heartbeats_sent = self.heartbeats_sent.wrapping_add(1);
-        heartbeat.probe.asks = std::mem::take(&mut self.probing);
-        heartbeat.probe.answers =
-            if self.heartbeat_sent_at < self.heard { self.heartbeat.probe.asks } else { 0 };
+        self.heartbeats_unechoed = self.heartbeats_unechoed.saturating_add(1);
         self.heartbeat_sent_at = Some(now);
         heartbeat.number = self.heartbeats_sent;
         heartbeat.missed = self.heartbeats_missed;
@@ -205,10 +221,14 @@ impl Link {
         self.alive && self.floors.is_some() && now.since(self.revived) > Duration::from_secs(1)
     }
 
+    /// How long a packet queued that was `sent` by our timer and `arrived` by the other peer's.
+    pub fn queueing(&self, sent: Time, arrived: u16) -> Option<Duration> {
+        Some(self.floors.as_ref()?[0].peek(arrived.wrapping_sub(quarters(sent))))
+    }
+
     /// Whether its last heartbeat should be answered without waiting for the next regular one.
     pub fn awaits_answer(&self) -> bool {
-        (self.heartbeat.echo.is_none() || self.heartbeat.probe.asks != 0)
-            && self.heartbeat_sent_at < self.heard
+        self.heartbeat.echo.is_none() && self.heartbeat_sent_at < self.heard
     }
 
     /// Whether a later heartbeat has overtaken this one. After a silence it is a restart instead.
@@ -220,28 +240,28 @@ impl Link {
     pub fn on_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) -> Sample {
         let mut sample = Sample { pace: self.pace(now, heartbeat.sent), echo: None };
         let skipped = heartbeat.number.wrapping_sub(self.heartbeat.number).wrapping_sub(1);
+        let missed = heartbeat.missed.wrapping_sub(self.heartbeat.missed).min(MAX_SKIPPED);
+        let sent = std::mem::take(&mut self.heartbeats_unechoed);
         if self.heard.is_some() && skipped < MAX_SKIPPED {
             self.heartbeats_missed = self.heartbeats_missed.wrapping_add(skipped);
-            let lost =
-                skipped + heartbeat.missed.wrapping_sub(self.heartbeat.missed).min(MAX_SKIPPED);
-            self.loss_odds += (f32::from(lost) / 2.0 - self.loss_odds) / REMEMBERED_HEARTBEATS;
+            let lost = f32::from(skipped + missed);
+            self.loss_odds += (lost / 2.0 - self.loss_odds) / REMEMBERED_HEARTBEATS;
         }
         if !self.alive {
             (self.floors, self.revived) = (None, now); // Its timer may have started again.
         }
         let round_trip = heartbeat.echo.map(|echo| quarters(now).wrapping_sub(echo));
         if let Some(round_trip) = round_trip.filter(|&quarters| span(quarters) < ECHO_LIFE) {
-            let missed =
-                if self.alive { heartbeat.missed.wrapping_sub(self.heartbeat.missed) } else { 0 };
-            if heartbeat.probe.answers == 0 {
-                self.smooth(span(round_trip));
-            }
+            self.smooth(span(round_trip));
             let back = quarters(now).wrapping_sub(heartbeat.sent);
             let readings = [round_trip.wrapping_sub(back), back];
             let first = || readings.map(|least| Floor { young: least, old: least, since: now });
             let floors = self.floors.get_or_insert_with(first);
             let [out, back] = [0, 1].map(|way| floors[way].excess(now, readings[way]));
-            sample.echo = Some(Echo { out, back, missed, probe: heartbeat.probe.answers });
+            // One link that lies about its losses must not outweigh the others.
+            let out = Way { delay: out, sent, lost: missed.min(3) };
+            let back = Way { delay: back, sent: skipped.min(3) + 1, lost: skipped.min(3) };
+            sample.echo = self.alive.then_some([out, back]);
         }
         if heartbeat.flags.voting {
             self.voted = now;

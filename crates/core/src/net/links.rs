@@ -7,17 +7,17 @@ use std::time::Duration;
 use crate::chain::parcel::ParcelId;
 use crate::io::output::Output;
 use crate::net::cpu_lag::CpuLag;
-use crate::net::link::{Link, LinkId};
-use crate::net::uplink::{PACKET_OVERHEAD_BYTES, Uplink};
+use crate::net::link::{Link, LinkId, quarters};
+use crate::net::pacer::{Datagram, PACKET_OVERHEAD_BYTES, Pacer};
+use crate::net::uplink::Uplink;
 use crate::types::codec::prefix;
 use crate::types::{Contact, Counters, MAX_DATAGRAM_BYTES, PeerId, Round, Time};
-use crate::wire::{Frame, Message};
+use crate::wire::{Frame, Heartbeat, Message};
 
 /// How many links a peer keeps for others' sake alone.
 const MAX_GUESTS: usize = 128;
-/// Enough answers to see through jitter.
+/// A probe goes to this many links, the nearest, so that no one downlink limits it. A guess.
 const PROBED_LINKS: usize = 16;
-const PADDED_PACKET_BYTES: usize = 1000;
 /// What the dialler sends in a handshake, and how far ahead of the uplink handshakes may begin.
 const HANDSHAKE_BYTES: usize = 2800;
 const HANDSHAKE_LEAD: Duration = Duration::from_millis(150);
@@ -33,6 +33,7 @@ pub(crate) struct Net {
     /// The round trip to a typical source.
     pub nearby: Duration,
     pub uplink: Uplink,
+    pacer: Pacer,
     pub cpu_lag: CpuLag,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
@@ -65,6 +66,7 @@ impl Net {
             rng: fastrand::Rng::with_seed(seed),
             nearby: Duration::ZERO,
             uplink: Uplink::new(now),
+            pacer: Pacer::default(),
             cpu_lag: CpuLag::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -86,8 +88,9 @@ impl Net {
         self.patience(15, 20)
     }
 
+    /// How long something sent now would wait for the line.
     pub fn backlog(&self) -> Duration {
-        self.uplink.backlog(self.now)
+        self.pacer.line_free_at.since(self.now) + self.uplink.time_to_send(self.pacer.waiting_bytes)
     }
 
     pub fn get(&self, id: LinkId) -> Option<&Link> {
@@ -150,7 +153,8 @@ impl Net {
     }
 
     pub fn close(&mut self, id: LinkId) {
-        self.links[usize::from(id.0)] = None;
+        let link = self.links[usize::from(id.0)].take();
+        self.pacer.waiting_bytes -= link.map_or(0, |link| link.outbox.len());
     }
 
     /// Adds a frame to a link's next datagram. Returns its size.
@@ -158,37 +162,48 @@ impl Net {
         let mut bytes = std::mem::take(&mut self.scratch);
         bytes.clear();
         frame.write(&mut bytes);
-        self.uplink.charge(self.now, bytes.len());
+        self.pacer.waiting_bytes += bytes.len();
         if self[id].outbox.len() + bytes.len() > MAX_DATAGRAM_BYTES {
             self.dispatch(id);
+        }
+        if matches!(frame, Frame::Heartbeat(_)) {
+            self[id].heartbeat_at = Some(self[id].outbox.len());
         }
         self[id].outbox.extend_from_slice(&bytes);
         self.scratch = bytes;
         self.scratch.len()
     }
 
-    /// Whether it is time to measure the uplink, and most of `links` are fit to measure against.
-    pub fn probe_is_due(&self, links: &[LinkId]) -> bool {
-        let timed = links.iter().filter(|&&id| self[id].is_timed(self.now));
-        self.uplink.probe_is_due(self.now) && 2 * timed.count() > links.len()
+    /// Adjusts the uplink's rate by what `neighbours` have shown. Call this once a round.
+    pub fn review_uplink(&mut self, neighbours: &[LinkId], busy: bool) {
+        if neighbours.is_empty() {
+            return self.uplink.be_alone();
+        }
+        self.uplink.review_delays(self.now, self.cpu_lag.turns(2));
+        let mut timed = neighbours.to_vec();
+        timed.retain(|&id| self[id].is_timed(self.now));
+        timed.sort_unstable_by_key(|&id| (self[id].distance(), id));
+        timed.truncate(if 2 * timed.len() > neighbours.len() { PROBED_LINKS } else { 0 });
+        let farthest = timed.last().map_or(Duration::ZERO, |&id| self[id].distance());
+        self.uplink.review_probe(
+            self.now,
+            timed,
+            2 * farthest + Duration::from_millis(100),
+            (busy, self.cpu_lag.is_felt()),
+        );
     }
 
-    /// Measures the uplink, if that is due. Each of `links` must be sent a heartbeat next.
-    pub fn probe(&mut self, links: &[LinkId]) {
-        if !self.probe_is_due(links) {
-            return;
-        }
-        let timed = links.iter().copied().filter(|&id| self[id].is_timed(self.now));
-        let timed: Vec<LinkId> = timed.take(PROBED_LINKS).collect();
-        // The padding is not charged, since the rate that it would be charged at is in question.
-        let (number, bytes) = self.uplink.start_probe(self.now, timed.len());
-        for &id in timed.iter().cycle().take(bytes / PADDED_PACKET_BYTES) {
-            let mut datagram = Vec::new();
-            Frame::Padding(PADDED_PACKET_BYTES - PACKET_OVERHEAD_BYTES).write(&mut datagram);
-            self.emit(self[id].peer, None, datagram);
-        }
-        for id in timed {
-            self[id].probing = number;
+    /// Acknowledges a packet of another peer's probe.
+    pub fn on_probe(&mut self, from: LinkId, number: u8) {
+        self.post(from, &Frame::ProbeAck(number, quarters(self.now)));
+        self[from].urgent = true;
+    }
+
+    pub fn on_probe_ack(&mut self, from: LinkId, number: u8, arrived: u16) {
+        if let (Some(probe), Some(link)) =
+            (&mut self.uplink.probe, &self.links[usize::from(from.0)])
+        {
+            probe.on_ack(from, number, |sent| link.queueing(sent, arrived));
         }
     }
 
@@ -223,30 +238,84 @@ impl Net {
         let now = self.now;
         let link = &mut self[id];
         link.flushed = now;
-        let (to, route, datagram) = (link.peer, link.route, std::mem::take(&mut link.outbox));
-        self.emit(to, route, datagram);
+        let (bytes, heartbeat_at) = (std::mem::take(&mut link.outbox), link.heartbeat_at.take());
+        let datagram =
+            Datagram { to: link.peer, route: link.route, bytes, queued: now, heartbeat_at };
+        self.pacer.waiting_bytes += PACKET_OVERHEAD_BYTES;
+        self.pacer.queue.push_back(datagram);
     }
 
-    /// Sends a message at once, to a peer that need not be a link.
+    /// Sends a message by itself, to a peer that need not be a link.
     pub fn send_message(&mut self, to: PeerId, route: Option<Contact>, message: Message) {
-        let mut datagram = Vec::new();
-        Frame::Message(message).write(&mut datagram);
-        self.uplink.charge(self.now, datagram.len());
-        self.emit(to, route, datagram);
+        let mut bytes = Vec::new();
+        Frame::Message(message).write(&mut bytes);
+        self.pacer.waiting_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
+        self.pacer.queue.push_back(Datagram {
+            to,
+            route,
+            bytes,
+            queued: self.now,
+            heartbeat_at: None,
+        });
     }
 
     pub fn ask(&mut self, whom: Contact, message: Message) {
         self.send_message(whom.id, Some(whom).filter(|whom| *whom != unrouted(whom.id)), message);
     }
 
-    fn emit(&mut self, to: PeerId, route: Option<Contact>, datagram: Vec<u8>) {
+    /// The next thing for the driver to do. Datagrams come last, and only as the pacer lets them.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if let Some(output) = self.outputs.pop_front() {
+            return Some(output);
+        }
+        // This rewinds the ring, which would otherwise wander through cold memory.
+        self.outputs.clear();
+        let (now, late) = (self.now, self.cpu_lag.turns(2));
+        while let Some(probe) = self.uplink.probe.as_mut().filter(|probe| probe.is_sending()) {
+            if !self.pacer.has_room(now, late) {
+                return None;
+            }
+            let ((id, number), size) = (probe.send(now), probe.packet_bytes);
+            self.pacer.occupy(now, Duration::from_secs_f64(size as f64 / probe.bytes_per_s));
+            let mut bytes = Vec::new();
+            Frame::Probe(number, size - PACKET_OVERHEAD_BYTES - 4).write(&mut bytes);
+            if let Some(link) = self.get(id) {
+                return Some(self.emit(link.peer, None, bytes));
+            }
+        }
+        let Datagram { to, route, mut bytes, queued, heartbeat_at } = self.pacer.pop(now, late)?;
+        self.pacer.occupy(now, self.uplink.time_to_send(bytes.len() + PACKET_OVERHEAD_BYTES));
+        if let Some(at) = heartbeat_at.filter(|_| now > queued) {
+            let fraction = now.since(queued).div_duration_f64(self.round) * 256.0;
+            let timer = quarters(now).wrapping_sub(quarters(queued));
+            Heartbeat::postpone(&mut bytes[at..], timer, fraction as u16);
+        }
+        Some(self.emit(to, route, bytes))
+    }
+
+    /// Moves all that the pacer holds to the outputs, for tests that have no timer.
+    #[cfg(test)]
+    pub fn unpace(&mut self) {
+        for Datagram { to, route, bytes, .. } in std::mem::take(&mut self.pacer).queue {
+            let send = self.emit(to, route, bytes);
+            self.outputs.push_back(send);
+        }
+    }
+
+    /// When the pacer has more to release.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let probing = self.uplink.probe.as_ref().is_some_and(|probe| probe.is_sending());
+        (probing || !self.pacer.queue.is_empty()).then(|| self.pacer.wake_at())
+    }
+
+    fn emit(&mut self, to: PeerId, route: Option<Contact>, datagram: Vec<u8>) -> Output {
         assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "every frame fits a datagram");
-        self.uplink.charge(self.now, PACKET_OVERHEAD_BYTES);
+        self.uplink.sent_bytes += datagram.len() + PACKET_OVERHEAD_BYTES;
         self.counters.datagrams_sent += 1;
         self.counters.bytes_sent += datagram.len() as u64;
         // With no spare capacity, `Bytes` needs no allocation of its own.
         let datagram = datagram.into_boxed_slice().into();
-        self.outputs.push_back(Output::Send { to, route, datagram });
+        Output::Send { to, route, datagram }
     }
 }
 

@@ -1,108 +1,80 @@
-//! How much a peer can send, and how much of that it has used.
+//! Congestion control: one rate for all of a peer's links, since they share one modem.
 //!
-//! Nothing waits here. The uplink keeps a model of the queue in the player's modem, and each kind
-//! of traffic stops when that queue is longer than it deserves: catch-up first, then pushes,
-//! then answers. Heartbeats and announcements always go.
-//!
-//! The rate is measured before it is needed. Now and then the peer sends a burst of padding with
-//! its heartbeats right behind, and sees how much later they arrive. Between such probes it only
-//! lowers the rate, when the way out is slower than the way back on nearly every link. A queue at
-//! its own modem does that; a busy processor or a longer route slows both ways alike.
+//! A peer seldom fills its line, yet must know the rate before a burst needs it. Video calls have
+//! the same problem, and this follows WebRTC's answer, Google Congestion Control (Carlucci et al.,
+//! 2016): [probes](crate::net::probe) raise the rate, and a growing delay or loss cuts it to less
+//! than was getting through. The [pacer](crate::net::pacer) enforces it, and gossip takes on only
+//! the roles that it affords. `journal/85-congestion-control.md` has the rival and the runs.
 
 use std::time::Duration;
 
+use crate::net::link::{Echo, LinkId};
+use crate::net::probe::Probe;
 use crate::types::Time;
 use crate::types::stats::quantile;
 
-/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements.
-pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
-/// What a peer assumes until it has measured: 1 Mbit/s.
+/// The rate until it is measured, which is the slowest line that we serve: 1 Mbit/s.
 const FIRST_BYTES_PER_S: f64 = 125e3;
-/// What the only voter assumes, having no jurors to measure against: 20 Mbit/s. Newcomers depend on
-/// it alone, and no vote can suffer if it is wrong.
+/// The same for a peer with no neighbour to measure against. A guess: 20 Mbit/s.
 const ALONE_BYTES_PER_S: f64 = 2.5e6;
-const LEAST_BYTES_PER_S: f64 = 60e3;
-const MOST_BYTES_PER_S: f64 = 125e6;
-/// A home modem drops what would wait longer.
-const MODEM_QUEUE: Duration = Duration::from_millis(100);
-/// Long enough for a change of rate to show in the delays.
+/// Half of the slowest line, and a gigabit.
+const BYTES_PER_S: (f64, f64) = (60e3, 125e6);
+/// A probe tries the first multiple of the rate (BBR's), and up to the second (WebRTC's) while
+/// probes get through whole.
+const GAIN: (f64, f64) = (1.25, 3.0);
+/// The rate is this share of what a probe found. Beside a flow of half the line C, probes settle at
+/// `rate = HEADROOM * C * 1.25 rate / (1.25 rate + C / 2)`, which this makes C / 2.
+const HEADROOM: f64 = 0.9;
+/// The pause between probes grows fourfold from the first to the second while they agree. Guesses.
+const PROBE_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(64));
+/// Delays are reviewed this often, given enough for a quartile. It is about the longest round trip.
 const REVIEW: Duration = Duration::from_millis(250);
-/// Well above everyday jitter, and well below a modem's queue.
-const QUEUEING_S: f64 = 0.025;
-/// The first probe fits the queue of the slowest uplink, and the largest shows on a fast one.
-const PROBE_BYTES: (usize, usize) = (7_000, 63_000);
-/// How long a probe should occupy the uplink, and the error to allow for in measuring that.
-const PROBE_SPAN_S: f64 = 0.04;
-const PROBE_ERROR_S: f64 = 0.005;
-/// The pause between probes doubles from the first to the second.
-const PROBE_PAUSE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
-/// A probe's number takes half a byte of a heartbeat, where zero means none.
-const MAX_PROBE_NUMBER: u8 = 15;
-/// A review waits for enough echoes to have a quartile, and keeps a bounded number.
-const LEAST_ECHOES: usize = 8;
-const MAX_ECHOES: usize = 1024;
-
-/// What one of a juror's heartbeats showed.
-#[derive(Clone, Copy)]
-pub(crate) struct Echo {
-    /// The delays out and back, above their least.
-    pub out: Duration,
-    pub back: Duration,
-    /// How many more of our heartbeats went missing.
-    pub missed: u8,
-    /// The probe that it answers, or 0.
-    pub probe: u8,
-}
-
-/// How much slower the way out was, in seconds, on at least three links in four.
-fn queueing(echoes: &[Echo]) -> f64 {
-    let asymmetry = echoes.iter().map(|echo| echo.out.as_secs_f64() - echo.back.as_secs_f64());
-    quantile(asymmetry, 0.25).unwrap_or(0.0).max(0.0)
-}
+const ECHOES: (usize, usize) = (8, 1024);
+/// A queue this long is congestion. It is LEDBAT's first target, and five times the usual jitter.
+const LONG_QUEUE_S: f64 = 0.025;
+/// A short queue overflows before that. This much loss is congestion if there is any queue at all.
+const OVERFLOW_LOSS: f64 = 0.05;
+const SHORT_QUEUE_S: f64 = 0.004;
 
 pub(crate) struct Uplink {
     bytes_per_s: f64,
-    /// The rate that two probes last agreed on.
-    probed_bytes_per_s: f64,
-    /// When the modelled queue will be empty.
-    free_at: Time,
-    downlink_queues: bool,
-    window: Window,
-    probe: Probe,
-    probe_number: u8,
-}
-
-/// What happened since the last review.
-#[derive(Default)]
-struct Window {
-    start: Time,
-    bytes: usize,
-    heartbeats: u32,
-    echoes: Vec<Echo>,
-}
-
-struct Probe {
-    bytes: usize,
-    /// When the next is sent or, if one is out, when its answers are counted.
-    due: Time,
+    pub probe: Option<Probe>,
+    next_probe: Time,
     pause: Duration,
-    /// While one is out: how many heartbeats went behind it, and their echoes.
-    answers: Option<(usize, Vec<Echo>)>,
-    /// What the last one found. It takes two to lower the rate.
+    gain: f64,
+    /// What the last probe found. It takes two to lower the rate, as one can be unlucky.
     found: f64,
+    /// Since when these bytes have been sent, and these echoes heard.
+    reviewed: Time,
+    pub sent_bytes: usize,
+    echoes: Vec<Echo>,
+    /// The queue that the last cut left. It may be another's, so only more than this counts.
+    /// It is unknown for one review after a cut, whose heartbeats left before the cut could show.
+    standing_queue_s: Option<f64>,
+    /// Whether what comes in has lately been waiting on nearly every link.
+    downlink_queues: bool,
+    /// The share of our neighbours' heartbeats that are lost, which our modem has no part in.
+    path_loss: f64,
+    /// A delay below this may be mere jitter, going by the way back.
+    noise_s: f64,
 }
 
 impl Uplink {
     pub fn new(now: Time) -> Self {
-        let (bytes, pause) = (PROBE_BYTES.0, PROBE_PAUSE.0);
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
-            probed_bytes_per_s: 0.0,
-            free_at: now,
-            probe_number: 0,
+            probe: None,
+            next_probe: now,
+            pause: PROBE_PAUSE.0,
+            gain: GAIN.1,
+            found: 0.0,
+            reviewed: now,
+            sent_bytes: 0,
+            echoes: Vec::new(),
+            standing_queue_s: Some(0.0),
             downlink_queues: false,
-            window: Window { start: now, ..Window::default() },
-            probe: Probe { bytes, due: now, pause, answers: None, found: 0.0 },
+            path_loss: 0.0,
+            noise_s: 0.0,
         }
     }
 
@@ -110,138 +82,98 @@ impl Uplink {
         self.bytes_per_s
     }
 
-    /// Whether what comes in has lately been waiting on nearly every link.
     pub fn downlink_queues(&self) -> bool {
         self.downlink_queues
-    }
-
-    /// How long something sent now would wait.
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.free_at.since(now)
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
         Duration::from_micros((bytes as f64 * 1e6 / self.bytes_per_s) as u64)
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.free_at = (self.free_at.max(now) + self.time_to_send(bytes)).min(now + MODEM_QUEUE);
-        self.window.bytes += bytes;
-    }
-
-    pub fn note_heartbeat(&mut self) {
-        self.window.heartbeats += 1;
-    }
-
-    /// Takes a juror's echo.
+    /// Takes what a neighbour's heartbeat showed.
     pub fn note_echo(&mut self, echo: Echo) {
-        let echoes = match &mut self.probe.answers {
-            _ if echo.probe == 0 => &mut self.window.echoes,
-            Some((_, answers)) if echo.probe == self.probe_number => answers,
-            _ => return,
-        };
-        if echoes.len() < MAX_ECHOES {
-            echoes.push(echo);
+        if self.echoes.len() < ECHOES.1 {
+            self.echoes.push(echo);
         }
     }
 
-    /// This peer is the only voter.
+    /// This peer has no neighbours.
     pub fn be_alone(&mut self) {
-        self.bytes_per_s = ALONE_BYTES_PER_S.max(self.probed_bytes_per_s);
+        self.bytes_per_s = ALONE_BYTES_PER_S.max(self.found);
     }
 
-    /// Adjusts the rate. Call this about once a round.
-    pub fn review(&mut self, now: Time) {
-        self.review_probe(now);
-        let span = now.since(self.window.start);
-        if span < REVIEW || self.window.echoes.len() < LEAST_ECHOES {
+    /// Measures again soon, because the rate or the timer may be wrong.
+    pub fn doubt(&mut self, now: Time) {
+        (self.next_probe, self.pause) = (self.next_probe.min(now + PROBE_PAUSE.0), PROBE_PAUSE.0);
+    }
+
+    /// Takes the result of a probe after `patience` at most, and starts one on `links` when due.
+    pub fn review_probe(
+        &mut self,
+        now: Time,
+        links: Vec<LinkId>,
+        patience: Duration,
+        (busy, cpu_lags): (bool, bool),
+    ) {
+        if let Some(probe) = self.probe.take_if(|probe| probe.is_over(now, patience)) {
+            let rate = probe.delivery_rate(SHORT_QUEUE_S.max(self.noise_s));
+            let before = self.bytes_per_s;
+            let found = rate.map_or(before, |rate| HEADROOM * rate.min(probe.bytes_per_s));
+            let found = found.clamp(if cpu_lags { before } else { BYTES_PER_S.0 }, BYTES_PER_S.1);
+            let whole = found >= before * self.gain.sqrt();
+            self.set_rate(found.max(before.min(self.found)));
+            self.found = found;
+            self.gain = if whole { self.gain.powi(2).min(GAIN.1) } else { GAIN.0 };
+            let agrees = rate.is_some() && !whole && found.max(before) < GAIN.0 * found.min(before);
+            self.pause = if agrees { (4 * self.pause).min(PROBE_PAUSE.1) } else { PROBE_PAUSE.0 };
+            self.next_probe = if whole { now } else { now + self.pause };
+        }
+        // An idle peer stops once two probes agree, and measures again as soon as it wakes.
+        let due = now >= self.next_probe && ((busy && !cpu_lags) || self.pause == PROBE_PAUSE.0);
+        if self.probe.is_none() && due && !links.is_empty() {
+            self.probe = Some(Probe::new(self.gain * self.bytes_per_s, links));
+        }
+    }
+
+    /// Cuts the rate if the modem's queue is filling. This peer sends up to `cpu_lag` late.
+    pub fn review_delays(&mut self, now: Time, cpu_lag: Duration) {
+        let span = now.since(self.reviewed);
+        if span < REVIEW || self.echoes.len() < ECHOES.0 {
             return;
         }
-        let fresh = Window { start: now, ..Window::default() };
-        let Window { bytes, heartbeats, echoes, .. } = std::mem::replace(&mut self.window, fresh);
-        let sent = bytes as f64 / span.as_secs_f64();
-        let missed: u32 = echoes.iter().map(|echo| u32::from(echo.missed.min(4))).sum();
-        let loss = (f64::from(missed) / f64::from(heartbeats.max(1))).min(0.6);
-        // When every modem overflows the way back is slow too, and only the losses tell.
-        let slow = |way: fn(&Echo) -> Duration| {
-            quantile(echoes.iter().map(way), 0.25)
-                .is_some_and(|delay| delay.as_secs_f64() > QUEUEING_S)
-        };
-        self.downlink_queues = slow(|echo| echo.back);
-        let overflowing = queueing(&echoes) > QUEUEING_S || (slow(|echo| echo.out) && loss > 0.2);
-        // A peer that sends next to nothing is not the cause of its delays.
-        if overflowing && sent > LEAST_BYTES_PER_S {
-            let carried = sent.min(self.bytes_per_s) * (1.0 - loss);
-            self.bytes_per_s = (0.9 * carried).max(self.bytes_per_s / 4.0).max(LEAST_BYTES_PER_S);
-            let (bytes, pause) = (probe_bytes(self.bytes_per_s), PROBE_PAUSE.0);
-            self.probe = Probe { bytes, due: now + pause / 4, pause, answers: None, found: 0.0 };
+        self.reviewed = now;
+        let sent = std::mem::take(&mut self.sent_bytes) as f64 / span.as_secs_f64();
+        let echoes = std::mem::take(&mut self.echoes);
+        // Our own modem delays every link alike, so the lower quartile leaves out all other causes.
+        let [(queue_s, loss), (back_s, back_loss)] = [0, 1].map(|way| {
+            let ways = echoes.iter().map(|echo| echo[way]);
+            let (lost, all) = ways.clone().fold((0.0, 0.0), |(lost, all), way| {
+                (lost + f64::from(way.lost), all + f64::from(way.sent))
+            });
+            let delay = quantile(ways.map(|way| way.delay), 0.25).unwrap_or_default();
+            (delay.as_secs_f64(), (lost / f64::max(all, 1.0)).min(0.5))
+        });
+        self.downlink_queues = back_s > LONG_QUEUE_S;
+        self.path_loss += (back_loss.min(loss) - self.path_loss) / 8.0;
+        self.noise_s += (2.0 * back_s.min(queue_s) - self.noise_s) / 8.0;
+        let queue_s = (queue_s - cpu_lag.as_secs_f64()).max(0.0);
+        let standing_s =
+            self.standing_queue_s.replace(queue_s.min(self.standing_queue_s.unwrap_or(queue_s)));
+        let Some(standing_s) = standing_s else { return };
+        let growing = queue_s > standing_s + LONG_QUEUE_S + self.noise_s;
+        let overflowing =
+            queue_s > SHORT_QUEUE_S.max(self.noise_s) && loss > self.path_loss + OVERFLOW_LOSS;
+        if (growing || overflowing) && sent > BYTES_PER_S.0 {
+            // Half, as in TCP, so that the queue drains. Probes then find the rest again.
+            self.set_rate((sent.min(self.bytes_per_s) / 2.0).max(self.bytes_per_s / 4.0));
+            (self.probe, self.gain, self.standing_queue_s) = (None, GAIN.0, None);
+            (self.next_probe, self.pause) = (now + PROBE_PAUSE.0, PROBE_PAUSE.0);
         }
     }
 
-    /// Whether two probes have ever agreed.
-    pub fn is_probed(&self) -> bool {
-        self.probed_bytes_per_s > 0.0
+    fn set_rate(&mut self, bytes_per_s: f64) {
+        self.bytes_per_s = bytes_per_s.clamp(BYTES_PER_S.0, BYTES_PER_S.1);
     }
-
-    /// Takes back any lowering since the last probes, because the timer was wrong or read late.
-    pub fn forget_delays(&mut self, now: Time) {
-        self.bytes_per_s = self.bytes_per_s.max(self.probed_bytes_per_s);
-        self.window = Window { start: now, ..Window::default() };
-        (self.probe.answers, self.probe.due) = (None, now + PROBE_PAUSE.0 / 2);
-    }
-
-    /// An idle world repeats no probe once two have agreed. `wait` keeps peers from all probing
-    /// together when it wakes.
-    pub fn rest(&mut self, now: Time, wait: f64) {
-        if self.probe.pause > PROBE_PAUSE.0 && self.probe.answers.is_none() {
-            self.probe.due = now + PROBE_PAUSE.0.mul_f64(1.0 + 2.0 * wait);
-        }
-    }
-
-    pub fn probe_is_due(&self, now: Time) -> bool {
-        now >= self.probe.due && self.probe.answers.is_none()
-    }
-
-    /// Numbers a probe, and says how much padding to send ahead of this many heartbeats.
-    pub fn start_probe(&mut self, now: Time, heartbeats: usize) -> (u8, usize) {
-        self.probe_number = self.probe_number % MAX_PROBE_NUMBER + 1;
-        (self.probe.answers, self.probe.due) =
-            (Some((heartbeats, Vec::new())), now + PROBE_PAUSE.0 / 5);
-        (self.probe_number, self.probe.bytes)
-    }
-
-    fn review_probe(&mut self, now: Time) {
-        let probe = &mut self.probe;
-        let over = |(heartbeats, echoes): &mut (usize, Vec<_>)| {
-            now >= probe.due || 4 * echoes.len() >= 3 * *heartbeats
-        };
-        let Some((heartbeats, echoes)) = probe.answers.take_if(over) else { return };
-        if 3 * echoes.len() < heartbeats {
-            // It overflowed the queue, or else the links are gone and the next probe will tell.
-            let most = (probe.bytes as f64 / PROBE_SPAN_S).max(self.bytes_per_s / 4.0);
-            self.bytes_per_s = self.bytes_per_s.min(most);
-            probe.bytes = (probe.bytes / 2).max(PROBE_BYTES.0);
-            probe.due = now + PROBE_PAUSE.0 / 4;
-            return;
-        }
-        let span = queueing(&echoes) + PROBE_ERROR_S;
-        let found = (probe.bytes as f64 / span).max(LEAST_BYTES_PER_S);
-        let least = probe.bytes as f64 / (PROBE_SPAN_S / 2.0);
-        let conclusive = span >= PROBE_SPAN_S / 2.0 || probe.bytes == PROBE_BYTES.1;
-        (probe.bytes, probe.due) = (probe_bytes(found).min(3 * probe.bytes), now);
-        let before = std::mem::replace(&mut probe.found, found);
-        // A probe too small to show only says that the rate is no lower.
-        self.bytes_per_s =
-            if conclusive { found.max(before) } else { self.bytes_per_s.max(found.min(least)) };
-        if conclusive && (0.5..2.0).contains(&(found / before)) {
-            self.probed_bytes_per_s = self.bytes_per_s;
-            (probe.due, probe.pause) = (now + probe.pause, (2 * probe.pause).min(PROBE_PAUSE.1));
-        }
-    }
-}
-
-fn probe_bytes(bytes_per_s: f64) -> usize {
-    ((bytes_per_s * PROBE_SPAN_S) as usize).clamp(PROBE_BYTES.0, PROBE_BYTES.1)
 }
 
 /// A rate in one byte: eight steps for each doubling.
@@ -250,5 +182,5 @@ pub(crate) fn pack_rate(bytes_per_s: f64) -> u8 {
 }
 
 pub(crate) fn unpack_rate(packed: u8) -> f64 {
-    (f64::from(packed) / 8.0).exp2().min(MOST_BYTES_PER_S)
+    (f64::from(packed) / 8.0).exp2().min(BYTES_PER_S.1)
 }

@@ -77,12 +77,13 @@ impl Peer {
 
     /// Steers the clock and the timer, and sizes the uplink and the stable age.
     fn review_timing(&mut self) {
+        let busy = self.is_busy();
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         if self.timer.review(net.now, replica.window.next().jury.links.len()) {
             for link in net.links_mut() {
                 link.forget_timing();
             }
-            net.uplink.forget_delays(net.now);
+            net.uplink.doubt(net.now);
         }
         let jury = &replica.window.next().jury;
         let timed =
@@ -104,13 +105,7 @@ impl Peer {
         let heads = jurors.map(|link| link.heartbeat.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);
-        if net.cpu_lag.is_felt() && net.uplink.is_probed() {
-            net.uplink.forget_delays(net.now);
-        }
-        net.uplink.review(net.now);
-        if jury.is_alone() {
-            net.uplink.be_alone();
-        }
+        net.review_uplink(&jury.links, busy);
 
         let clock = replica
             .clock

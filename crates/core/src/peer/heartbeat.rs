@@ -8,7 +8,8 @@ use std::time::Duration;
 use super::tick::{IDLE_HEARTBEAT_ROUNDS, tick_length};
 use super::{Peer, Replica};
 use crate::net::link::Link;
-use crate::net::uplink::{PACKET_OVERHEAD_BYTES, pack_rate};
+use crate::net::pacer::PACKET_OVERHEAD_BYTES;
+use crate::net::uplink::pack_rate;
 use crate::params::WINDOW;
 use crate::types::Time;
 use crate::types::codec::prefix;
@@ -41,7 +42,7 @@ impl Cadence {
     }
 }
 
-/// A link that was just opened, has just come back or is probing need not wait for the others.
+/// A link that was just opened or has just come back need not wait for the others.
 fn is_owed(link: &Link) -> bool {
     link.heartbeat_sent_at.is_none() || (link.alive && link.awaits_answer())
 }
@@ -55,12 +56,7 @@ impl Peer {
             return;
         }
         if all {
-            let now = self.net.now;
-            self.cadence = Cadence { last: now, bytes: 0, news_due: None };
-            if !self.is_busy() {
-                self.net.uplink.rest(now, self.net.rng.f64());
-            }
-            self.net.probe(&replica.window.next().jury.links);
+            self.cadence = Cadence { last: self.net.now, bytes: 0, news_due: None };
         }
         self.send_heartbeats(self.common_heartbeat(replica), all);
     }
@@ -68,7 +64,7 @@ impl Peer {
     fn all_are_due(&self, replica: &Replica) -> bool {
         let (net, jury) = (&self.net, &replica.window.next().jury);
         let since = net.now.since(self.cadence.last);
-        let is_due = if self.is_busy() {
+        if self.is_busy() {
             let least = self.least_pause();
             let has_news = self.cadence.news_due.is_some_and(|due| net.now >= due);
             (has_news && since >= least) || since + tick_length(net) >= net.round.max(least)
@@ -78,8 +74,7 @@ impl Peer {
             let links = if jury.links.len() > EXACT_VOTERS { JURY } else { net.links().count() };
             let seats = links.clamp(JURY, EXACT_VOTERS) as u32;
             since + tick_length(net) >= net.round * IDLE_HEARTBEAT_ROUNDS * seats / JURY as u32
-        };
-        is_due || net.probe_is_due(&jury.links)
+        }
     }
 
     /// The shortest time between two heartbeats to all links.
@@ -128,13 +123,9 @@ impl Peer {
             if link.heartbeat_sent_at.is_none() && link.heard.is_none() && !net.may_greet() {
                 continue;
             }
-            let link = &net[id];
             let votes = replica.window.votes_for(net, id, last_spoken);
             let mut heartbeat =
                 Heartbeat { votes, flags: Flags { needs_you, ..common.flags }, ..common };
-            if link.juror_through > head && link.alive {
-                net.uplink.note_heartbeat();
-            }
             net[id].address(now, &mut heartbeat);
             self.cadence.bytes +=
                 net.post(id, &Frame::Heartbeat(heartbeat)) + PACKET_OVERHEAD_BYTES;

@@ -54,7 +54,14 @@ impl Peer {
                 }
                 (Ok(Frame::Have(round, names)), Some(link)) => self.queue_have(link, round, names),
                 (Ok(Frame::Want(round, names)), Some(link)) => self.on_want(link, round, names),
-                (Ok(Frame::Padding(_)), _) | (Ok(_), None) => {}
+                (Ok(Frame::Probe(number, _)), Some(link)) => {
+                    self.net.on_probe(link, number);
+                    self.tick_soon();
+                }
+                (Ok(Frame::ProbeAck(number, at)), Some(link)) => {
+                    self.net.on_probe_ack(link, number, at)
+                }
+                (Ok(_), None) => {}
             }
         }
     }

@@ -303,16 +303,13 @@ impl Peer {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        if self.net.outputs.is_empty() {
-            // This rewinds the ring, which would otherwise wander through cold memory.
-            self.net.outputs.clear();
-        }
-        self.net.outputs.pop_front()
+        self.net.poll_output()
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout).
     pub fn poll_timeout(&self) -> Time {
-        self.timer.raw(self.times.next_tick)
+        let next_tick = self.times.next_tick;
+        self.timer.raw(self.net.poll_timeout().map_or(next_tick, |due| due.min(next_tick)))
     }
 
     /// Takes the time of an input.

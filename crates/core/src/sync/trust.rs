@@ -298,7 +298,7 @@ mod tests {
     fn next_asked(guides: &mut Guides, net: &mut Net) -> u8 {
         net.now = net.now + ASK_AGAIN;
         assert!(guides.panel(net, &[], false).is_none());
-        let Some(Output::Send { to, .. }) = net.outputs.pop_front() else { panic!("it asks") };
+        let Some(Output::Send { to, .. }) = net.poll_output() else { panic!("it asks") };
         to.0[0]
     }
 

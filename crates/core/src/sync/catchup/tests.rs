@@ -79,6 +79,7 @@ fn sent(net: &mut Net) -> impl Iterator<Item = (PeerId, Message)> + use<> {
         let Frame::Message(message) = Frame::parse(&datagram).next()?.ok()? else { return None };
         Some((to, message))
     };
+    net.unpace();
     std::mem::take(&mut net.outputs).into_iter().filter_map(parse)
 }
 
@@ -105,6 +106,7 @@ fn join(servers: &[Option<&History>]) -> Fared {
         if let Some(Progress::Sets { sets, .. }) = catchup.advance(&mut net, None) {
             return Fared { sets: Some(sets), ..fared };
         }
+        net.unpace();
         fared.round_trips += usize::from(!net.outputs.is_empty());
         net.now = net.now + Duration::from_millis(100);
         for (to, request) in sent(&mut net) {

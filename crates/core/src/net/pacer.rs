@@ -1,0 +1,62 @@
+//! Holds datagrams back, so that they reach the modem no faster than the line carries them.
+//!
+//! A modem's queue may hold 10 ms or a second, and a peer cannot ask which. So a burst waits here,
+//! where nothing is dropped, and the modem only ever gets the next few milliseconds of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::types::{Contact, PeerId, Time};
+
+/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
+pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
+/// The most that the modem is given ahead of the line: half of the shortest queue that we serve.
+const BURST: Duration = Duration::from_millis(5);
+/// The pacer is woken this long before the line runs dry, which is how late tokio's timers fire.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// A datagram that has waited this long goes regardless. That bounds the queue, and keeps a peer
+/// alive whose rate is far too low. A guess, at under half of the silence that marks a link dead.
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+
+pub(crate) struct Datagram {
+    pub to: PeerId,
+    pub route: Option<Contact>,
+    pub bytes: Vec<u8>,
+    pub queued: Time,
+    /// Where a heartbeat starts in `bytes`. Its timers must be moved on by the time spent here.
+    pub heartbeat_at: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pacer {
+    pub queue: VecDeque<Datagram>,
+    /// The bytes in the queue and in the links' outboxes, with their packets' headers.
+    pub waiting_bytes: usize,
+    /// When the line will have carried all that has been released.
+    pub line_free_at: Time,
+}
+
+impl Pacer {
+    /// Whether the modem can take more. A peer that gets its turns `late` gives it more at a time.
+    pub fn has_room(&self, now: Time, late: Duration) -> bool {
+        self.line_free_at < now + BURST + late
+    }
+
+    /// The next datagram, if it may go now.
+    pub fn pop(&mut self, now: Time, late: Duration) -> Option<Datagram> {
+        let has_room = self.has_room(now, late);
+        let next = self.queue.pop_front_if(|it| has_room || now.since(it.queued) > LONGEST_WAIT)?;
+        self.waiting_bytes -= next.bytes.len() + PACKET_OVERHEAD_BYTES;
+        Some(next)
+    }
+
+    /// Notes that something was released that takes the line this long.
+    pub fn occupy(&mut self, now: Time, span: Duration) {
+        self.line_free_at = (self.line_free_at.max(now) + span).min(now + LONGEST_WAIT);
+    }
+
+    /// When to release more.
+    pub fn wake_at(&self) -> Time {
+        Time(self.line_free_at.0.saturating_sub(TIMER_SLACK.as_micros() as u64))
+    }
+}
