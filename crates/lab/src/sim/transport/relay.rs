@@ -172,3 +172,32 @@ impl Budget {
         fits
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::schedule::SECOND;
+
+    #[test]
+    fn a_silent_home_is_replaced_and_the_contact_then_names_the_other() {
+        let [dead, second, spare] = [1, 2, 3].map(|peer| Endpoint { peer, port: 1, run: 0 });
+        let mut homes = Homes::new(Some(Sighting { relay: dead, port: 7 }), [0; 32]);
+        homes.restart(0);
+        assert!(homes.learn(second));
+        let changed = [0, 1, 2, 3, 4, 5, 6].map(|at_s| {
+            homes.renew(at_s * SECOND);
+            homes.learn(spare);
+            homes.answered(at_s * SECOND, Sighting { relay: second, port: 8 })
+        });
+        assert_eq!(changed, [false, false, false, false, false, true, false]);
+        assert!(homes.relays().eq([second, spare]));
+    }
+
+    #[test]
+    fn one_client_gets_a_quarter_of_a_budget_and_each_period_starts_afresh() {
+        let mut budget = Budget::new(3.2);
+        let mut packets = |now, client| (0..99).filter(|_| budget.spend(now, client, 1000)).count();
+        assert_eq!([0, 1, 2, 3, 4].map(|client| packets(0, client)), [25, 25, 25, 25, 0]);
+        assert_eq!(packets(BUDGET_PERIOD_US, 4), 25);
+    }
+}

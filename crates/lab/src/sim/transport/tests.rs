@@ -14,6 +14,7 @@ fn world(nat: &str, more: &str) -> Scenario {
 
 const KEEPING: &str = "port_keeping = 1, random_port = 0, mapping_s = 30, relay_mbit_s = 25";
 const RANDOM: &str = "port_keeping = 0, random_port = 1, mapping_s = 30, relay_mbit_s = 25";
+const WAVE: &str = "[[fault]]\nname = 'wave'\nat_s = 0\ndo.join = 4";
 
 fn figures(scenario: &Scenario, from_s: f64) -> Figures {
     judge(&simulate(scenario, 1).0, &Scope { from_s: Some(from_s), ..Scope::default() }).figures
@@ -25,9 +26,14 @@ fn works(figures: &Figures) -> bool {
         && figures.accepted_share == 1.0
 }
 
+/// A newcomer dials before it is dialled, so its links begin on a relay and have to be punched.
 #[test]
 fn links_between_routers_that_keep_ports_leave_the_relay() {
-    let figures = figures(&world(KEEPING, ""), 0.0);
+    let (history, _) = simulate(&world(KEEPING, WAVE), 1);
+    let between =
+        |from_s, to_s| judge(&history, &Scope { from_s, to_s, ..Scope::default() }).figures;
+    assert!(between(None, Some(2.0)).relays.mbit_s > 0.0);
+    let figures = between(Some(10.0), None);
     assert!(works(&figures) && figures.relays.share_of_bytes == 0.0, "{figures:?}");
 }
 
@@ -69,7 +75,7 @@ fn a_pause_that_outlasts_the_mappings_costs_new_dials_and_nothing_more() {
 
 #[test]
 fn newcomers_behind_routers_join_through_their_one_live_contact() {
-    let mut scenario = world(RANDOM, "[[fault]]\nname = 'wave'\nat_s = 0\ndo.join = 4");
+    let mut scenario = world(RANDOM, WAVE);
     (scenario.churn.stale_contacts, scenario.seconds) = (2, 30.0);
     let (history, _) = simulate(&scenario, 1);
     let (group, from_s) = (Some("newcomers".into()), Some(20.0));
