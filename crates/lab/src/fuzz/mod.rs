@@ -25,7 +25,7 @@ pub struct FuzzArgs {
     /// How many seeds to try.
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u64,
-    /// The first of them. Those from 1000000 on aim several faults at one second of a small world.
+    /// The first of them. Ambushes start at 1000000, adversaries at 2000000, and homes at 5000000.
     #[arg(long, value_name = "K", default_value_t = 0)]
     from: u64,
     /// Try this seed alone, and print its scenario.

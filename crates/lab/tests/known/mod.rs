@@ -42,6 +42,11 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("delays alone split the vote", Trial("known/split-vote", 1), "Split"),
     ("a lying contact erases an event", Trial("known/lying-contact", 7), "Split"),
     ("a lying contact stops honest peers", Trial("known/lying-contact", 1), "PeerFailed"),
+    (
+        "the chosen end of a link never dials back",
+        Sim("known/no-dial-back", 120),
+        "relays.share_of_bytes",
+    ),
     ("a region is lost", Sim("region-lost", 100), "world_stopped_ms"),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), "hung_calls"),
