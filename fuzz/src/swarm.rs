@@ -134,9 +134,11 @@ impl<'a> Swarm<'a> {
         };
         let contacts: Vec<_> = (7000..).zip(&identities).map(contact).collect();
         let world = World::new(owner().id());
-        let logs = Peer::genesis(&world, &contacts[..MEMBERS.into()], [0; 32]);
+        let key = |it: &Identity| Scheme::Insecure.key(it.vote_secret().expect("each has one"));
+        let members = contacts.iter().copied().zip(identities.iter().map(key));
+        let logs = Peer::genesis(&world, &Vec::from_iter(members.take(MEMBERS.into())), [0; 32]);
         let hosts = logs.into_iter().chain([Vec::new()]).map(|log| Host { log, ..Host::default() });
-        let (hosts, shared) = (hosts.collect(), Shared::new());
+        let (hosts, shared) = (hosts.collect(), Shared::new().with_scheme(Scheme::Insecure));
         let (now, snapshot, in_flight) = Default::default();
         let cheat = Cheat::new(world.id(), identities[0].clone());
         let mut swarm =
@@ -176,7 +178,7 @@ impl<'a> Swarm<'a> {
             Step::Sign { to, rounds_ahead, slot, index, sequence, items } => {
                 let head = self.peers().map(|peer| peer.status(now).round.0).max().unwrap_or(0);
                 let round = Round(head.saturating_add_signed((rounds_ahead / 4).into()));
-                let name = ParcelId { slot: Slot((slot % PEERS).into()), index };
+                let name = ParcelId { slot: Slot((slot % PEERS).into()), index: index.into() };
                 let header = Header { round, name, sequence, fraction: index };
                 if can_sign(items.0) {
                     let parcel =
@@ -221,6 +223,7 @@ impl<'a> Swarm<'a> {
             relay: None,
             contacts: self.contacts[..1].to_vec(),
             found: false,
+            trust: Trust::default(),
             shared: self.shared.clone(),
         };
         let host = &mut self.hosts[index];
@@ -300,11 +303,8 @@ fn answer(log: &[Record], read: Read) -> Vec<Record> {
                 .filter(|it| matches!(it, Record::Block(block) if wanted.contains(&block.round())))
                 .collect()
         }
-        Read::Checkpoint { at_most } => {
-            let mut all = records.filter(|record| matches!(record, Record::Checkpoint(_)));
-            let fits =
-                |it: &Record| matches!(it, Record::Checkpoint(at) if at.position() <= at_most);
-            all.clone().rfind(fits).or_else(|| all.next()).into_iter().collect()
-        }
+        Read::Checkpoint(round) => records
+            .filter(|it| matches!(it, Record::Checkpoint(at) if at.round() == round))
+            .collect(),
     }
 }

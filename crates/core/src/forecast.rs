@@ -6,10 +6,8 @@ use std::time::Duration;
 
 use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
 use crate::net::pacer::PACKET_OVERHEAD_BYTES;
-use crate::order::jury::LEAST_PRESENT;
 use crate::params;
-use crate::params::FOLLOW_ROUNDS;
-use crate::vote::{EXACT_VOTERS, JURY, WIDE_JURY, witnessed};
+use crate::params::{FOLLOW_ROUNDS, FULL_MESH, NEIGHBOURS};
 
 /// The share of the voters that have yet to deliver a round when its wave is said to be over.
 pub const STRAGGLERS: f64 = 0.1;
@@ -47,7 +45,7 @@ impl Conditions {
 
     /// How many others a peer listens to in the vote, unless too many are silent.
     pub fn jurors(&self) -> usize {
-        if self.peers <= EXACT_VOTERS { self.peers - 1 } else { JURY }
+        if self.peers <= FULL_MESH { self.peers - 1 } else { NEIGHBOURS }
     }
 
     /// The one-way delay that four jurors in five are within, on a globe like the reference one.
@@ -111,21 +109,10 @@ impl Conditions {
         chances
     }
 
-    /// At most the chance that too few jurors have told a peer of a seal, if each live one has yet
-    /// to with the chance `unheard`. The jury may be narrow with enough present, or wide.
+    /// The chance that no neighbour has told a peer of a seal, if each live one has yet to with the
+    /// chance `unheard`.
     pub fn jury_failure(&self, unheard: f64) -> f64 {
-        let short = |heard_of: usize, seats: usize, chance: f64| -> f64 {
-            let few = (0..=heard_of).take_while(|&heard| !witnessed(heard, 0, seats, self.peers));
-            few.map(|heard| binomial(heard_of, heard, chance)).sum()
-        };
-        let heard = (1.0 - self.dead) * (1.0 - unheard);
-        if self.peers <= EXACT_VOTERS {
-            return short(self.jurors(), self.jurors(), heard).min(1.0);
-        }
-        let narrow = (LEAST_PRESENT..=JURY)
-            .map(|live| binomial(JURY, live, 1.0 - self.dead) * short(live, JURY, 1.0 - unheard));
-        let wide = WIDE_JURY.min(self.peers - 1);
-        (narrow.sum::<f64>() + short(wide, wide, heard)).min(1.0)
+        binomial(self.jurors(), 0, (1.0 - self.dead) * (1.0 - unheard))
     }
 
     /// An estimate of the 99th percentile of the time from a call to a delivery: the rest of the

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod chain;
+mod council;
 pub mod forecast;
 mod gossip;
 mod io;
@@ -34,9 +35,13 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::Bearings;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
+pub use sync::trust::Trust;
+#[cfg(feature = "lab")]
+pub use types::Scheme;
 pub use types::{
-    Certificate, Contact, Counters, Date, Event, EventId, Gap, Identity, LinkStatus, LogIndex,
-    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
-    Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Round,
-    Signature, Snapshot, Status, Ticket, Time, Timestamp, Validity, World,
+    Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date, Event,
+    EventId, Gap, Identity, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES,
+    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId,
+    Phase, Position, Receipt, Refused, Revocation, Round, Signature, Snapshot, Status, Ticket,
+    Time, Timestamp, Validity, VoteSecret, World,
 };

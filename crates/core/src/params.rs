@@ -2,13 +2,23 @@
 
 use std::time::Duration;
 
-use crate::vote::{EXACT_VOTERS, JURY};
+use crate::types::CouncilSettings;
 
 /// How many rounds can be open at once. About ten usually are.
 pub(crate) const WINDOW: u64 = 32;
-/// A link that is behind is told the outcomes of this many rounds at a time.
+/// A quiet world seals this many empty rounds with one vote, which keeps a peer under 100 kbit/s.
+pub const QUIET_BATCH: u64 = 16;
+/// How many links anywhere in the world a peer pushes each proof to, besides its listeners.
+pub const PROOF_PUSHES: usize = 1;
+/// A peer that is behind asks for the proofs of this many rounds at a time.
+pub(crate) const PROOFS_ASKED: u64 = u16::BITS as u64;
+/// While it is also replaying, it fetches the sets of this many rounds at a time.
 pub(crate) const FOLLOW_ROUNDS: u64 = 12;
 
+/// How many members a peer keeps links to, drawn from the whole world.
+pub const NEIGHBOURS: usize = 32;
+/// Up to this many members, each is everyone's neighbour.
+pub const FULL_MESH: usize = 48;
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
 /// A ball with no more reach than this is on its last push, which goes to the nearest links.
@@ -31,26 +41,27 @@ pub const HEDGED_PARCELS: usize = 16;
 pub const WIDEST_HEDGE: usize = 4;
 /// The share of holders taken to be too busy to answer, or to have only just died.
 const BUSY_SHARE: f64 = 0.05;
-/// How many rounds are set aside for a peer to hear that its jurors have sealed.
+/// How many rounds are set aside for a peer to get the proof.
 const HEARING_ROUNDS: f64 = 4.0;
 
 /// How many copies of a parcel are pushed in all. In a small world that is one for everyone.
-pub fn balls(voters: usize) -> usize {
-    ((voters as f64 * BALLS_PER_BIN) as usize).max(voters.saturating_sub(1).min(EXACT_VOTERS))
+pub fn balls(members: usize) -> usize {
+    ((members as f64 * BALLS_PER_BIN) as usize).max(members.saturating_sub(1).min(FULL_MESH))
 }
 
 /// What a link is charged for a ball's reach, in copies. Honest reaches grow with the world, so
-/// beyond 10,000 voters the price falls to match.
-pub(crate) fn priced_reach(reach: usize, voters: usize) -> usize {
-    reach.saturating_mul(10_000) / voters.max(10_000)
+/// beyond 10,000 members the price falls to match.
+pub(crate) fn priced_reach(reach: usize, members: usize) -> usize {
+    reach.saturating_mul(10_000) / members.max(10_000)
 }
 
 /// How many pushes in a row go to links anywhere in the world, before the last one.
-pub fn far_pushes(voters: usize) -> u32 {
-    if voters <= EXACT_VOTERS {
+pub fn far_pushes(members: usize) -> u32 {
+    if members <= FULL_MESH {
         return 1;
     }
-    let reaches = std::iter::successors(Some(balls(voters) / JURY), |reach| Some(reach / JURY));
+    let reaches =
+        std::iter::successors(Some(balls(members) / NEIGHBOURS), |reach| Some(reach / NEIGHBOURS));
     (1 + reaches.take_while(|&reach| reach > LAST_REACH).count() as u32).max(2)
 }
 
@@ -62,8 +73,8 @@ pub fn listeners(streams: f64) -> usize {
 /// How long after a round's end a peer has almost surely heard of all its parcels, given the
 /// one-way delays to a far link and to a source: the far pushes, the last push, an announcement,
 /// and a tenth of a round for the clocks and ticks. A single push must reach even the farthest.
-pub fn stable_age(voters: usize, round: Duration, far: Duration, near: Duration) -> Duration {
-    far.mul_f64(f64::from(far_pushes(voters)).max(1.5)) + near * 2 + round / 10
+pub fn stable_age(members: usize, round: Duration, far: Duration, near: Duration) -> Duration {
+    far.mul_f64(f64::from(far_pushes(members)).max(1.5)) + near * 2 + round / 10
 }
 
 /// How many rounds after the first peer seals a set most others have it, if a round trip takes
@@ -84,12 +95,96 @@ pub fn hedge_failure(loss: f64) -> f64 {
     1.0 - (1.0 - BUSY_SHARE) * (1.0 - loss).powi(4)
 }
 
-/// How many holders to hedge each round, so that the chance that any voter goes without any parcel
+/// How many holders to hedge each round, so that the chance that any member goes without any parcel
 /// of any round that it is following stays under [`MISS_TARGET`].
-pub fn hedge_width(voters: usize, loss: f64, round_trip: f64) -> usize {
-    let chances = (voters * HEDGED_PARCELS) as f64 * FOLLOW_ROUNDS as f64;
+pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
+    let chances = (members * HEDGED_PARCELS) as f64 * FOLLOW_ROUNDS as f64;
     let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
     let left =
         f64::from(DEADLINE_ROUNDS) - wave_rounds(round_trip) - round_trip / 2.0 - HEARING_ROUNDS;
     ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
+}
+
+pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
+/// Up to this many seats, each collects the votes itself, which saves two hops a step.
+pub const LEAST_COLLECTORS: usize = 16;
+/// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
+pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
+/// The most that the chance may be of any of those seating more liars than the council bears.
+pub const DRAW_RISK: f64 = 1e-6;
+
+/// The time to sign a vote, and to add a signature to a sum, on a busy machine.
+pub(crate) const SIGN_US: u64 = 230;
+pub(crate) const ADD_US: u64 = 25;
+
+/// The time to check a sum on a busy machine: 1.6 ms for one signer and 2.8 ms for 1,200.
+pub(crate) fn check_us(signers: usize) -> u64 {
+    1600 + signers as u64
+}
+
+/// How many of a council's seats are collectors. A collector talks to each of the others and to its
+/// share of the seats, which is least at √seats. Half as many again allows for weak lines.
+pub fn collectors(seats: usize) -> usize {
+    (seats * 9 / 4).isqrt().max(LEAST_COLLECTORS).min(seats)
+}
+
+/// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.
+///
+/// Every peer must get the same answer, so this uses only operations that IEEE 754 defines exactly.
+pub fn draw_chances(members: usize, marked: usize, seats: usize) -> Vec<f64> {
+    let unmarked = members - marked;
+    let (least, most) = (seats.saturating_sub(unmarked), seats.min(marked));
+    let mode = (seats as u64 + 1) * (marked as u64 + 1) / (members as u64 + 2);
+    let mode = (mode as usize).clamp(least, most);
+    // The hypergeometric distribution's ratio from one count to the next.
+    let ratio = |count: usize| {
+        (marked - count) as f64 * (seats - count) as f64
+            / ((count + 1) as f64 * (unmarked + count + 1 - seats) as f64)
+    };
+    let mut weights = vec![0.0; most + 1];
+    weights[mode] = 1.0;
+    for count in mode..most {
+        weights[count + 1] = weights[count] * ratio(count);
+    }
+    for count in (least..mode).rev() {
+        weights[count] = weights[count + 1] / ratio(count);
+    }
+    let total: f64 = weights.iter().sum();
+    weights.into_iter().map(|weight| weight / total).collect()
+}
+
+/// How many of its `seats` a council must bear as liars, if it is drawn from `members` of which this
+/// percentage lie: the fewest that none of [`SEEDS_TRIED`] draws exceeds, but for [`DRAW_RISK`].
+pub fn liars_borne(members: usize, seats: usize, liars_percent: u8) -> usize {
+    let chances = draw_chances(members, members * usize::from(liars_percent) / 100, seats);
+    let mut tail = 0.0;
+    let is_too_likely = |chance: &f64| {
+        tail += chance;
+        tail > DRAW_RISK / SEEDS_TRIED
+    };
+    chances.iter().rposition(is_too_likely).unwrap_or(0)
+}
+
+/// How many of [`NEIGHBOURS`] members, drawn in private, must say a thing that has no proof. Either
+/// there are not that many liars, or a tenth of liars fill so many places once in 10¹² draws.
+pub(crate) fn witnesses(members: usize, liars_percent: u8) -> usize {
+    let beyond_chance = 20 + usize::from(liars_percent.saturating_sub(10)) / 2;
+    (members * usize::from(liars_percent) / 100 + 1).min(beyond_chance)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The expected figures are from an independent sum of log-gamma terms.
+    #[test]
+    fn a_council_bears_as_many_liars_as_the_draw_could_seat() {
+        assert_eq!(liars_borne(10_000, 2048, 10), 352);
+        assert_eq!(liars_borne(10_000, 1024, 10), 218);
+        assert_eq!(liars_borne(100_000, 2048, 10), 374);
+        assert_eq!(liars_borne(10_000, 1024, 0), 0);
+        for members in [1, 9, 10, 99, 2048] {
+            assert_eq!(liars_borne(members, members, 10), members / 10);
+        }
+    }
 }

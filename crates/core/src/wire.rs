@@ -3,21 +3,23 @@
 //! The frames that make up nearly all traffic are packed by hand. The rest are [`Message`]s in
 //! postcard.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::chain::change::{Application, Change, Resumption, Slot};
-use crate::chain::parcel::ParcelSet;
-pub use crate::chain::parcel::{Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
+pub use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
+pub use crate::chain::sum::{Signer, Signers, Statement, Sum};
 use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
-pub use crate::types::{ChainHash, Hash, Malformed, Offers};
-use crate::types::{Contact, PeerId, Position, Round};
-use crate::vote::{Ballot, Digest, Stance};
+pub use crate::types::{ChainHash, Hash, Malformed, Offers, VoteKey, VoteSignature};
+use crate::types::{CheckpointId, Contact, PeerId, Position, Round};
+use crate::vote::Digest;
 
 /// One part of a datagram.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Frame<'a> {
-    /// The sender's state, and its votes.
+    /// The sender's state.
     Heartbeat(Heartbeat),
     /// A parcel, and how far the receiver should push it on.
     Ball(u32, &'a [u8]),
@@ -33,7 +35,7 @@ pub enum Frame<'a> {
     Message(Message),
 }
 
-/// What each end of a link tells the other a few times a round. It repeats everything that still
+/// What each end of a link tells the other about once a round. It repeats everything that still
 /// matters, so a lost one needs no repair.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Heartbeat {
@@ -55,17 +57,15 @@ pub struct Heartbeat {
     pub clock: u16,
     /// The logarithm of its uplink's rate.
     pub uplink: u8,
-    /// Its votes on the rounds that the receiver has yet to apply, by round and attempt.
-    pub votes: Vec<Vote>,
 }
 
 /// Yes-or-no facts about the sender of a heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Flags {
-    /// The receiver is on its jury, and should keep sending heartbeats.
+    /// It has a use for the link, so the receiver should keep sending heartbeats.
     pub needs_you: bool,
-    /// It casts ballots.
-    pub voting: bool,
+    /// It is a member that has caught up, and can publish.
+    pub serving: bool,
     /// Its clock is worth steering by.
     pub on_time: bool,
     /// It has events in flight, and heartbeats at least once a round.
@@ -80,31 +80,12 @@ pub struct Flags {
     pub flooded: bool,
 }
 
-/// A ballot on its way to one listener.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Vote {
-    /// From 64 rounds before the heartbeat's head to 63 after it.
-    pub round: Round,
-    /// Which attempt it is for.
-    pub attempt: u16,
-    /// The sender has sealed the set that it holds here.
-    pub sealed: bool,
-    /// A digest that equals the listener's own first `hold` may be [`abbreviated`].
-    pub ballot: Ballot,
-}
-
-/// The form of a digest that costs two bytes.
-pub fn abbreviated(digest: Digest) -> Digest {
-    Digest((u128::from_le_bytes(digest.0) & 0xffff | 1 << 120).to_le_bytes())
-}
-
 /// Something that can be fetched in chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Object {
-    /// Part 0 outlines the ledger at the last checkpoint at or before a position. The other parts are
-    /// the pieces of the one at exactly that position.
-    Checkpoint(Position, u16),
-    /// The sealed sets of up to this many rounds from this one.
+    /// The ledger at the checkpoint after a round. Part 0 is the hashes of the other parts.
+    Checkpoint(Round, u16),
+    /// The sealed sets and proofs of up to this many rounds from this one.
     Sets(Round, u16),
     /// The hashes of the pieces of the snapshot whose own hash starts like this.
     Manifest([u8; 8]),
@@ -144,34 +125,64 @@ pub struct Chunk {
     pub bytes: Bytes,
 }
 
-/// What a peer tells one that has no jury to learn from.
+/// What a peer tells one that is looking for the world. None of it is proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Directions {
+pub struct BootstrapInfo {
     /// The last round that it applied.
     pub head: Round,
-    /// The checkpoint that a newcomer should start from.
-    pub start: Position,
-    /// Some of its jurors, to fetch from and to check against.
-    pub advisers: Vec<Contact>,
+    /// The checkpoint to start from, if the asker needs one.
+    pub start: CheckpointId,
+    /// Some of its neighbours, to fetch from.
+    pub peers: Vec<Contact>,
 }
 
-/// The less common frames.
+/// What a collector tells a seat that is choosing among collectors.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pong {
+    /// The number in the ping.
+    pub nonce: u16,
+    /// The logarithm of its uplink's rate.
+    pub uplink: u8,
+    /// How many seats send it their votes.
+    pub clients: u16,
+}
+
+/// The frames that are in postcard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
+    /// A seat's own vote, for a collector.
+    Vote {
+        /// The vote.
+        vote: Arc<Sum>,
+        /// The seat has sent it before, and has heard nothing since.
+        again: bool,
+    },
+    /// The votes that a collector has been sent, for the other collectors.
+    Sum(Arc<Sum>),
+    /// A quorum's votes.
+    Certificate(Arc<Sum>),
+    /// A certificate of precommits, from a peer that also has the set.
+    Proof(Arc<Sum>),
+    /// Send the proofs of these rounds: a first, and a bit for each of the 16 from there.
+    AskProofs(Round, u16),
+    /// How near and how busy are you, as a collector?
+    Ping(u16),
+    /// The answer.
+    Pong(Pong),
     /// Which parcels make up this round's set with this digest? Answer under this salt.
     AskList(Round, Digest, u32),
     /// The answer.
     List(ListPart),
     /// Please publish my application.
     Apply(Box<Application>),
-    /// Where is the world now?
-    AskDirections,
+    /// Where is the world now, and which checkpoint from this round on should I start from?
+    AskBootstrap(Round),
     /// The answer.
-    Directions(Directions),
-    /// What was the chain after this round?
-    AskChainHash(Round),
-    /// The answer.
-    ChainHash(Round, ChainHash),
+    Bootstrap(BootstrapInfo),
+    /// What is the hash of the checkpoint after this round?
+    AskCheckpoint(Round),
+    /// The answer. None if the sender's history has no checkpoint there.
+    Checkpoint(Round, Option<ChainHash>),
     /// Send these chunks of an object: a first index, and a bit for each of the 128 from there.
     Fetch(Object, u32, u128),
     /// The answer.
@@ -254,7 +265,9 @@ fn write_names(out: &mut Vec<u8>, kind: u8, round: Round, names: &[ParcelId]) {
     for name in names {
         let step = name.slot.0.wrapping_sub(previous);
         put_number(out, u64::from(step) << 1 | u64::from(name.index != 0));
-        out.extend(Some(name.index).filter(|&index| index != 0));
+        if name.index != 0 {
+            put_number(out, name.index.into());
+        }
         previous = name.slot.0;
     }
 }
@@ -265,7 +278,7 @@ fn read_names(input: &mut Reader) -> Result<Vec<ParcelId>, Malformed> {
     for _ in 0..count {
         let step: u64 = input.number()?;
         slot = slot.wrapping_add((step >> 1) as u32);
-        let index = if step & 1 == 1 { input.byte()? } else { 0 };
+        let index = if step & 1 == 1 { input.number()? } else { 0 };
         names.push(ParcelId { slot: Slot(slot), index });
     }
     Ok(names)
@@ -284,9 +297,9 @@ impl Heartbeat {
     }
 
     fn write(&self, out: &mut Vec<u8>) {
-        let Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded } =
+        let Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded } =
             self.flags;
-        let bits = [needs_you, voting, on_time, busy, listening, announcing, full];
+        let bits = [needs_you, serving, on_time, busy, listening, announcing, full];
         let flags =
             bits.iter().fold(u8::from(self.echo.is_some()), |all, &b| all << 1 | u8::from(b));
         out.extend([0, flags, self.number, self.missed, self.uplink]);
@@ -295,111 +308,19 @@ impl Heartbeat {
         }
         out.extend(self.chain_hash);
         put_number(out, self.head.0);
-        out.push(self.votes.len() as u8 | u8::from(flooded) << 7);
-        for vote in &self.votes {
-            vote.write(self.head, out);
-        }
+        out.push(flooded.into());
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
         let [bits, number, missed, uplink] = input.array()?;
-        let [echoes, needs_you, voting, on_time, busy, listening, announcing, full] =
+        let [echoes, needs_you, serving, on_time, busy, listening, announcing, full] =
             std::array::from_fn(|index| bits << index >= 0x80);
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
         let (chain_hash, head) = (input.array()?, Round(input.number()?));
-        let count = input.byte()?;
-        let (flooded, count) = (count >= 0x80, count & 0x7f);
+        let flooded = input.byte()? != 0;
         let flags =
-            Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded };
-        let blank = Vote { round: head, attempt: 0, sealed: false, ballot: Ballot::default() };
-        let mut votes = vec![blank; count.into()];
-        for vote in &mut votes {
-            vote.read(input)?;
-        }
+            Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded };
         let echo = echoes.then_some(echo);
-        Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink, votes })
-    }
-}
-
-const EMPTY: Digest = ParcelSet::EMPTY;
-
-impl Vote {
-    /// The largest [`Self::size`].
-    pub(crate) const MAX_BYTES: usize = 5 + 3 * 16;
-
-    /// The most bytes that it takes on the wire.
-    pub(crate) fn size(&self) -> usize {
-        5 + self.codes().into_iter().map(|code| [0, 0, 2, 16][usize::from(code)]).sum::<usize>()
-    }
-
-    /// Two bits a step. For `hold`: none, empty, abbreviated, in full. For the others: none, unsure,
-    /// as in the step before, in full.
-    fn codes(&self) -> [u8; 3] {
-        let Ballot { hold, ready, commit, .. } = self.ballot;
-        let code = |stance, before| match stance {
-            None => 0,
-            Some(Stance::Unsure) => 1,
-            Some(_) if stance == before => 2,
-            Some(_) => 3,
-        };
-        let first = match hold {
-            None => 0,
-            Some(EMPTY) => 1,
-            Some(digest) if digest == abbreviated(digest) => 2,
-            Some(_) => 3,
-        };
-        [first, code(ready, hold.map(Stance::For)), code(commit, ready)]
-    }
-
-    fn write(&self, head: Round, out: &mut Vec<u8>) {
-        let [hold, ready, commit] = self.codes();
-        let offset = (self.round + 64).since(head).min(127) as u8;
-        let marks = u8::from(self.ballot.sure) << 6 | u8::from(self.sealed) << 7;
-        out.extend([
-            offset | u8::from(self.attempt > 0) << 7,
-            hold | ready << 2 | commit << 4 | marks,
-        ]);
-        if self.attempt > 0 {
-            put_number(out, self.attempt.into());
-        }
-        // Copies of a fixed length are several times quicker.
-        match (hold, &self.ballot.hold) {
-            (2, Some(digest)) => out.extend_from_slice(&digest.0[..2]),
-            (3, Some(digest)) => out.extend_from_slice(&digest.0),
-            _ => {}
-        }
-        for step in [(ready, &self.ballot.ready), (commit, &self.ballot.commit)] {
-            if let (3, Some(Stance::For(digest))) = step {
-                out.extend_from_slice(&digest.0);
-            }
-        }
-    }
-
-    /// Fills in a blank vote on the heartbeat's head. Moving a whole vote just after writing its
-    /// parts would stall the processor.
-    fn read(&mut self, input: &mut Reader) -> Result<(), Malformed> {
-        let [place, codes] = input.array()?;
-        self.round = self.round + u64::from(place & 0x7f) - 64;
-        self.attempt = if place >= 0x80 { input.number()? } else { 0 };
-        (self.sealed, self.ballot.sure) = (codes >= 0x80, codes & 0x40 != 0);
-        let hold = match codes & 3 {
-            0 => None,
-            1 => Some(EMPTY),
-            2 => Some(abbreviated(Digest(u128::from(input.short()?).to_le_bytes()))),
-            _ => Some(Digest(input.array()?)),
-        };
-        self.ballot.hold = hold;
-        let (mut set, mut unsure) = (hold, false);
-        let Ballot { ready, commit, .. } = &mut self.ballot;
-        for (step, code) in [(ready, codes >> 2), (commit, codes >> 4)] {
-            match code & 3 {
-                0 => (set, unsure) = (None, false),
-                1 => (set, unsure) = (None, true),
-                2 => {}
-                _ => set = Some(Digest(input.array()?)),
-            }
-            *step = set.map(Stance::For).or(unsure.then_some(Stance::Unsure));
-        }
-        Ok(())
+        Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink })
     }
 }

@@ -16,7 +16,8 @@ const LEVELS: &[&[&str]] = &[
     &["io"],
     &["net"],
     &["gossip"],
-    &["order", "council"],
+    &["council"],
+    &["order"],
     &["sync", "members", "publish"],
     &["peer", "forecast"],
 ];
@@ -25,8 +26,6 @@ const LEVELS: &[&[&str]] = &[
 const EXCEPTIONS: &[(&str, &str)] = &[
     // `Log` takes `Net` only for its outputs.
     ("io/durable", "net/links"),
-    // `transfer` holds both the download, which `fetch` uses, and the server, which packs objects.
-    ("sync/fetch", "sync/transfer"),
 ];
 
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.

@@ -1,10 +1,10 @@
 //! Frames come back as they were written, in the layout that `docs/wire.md` gives.
 
 use fastrand::Rng;
-use murmuration_core::vote::{Ballot, Digest, Stance};
+use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
     Flags, Frame, Header, Heartbeat, Item, ListPart, Malformed, Message, Object, Parcel, ParcelId,
-    Slot, Vote, abbreviated,
+    Signer, Signers, Slot, Statement, Sum, VoteSignature,
 };
 use murmuration_core::{Identity, Round};
 
@@ -21,28 +21,30 @@ fn number(rng: &mut Rng, bits: u32) -> u64 {
     rng.u64(..) >> (64 - rng.u32(1..=bits))
 }
 
-/// One of so few that steps often repeat: the empty set, an abbreviation, and two in full.
 fn digest(rng: &mut Rng) -> Digest {
-    [Digest([0; 16]), abbreviated(Digest([7; 16])), Digest([7; 16]), Digest([9; 16])]
-        [rng.usize(..4)]
+    Digest([rng.u8(..); 32])
 }
 
-fn vote(rng: &mut Rng, head: Round) -> Vote {
-    let stance = |rng: &mut Rng| {
-        [None, Some(Stance::Unsure), Some(Stance::For(digest(rng)))][rng.usize(..4).min(2)]
+fn sum(rng: &mut Rng) -> Sum {
+    let statement = Statement {
+        round: Round(number(rng, 40)),
+        whole_batch: rng.bool(),
+        attempt: number(rng, 32) as u32,
+        step: [Step::Prevote, Step::Precommit, Step::Timeout][rng.usize(..3)],
+        digest: digest(rng),
+        anchor: [rng.u8(..); 16],
     };
-    let hold = (rng.u8(..4) > 0).then(|| digest(rng));
-    let ballot = Ballot { hold, ready: stance(rng), sure: rng.bool(), commit: stance(rng) };
-    let round = Round(rng.u64(head.0.saturating_sub(64)..head.0 + 64));
-    Vote { round, attempt: number(rng, 16) as u16, sealed: rng.bool(), ballot }
+    let signer = |_| Signer { memory: Memory::Sure, times: 1, seat: rng.u16(..2048) };
+    let signers = Signers::pack((0..100).map(signer)).unwrap();
+    Sum { statement, signers, signature: VoteSignature([[rng.u8(..); 16]; 3]) }
 }
 
 fn heartbeat(rng: &mut Rng) -> Heartbeat {
-    let [needs_you, voting, on_time, busy, listening, announcing, full, flooded] =
+    let [needs_you, serving, on_time, busy, listening, announcing, full, flooded] =
         [(); 8].map(|()| rng.bool());
     let head = Round(number(rng, 56));
     Heartbeat {
-        flags: Flags { needs_you, voting, on_time, busy, listening, announcing, full, flooded },
+        flags: Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded },
         number: rng.u8(..),
         missed: rng.u8(..),
         sent: rng.u16(..),
@@ -51,14 +53,13 @@ fn heartbeat(rng: &mut Rng) -> Heartbeat {
         chain_hash: [rng.u8(..), rng.u8(..)],
         clock: rng.u16(..),
         uplink: rng.u8(..),
-        votes: (0..rng.usize(..6)).map(|_| vote(rng, head)).collect(),
     }
 }
 
 fn names(rng: &mut Rng) -> Vec<ParcelId> {
     let name = |rng: &mut Rng| ParcelId {
         slot: Slot(number(rng, 32) as u32),
-        index: number(rng, 8) as u8,
+        index: number(rng, 32) as u32,
     };
     let mut names: Vec<ParcelId> = (0..rng.usize(..8)).map(|_| name(rng)).collect();
     names.sort_unstable();
@@ -68,7 +69,8 @@ fn names(rng: &mut Rng) -> Vec<ParcelId> {
 fn frame(rng: &mut Rng) -> Frame<'static> {
     let round = Round(number(rng, 56));
     match rng.u8(..8) {
-        0 | 1 => Frame::Heartbeat(heartbeat(rng)),
+        0 => Frame::Heartbeat(heartbeat(rng)),
+        1 => Frame::Message(Message::Proof(sum(rng).into())),
         2 => Frame::Ball(number(rng, 32) as u32, &[5; 200][..rng.usize(..=200)]),
         3 => Frame::Have(round, names(rng)),
         4 => Frame::Want(round, names(rng)),
@@ -122,9 +124,8 @@ fn a_frame_cut_short_is_malformed_and_spares_those_before_it() {
 
 #[test]
 fn the_documented_examples_are_what_is_sent() {
-    let ballot = Ballot::sealed(abbreviated(Digest([0xab; 16])));
     let heartbeat = Heartbeat {
-        flags: Flags { needs_you: true, voting: true, ..Flags::default() },
+        flags: Flags { needs_you: true, serving: true, ..Flags::default() },
         number: 7,
         uplink: 167,
         sent: 0x1234,
@@ -132,11 +133,10 @@ fn the_documented_examples_are_what_is_sent() {
         clock: 0x0680,
         chain_hash: [0xc0, 0xde],
         head: Round(300),
-        votes: vec![Vote { round: Round(301), attempt: 0, sealed: true, ballot }],
         ..Heartbeat::default()
     };
     let names = vec![ParcelId { slot: Slot(5), index: 0 }, ParcelId { slot: Slot(9), index: 2 }];
-    let ask = Frame::Message(Message::AskChainHash(Round(300)));
+    let ask = Frame::Message(Message::AskCheckpoint(Round(300)));
     for frame in [Frame::Heartbeat(heartbeat), Frame::Want(Round(300), names), ask] {
         let bytes: Vec<_> = encode(&[frame]).iter().map(|byte| format!("{byte:02x}")).collect();
         let line = bytes.join(" ");

@@ -26,7 +26,7 @@ use anyhow::{Context, Result, bail, ensure};
 use murmuration::lab::{self, LogThread};
 use murmuration::seam::Transport;
 use murmuration::{Bytes, Contact, Options, World};
-use murmuration_core::{Config, Identity, Output, Peer, Shared, Ticket, Time};
+use murmuration_core::{Config, Identity, Output, Peer, Scheme, Shared, Ticket, Time, Trust};
 use murmuration_lab::tape::{self, Input};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -145,9 +145,19 @@ async fn measure(path: &Path) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?);
     let mut child = child.arg(path).arg("child").stdin(Stdio::piped()).spawn()?;
     let (Contact { addr, relay, .. }, identity) = (contact, Identity::from_secret(secret));
-    let (contacts, shared) = (Vec::new(), Shared::new());
-    let config = Config { world, identity, addr, relay, contacts, found: false, shared };
-    let peer = Peer::new(config, recovered, seed, start)?;
+    let (contacts, shared) = (Vec::new(), Shared::new().with_scheme(Scheme::Insecure));
+    let config = Config {
+        world,
+        identity,
+        addr,
+        relay,
+        contacts,
+        found: false,
+        trust: Trust::default(),
+        shared,
+    };
+    let mut peer = Peer::new(config, recovered, seed, start)?;
+    peer.assume_first_run();
     let mut player = Player { peer, transport, log: LogThread::open(&options)?, events: 0 };
 
     sleep(Duration::from_secs(1)).await;

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Contact, Counters, LogIndex, Output, PeerId, Phase, Position, Record, RecoverError,
     Refused, Round, Status, Ticket, Time, World,
@@ -50,8 +51,8 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Protocol for Chatter {
-    fn genesis(&self, _: &World, members: &[Contact], _: [u8; 32]) -> Vec<Vec<Record>> {
-        self.0.get_or_init(|| members.to_vec());
+    fn genesis(&self, _: &World, members: &[(Contact, VoteKey)], _: [u8; 32]) -> Vec<Vec<Record>> {
+        self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
         Vec::new()
     }
 
@@ -82,6 +83,8 @@ impl Node for Chatterer {
 
     fn status(&self, _: Time) -> Status {
         Status {
+            council: Default::default(),
+            checkpoint: None,
             phase: Phase::Live,
             reason: String::new(),
             contact: self.links[0],

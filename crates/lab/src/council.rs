@@ -3,7 +3,8 @@
 //! The thresholds are stated here and not taken from the core, so that a protocol which needs more
 //! peers than it should is not excused for it.
 
-use murmuration_core::{Peer, PeerId, Round};
+use murmuration_core::vote::Thresholds;
+use murmuration_core::{CouncilSettings, Peer, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::PeerIx;
@@ -38,18 +39,28 @@ pub enum Size {
 }
 
 impl Council {
-    /// The councils of the rounds that are open at a peer, the sitting one first. `index` finds an
-    /// identity in the schedule.
+    /// The councils that a peer knows of, the sitting one first. `index` finds an identity in the
+    /// schedule.
     pub fn known_to(
         peer: &Peer,
-        head: Round,
+        settings: CouncilSettings,
         index: impl Fn(&PeerId) -> Option<PeerIx>,
     ) -> Vec<Self> {
-        let mut rosters: Vec<_> =
-            (1..=OPEN_ROUNDS).map(|ahead| peer.voters(head + ahead)).collect();
-        rosters.dedup();
-        rosters.retain(|voters| !voters.is_empty());
-        rosters.iter().map(|voters| Self::of_everyone(voters.iter().map(&index))).collect()
+        let mut councils = peer.councils();
+        councils.dedup();
+        let (most, is_set) = (usize::from(settings.seats), settings.seats < 1024);
+        let council = |(thresholds, members): (Thresholds, Vec<PeerId>)| {
+            let is_sample = thresholds.seats == most || peer.members() > most;
+            let size = match (is_sample, is_set) {
+                (false, _) => Size::Everyone,
+                (true, false) => Size::Planned,
+                (true, true) => Size::Set,
+            };
+            let (seats, rollbacks) =
+                (members.iter().map(&index).collect(), settings.rollbacks.into());
+            Self { seats, liars: thresholds.liars, rollbacks, size }
+        };
+        councils.into_iter().map(council).collect()
     }
 
     /// The council of a world in which every member sits.

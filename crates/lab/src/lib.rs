@@ -17,4 +17,3 @@ pub mod sim;
 pub mod swarm;
 pub mod tape;
 pub mod textbook;
-pub mod vote;

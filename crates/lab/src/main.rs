@@ -24,8 +24,6 @@ enum Command {
     Sim(Box<SimArgs>),
     /// Simulate random scenarios, and print how to reproduce any that fails.
     Fuzz(FuzzArgs),
-    /// Vote on one contested round many times, with liars and cuts, and count split seals.
-    Vote(murmuration_lab::vote::VoteArgs),
     /// Simulate networks so bad that deadlines are missed, and compare with the prediction.
     Misses(murmuration_lab::misses::MissesArgs),
     /// Simulate a scenario, and record one peer's inputs for the `one_peer` benchmark.
@@ -77,7 +75,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             args.run()
         }
         Command::Fuzz(args) => args.run(),
-        Command::Vote(args) => Ok(args.run()),
         Command::Misses(args) => args.run(),
         Command::Tape(args) => args.run(),
         #[cfg(target_os = "linux")]

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use bytes::Bytes;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Contact, Identity, LogIndex, Output, PeerId, Position, Record, RecoverError,
     Refused, Status, Ticket, Time, World,
@@ -139,7 +140,12 @@ struct Taping {
 }
 
 impl Protocol for Taping {
-    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
     Time, World,
@@ -40,7 +41,12 @@ const FAMINE_S: Range<u64> = 11..41;
 struct Famine(f64);
 
 impl Protocol for Famine {
-    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)
     }
 

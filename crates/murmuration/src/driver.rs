@@ -297,7 +297,7 @@ impl Driver {
                 Output::Snapshot(found) => {
                     drop(self.snapshot_reply.take().map(|reply| reply.send(found)))
                 }
-                Output::Left => outcome = Err(Stopped::Left),
+                Output::Left { .. } => outcome = Err(Stopped::Left),
             }
         }
         if !appends.is_empty() {

@@ -154,6 +154,7 @@ impl Node {
             relay,
             contacts: options.join.clone(),
             found: options.found,
+            trust: Default::default(),
             shared: Shared::new(),
         };
         let peer = Peer::new(config, recovered, random(), timer.time_at(Instant::now()));

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::parcel::{Item, Parcel, ParcelSet};
+use crate::chain::sum::Sum;
 use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, Position, Round, Timestamp};
 
 /// The events that one round delivered. There may be none.
@@ -17,21 +18,23 @@ pub struct Block {
     pub(crate) chain: Hash,
     pub(crate) set: Arc<ParcelSet>,
     /// For each parcel of `set`, whether it counted or was void.
-    pub(crate) counted: Vec<bool>,
+    pub(crate) counted: Arc<[bool]>,
+    /// The certificate that sealed it. A round that the owner dictated has none.
+    pub(crate) proof: Option<Arc<Sum>>,
     #[serde(skip)]
-    events: Vec<Event>,
+    events: Arc<[Event]>,
     /// For each event, the hash of its idempotency key.
     #[serde(skip)]
-    pub(crate) keys: Vec<Option<u64>>,
+    pub(crate) keys: Arc<[Option<u64>]>,
 }
 
 /// What is written of a block. Its events follow from this.
 #[derive(Deserialize)]
-struct Stored(Round, Position, Hash, Arc<ParcelSet>, Vec<bool>);
+struct Stored(Round, Position, Hash, Arc<ParcelSet>, Vec<bool>, Option<Arc<Sum>>);
 
 impl From<Stored> for Block {
-    fn from(Stored(round, after, chain, set, counted): Stored) -> Self {
-        Self { chain, ..Self::assemble(round, after, set, counted) }
+    fn from(Stored(round, after, chain, set, counted, proof): Stored) -> Self {
+        Self { chain, proof, ..Self::assemble(round, after, set, counted) }
     }
 }
 
@@ -48,10 +51,10 @@ impl Block {
             items.extend(pieces.iter().map(|piece| Item::Piece(piece)));
             items.push(Item::Event(last, None));
         }
-        let parcel = |(item, index): (&Item, u8)| {
+        let parcel = |(item, index): (&Item, u32)| {
             let (name, mut bytes) = (ParcelId { slot: Slot(0), index }, Vec::new());
             item.write(&mut bytes);
-            let header = Header { round, name, sequence: index.into(), fraction: 0 };
+            let header = Header { round, name, sequence: index as u16, fraction: 0 };
             Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
         };
         let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
@@ -62,7 +65,7 @@ impl Block {
     /// behind it, so its events do not survive encoding.
     #[cfg(feature = "lab")]
     pub fn new(round: Round, after: Position, events: Vec<Event>) -> Self {
-        Self { events, ..Self::assemble(round, after, Arc::new(Vec::new().into()), Vec::new()) }
+        Self { events: events.into(), ..Self::assemble(round, after, Arc::default(), Vec::new()) }
     }
 
     /// Unpacks the parcels that counted and sorts their events by key, as EpTO does.
@@ -81,8 +84,9 @@ impl Block {
         unpacked.sort_unstable_by_key(|&(id, ..)| id);
         let number =
             |((id, payload, key), count)| (Event { position: after + count, id, payload }, key);
-        let (events, keys) = unpacked.into_iter().zip(1..).map(number).unzip();
-        Self { round, after, chain: Hash::default(), set, counted, events, keys }
+        let (events, keys): (Vec<_>, Vec<_>) = unpacked.into_iter().zip(1..).map(number).unzip();
+        let (counted, events, keys) = (counted.into(), events.into(), keys.into());
+        Self { round, after, chain: Hash::default(), set, counted, proof: None, events, keys }
     }
 
     /// The round that it seals.

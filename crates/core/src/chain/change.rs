@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::pack;
 use crate::types::{
-    Certificate, ChainHash, Contact, Date, Hash, Identity, Revocation, Round, Signature,
+    Certificate, ChainHash, Contact, Date, Hash, Identity, Revocation, Round, Scheme, Signature,
+    VoteKey, VoteSignature,
 };
 
 /// How long a signed application can be used.
@@ -24,7 +25,7 @@ pub enum Change {
     Join(Box<Application>),
     /// Take me off.
     Leave,
-    /// This juror of mine has gone silent.
+    /// This neighbour of mine has gone silent.
     Accuse(Slot),
     /// I have a new address and relay.
     Move(SocketAddr, Option<SocketAddr>),
@@ -34,8 +35,10 @@ pub enum Change {
     Revoke(Box<Revocation>),
     /// The owner recovers the world. From a member this does nothing.
     Recovery(Box<Resumption>),
-    /// This juror of mine floods the world.
+    /// This neighbour of mine floods the world.
     Complain(Slot),
+    /// I am running, and this is the nonce of this run. It goes in a parcel of its own.
+    Hello(u64),
 }
 
 /// A newcomer's signed wish to join, which any member can publish for it.
@@ -47,23 +50,42 @@ pub struct Application {
     pub from: Round,
     /// Its certificate, if it has one.
     pub certificate: Option<Certificate>,
+    /// Its vote key and the proof that it has the secret, unless it is never to sit.
+    pub vote_key: Option<(VoteKey, VoteSignature)>,
+    /// As in [`Change::Hello`].
+    pub nonce: u64,
     signature: Signature,
 }
 
 impl Application {
-    pub(crate) fn new(world: &Hash, identity: &Identity, contact: Contact, from: Round) -> Self {
-        let signature = identity.sign(&Self::statement(world, contact, from));
-        Self { contact, from, certificate: identity.certificate().copied(), signature }
+    /// Signs an application for this run of a peer.
+    pub fn new(
+        (world, scheme): (&Hash, Scheme),
+        identity: &Identity,
+        contact: Contact,
+        from: Round,
+        nonce: u64,
+    ) -> Self {
+        let vote_key =
+            identity.vote_secret().map(|it| (scheme.key(it), scheme.prove_possession(it)));
+        let (certificate, signature) = (identity.certificate().copied(), Signature([[0; 32]; 2]));
+        let unsigned = Self { contact, from, certificate, vote_key, nonce, signature };
+        Self { signature: identity.sign(&unsigned.statement(world)), ..unsigned }
     }
 
+    /// Whether its peer signed it, and `round` may seal it.
     pub(crate) fn is_valid(&self, world: &Hash, round: Round) -> bool {
-        let statement = Self::statement(world, self.contact, self.from);
         (self.from..self.from + APPLICATION_ROUNDS).contains(&round)
-            && self.contact.id.signed(&statement, &self.signature)
+            && self.contact.id.signed(&self.statement(world), &self.signature)
     }
 
-    fn statement(world: &Hash, contact: Contact, from: Round) -> Vec<u8> {
-        pack(&("join", world, contact, from))
+    /// Whether it has the secret of its vote key. This takes as long as checking a proof.
+    pub(crate) fn possesses_its_key(&self, scheme: Scheme) -> bool {
+        self.vote_key.as_ref().is_none_or(|(key, proof)| scheme.is_possessed(key, proof))
+    }
+
+    fn statement(&self, world: &Hash) -> Vec<u8> {
+        pack(&("join", world, self.contact, self.from, &self.vote_key, self.nonce))
     }
 }
 

@@ -11,30 +11,37 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
 use crate::chain::change::{Change, Slot};
+use crate::chain::council::{Council, Term};
+use crate::chain::draw::Succession;
 use crate::chain::gate::Gate;
 use crate::chain::mutes::Mutes;
-use crate::chain::parcel::{Item, MAX_PARCEL_BYTES, Parcel, ParcelSet, SUGGESTION_INDEX};
+use crate::chain::parcel::{HELLO_INDEX, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet};
 use crate::chain::recovery::{OWNER, Recovery};
 use crate::chain::roster::Roster;
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, ChainHash, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, PeerId, Position, Round,
-    World,
+    Certificate, CheckpointId, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, PeerId, Position,
+    Round, Scheme, VoteKey, World,
 };
 
-/// The chain of every round that is a multiple of this is remembered, for peers that catch up.
-pub(crate) const MILESTONE_ROUNDS: u64 = 64;
-/// 29 hours of 100 ms rounds, in 256 KiB.
-pub(crate) const MAX_MILESTONES: usize = 1 << 14;
+/// Certificates expire, mutes are forgotten and checkpoints are written only at multiples of this.
+const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
+/// How many checkpoints a ledger can vouch for: at least an hour's, at the reference workload.
+const MAX_CHECKPOINTS: usize = 1024;
+/// The count of recent evictions fades by one part in this many each term: to half in 38 minutes of
+/// 100 ms rounds, when churn of 5% a minute has renewed most of the roster.
+const EVICTIONS_FADE: f32 = 1024.0;
+/// A member may say hello once in this many rounds. No rate limit or mute stops it otherwise.
+const HELLO_ROUNDS: u64 = WINDOW / 2;
 /// A publisher's usage is its bytes of about this many recent rounds.
 pub(crate) const USAGE_ROUNDS: u64 = 32;
 /// Parcels enough for the largest event, wherever in a parcel it starts.
 const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
-/// about 60 bytes of a checkpoint, so they add at most a quarter to the log.
+/// about 160 bytes of a checkpoint, so they add at most a third to the log.
 const CHECKPOINT_ROUNDS: u64 = 4096;
-const CHECKPOINT_BYTES_PER_MEMBER: u64 = 256;
+const CHECKPOINT_BYTES_PER_MEMBER: u64 = 512;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 /// The limits that a world puts on each publisher.
@@ -47,8 +54,8 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn of(world: &World) -> Self {
         let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        let parcels = (2 * bytes / MAX_PARCEL_BYTES as u64)
-            .clamp(MIN_PARCELS_PER_ROUND, SUGGESTION_INDEX.into());
+        let parcels =
+            (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, HELLO_INDEX.into());
         Self { bytes_per_round: bytes.min(1 << 20) as u32, parcels_per_round: parcels as u8 }
     }
 
@@ -71,7 +78,8 @@ impl Usage {
     /// In whole numbers, so that every machine gets the same answer.
     pub fn at(self, round: Round) -> u64 {
         let mut rounds = (round.0 as u32).wrapping_sub(self.round);
-        let (mut bytes, mut factor) = (u64::from(self.bytes), (1 << 32) - (1 << 32) / USAGE_ROUNDS);
+        let (mut bytes, mut factor) =
+            (u64::from(self.bytes), (1u64 << 32) - (1u64 << 32) / USAGE_ROUNDS);
         while rounds > 0 && bytes > 0 {
             if rounds & 1 == 1 {
                 bytes = (bytes * factor) >> 32;
@@ -92,14 +100,8 @@ pub(crate) struct Account {
     /// The sequence number that the publisher's next parcel must have.
     pub sequence: u16,
     pub usage: Usage,
-}
-
-/// What is fixed about a round a window before it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Terms {
-    /// The chain as it then stood. It salts digests and tosses the vote's coin.
-    pub salt: Hash,
-    pub voters: usize,
+    /// The first round for which peers pass on a hello of its own.
+    pub next_hello: Round,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,18 +121,26 @@ pub(crate) struct Ledger {
     /// The owner's last recovery.
     pub recovery: Option<Recovery>,
     accounts: Vec<Account>,
-    /// For each round that can be open. The last salt is the chain at `head`.
-    terms: VecDeque<Terms>,
-    milestones: Arc<VecDeque<ChainHash>>,
+    /// The hash of all history up to `head`.
+    pub chain: Hash,
+    /// The term of the next round, and the one after. Every open round is in one of them.
+    terms: [Term; 2],
+    pub succession: Succession,
+    /// How far evictions have lately shrunk the roster, net of those who joined.
+    shrinkage: f32,
+    /// The checkpoints before `head`, oldest first.
+    checkpoints: Arc<VecDeque<CheckpointId>>,
     /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
-    /// ledger. Any later mark thus vouches for a checkpoint that a stranger supplied.
+    /// ledger. Peers whose ledgers differed would thus soon vote on different chains, and stop.
     #[serde(skip)]
     pub base: Hash,
 }
 
 impl Ledger {
-    pub fn founded(world: &World, founders: &[Contact], seed: &Hash) -> Self {
-        let terms = Terms { salt: *seed, voters: founders.len() };
+    pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
+        let (roster, succession) =
+            (Roster::founded(founders, seed), Succession::new(world.council));
+        let term = Term { anchor: prefix(seed), council: succession.draw(&roster, *seed) };
         let mut ledger = Self {
             world: world.id(),
             limits: Limits::of(world),
@@ -138,13 +148,16 @@ impl Ledger {
             position: Position(0),
             bytes: 0,
             checkpoint: Default::default(),
-            roster: Arc::new(Roster::founded(founders, seed)),
+            roster: Arc::new(roster),
             gate: Gate::new(world),
             mutes: Arc::default(),
             recovery: None,
             accounts: vec![Account::default(); founders.len()],
-            terms: vec![terms; WINDOW as usize].into(),
-            milestones: Arc::default(),
+            chain: *seed,
+            terms: [term.clone(), term],
+            succession,
+            shrinkage: 0.0,
+            checkpoints: Arc::default(),
             base: Hash::default(),
         };
         ledger.base = ledger.fingerprint();
@@ -163,17 +176,15 @@ impl Ledger {
     /// Checks a decoded ledger far enough that using it cannot panic, and indexes it.
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;
-        let sound = self.terms.len() == WINDOW as usize
-            && self.terms.iter().all(|terms| (1..1 << 32).contains(&terms.voters))
-            && self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
-            && self.milestones.len() <= MAX_MILESTONES
+        for term in &mut self.terms {
+            Arc::make_mut(&mut term.council).index(&self.roster)?;
+        }
+        self.succession.index(&self.roster)?;
+        let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.is_checkpoint();
         self.base = self.fingerprint();
         sound.then_some(self).ok_or(Malformed)
-    }
-
-    pub fn chain(&self) -> &Hash {
-        &self.terms.back().expect("the window is never empty").salt
     }
 
     /// Whether every peer writes a checkpoint now.
@@ -181,24 +192,37 @@ impl Ledger {
         self.checkpoint.0 == self.head
     }
 
-    /// The chain after a recent round or a milestone.
-    pub fn chain_hash(&self, round: Round) -> Option<ChainHash> {
-        let ago = self.head.0.checked_sub(round.0)?;
-        if let Some(terms) = self.terms.iter().nth_back(ago as usize) {
-            return Some(prefix(&terms.salt));
-        }
-        let back = (ago / MILESTONE_ROUNDS) as usize;
-        self.milestones.iter().nth_back(back).copied().filter(|_| is_milestone(round))
+    /// The checkpoints that it remembers, oldest first. There is always one.
+    pub fn checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> + Clone {
+        self.checkpoints.iter().copied().chain(self.own_id())
     }
 
-    /// The terms of a round in `head + 1 ..= head + WINDOW`.
-    pub fn terms(&self, round: Round) -> Option<&Terms> {
-        self.terms.get(round.0.checked_sub(self.head.0 + 1)? as usize)
+    /// Its own name, if it is a checkpoint.
+    pub fn own_id(&self) -> Option<CheckpointId> {
+        let (round, position, hash) = (self.head, self.position, prefix(&self.base));
+        self.is_checkpoint().then_some(CheckpointId { round, position, hash })
     }
 
-    /// How many voters the next round has.
-    pub fn voters(&self) -> usize {
-        self.terms[0].voters
+    /// The term of a round in `head + 1 ..= head + WINDOW`.
+    pub fn term(&self, round: Round) -> &Term {
+        assert!(self.head < round && round <= self.head + WINDOW, "only open rounds have terms");
+        &self.terms[usize::from((round.0 - 1) / WINDOW > self.head.0 / WINDOW)]
+    }
+
+    /// The councils that are fixed, in the order in which they sit.
+    pub fn councils(&self) -> impl Iterator<Item = &Arc<Council>> + Clone {
+        self.terms.iter().map(|term| &term.council).chain(&self.succession.successors)
+    }
+
+    /// How many members there will be once every sealed change has taken effect.
+    pub fn members(&self) -> usize {
+        self.roster.staying()
+    }
+
+    /// The share of liars that the roster could have, if all who were lately evicted were honest.
+    pub fn possible_liars_percent(&self) -> u8 {
+        let borne = f32::from(self.succession.settings().liars_percent);
+        (borne * (1.0 + self.shrinkage / self.members() as f32)).min(100.0) as u8
     }
 
     pub fn account(&self, slot: Slot) -> Account {
@@ -217,13 +241,32 @@ impl Ledger {
         &mut self.accounts[index]
     }
 
+    /// Whether the owner has decided that the next round is `set`, which then needs no proof.
+    pub fn is_dictated(&self, set: &ParcelSet) -> bool {
+        self.recovery_in(set).is_some() || (self.is_recovering() && set.parcels().is_empty())
+    }
+
+    /// Whether the next round is one of those that a recovery declares empty.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|last| self.head < last.through())
+    }
+
     /// Delivers the next round, which was sealed with `set`.
-    pub fn apply(&mut self, set: Arc<ParcelSet>) -> Block {
+    pub fn apply(&mut self, set: Arc<ParcelSet>, scheme: Scheme) -> Block {
         let (round, after) = (self.head + 1, self.position);
+        if let Some(id) = self.own_id() {
+            let checkpoints = Arc::make_mut(&mut self.checkpoints);
+            checkpoints.drain(..(checkpoints.len() + 1).saturating_sub(MAX_CHECKPOINTS));
+            checkpoints.push_back(id);
+        }
         self.gate.pass_round();
-        self.obey_recovery(&set);
-        let salt: Hash = blake3::keyed_hash(&self.base, set.hash()).into();
-        let counted = set.parcels().iter().map(|parcel| self.count(round, &salt, parcel)).collect();
+        if let Some(recovery) = self.recovery_in(&set) {
+            Arc::make_mut(&mut self.roster).dismiss_all(round, |slot, _| !recovery.keeps(slot));
+            self.recovery = Some(recovery);
+        }
+        self.chain = blake3::keyed_hash(&self.base, set.hash()).into();
+        let counted =
+            set.parcels().iter().map(|parcel| self.count(round, parcel, scheme)).collect();
         let mut block = Block::assemble(round, after, set.clone(), counted);
         self.head = round;
         self.position = after + block.events().len() as u64;
@@ -234,40 +277,54 @@ impl Ledger {
             Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
         }
         if self.roster.is_untidy(round) {
-            Arc::make_mut(&mut self.roster).tidy(round, &salt);
+            Arc::make_mut(&mut self.roster).tidy(round);
         }
-        self.terms.pop_front();
-        self.terms.push_back(Terms { salt, voters: self.roster.staying() });
+        if round.0.is_multiple_of(WINDOW) {
+            self.end_term();
+        }
         if is_milestone(round) {
             self.pass_milestone();
         }
-        self.base = if self.is_checkpoint() { self.fingerprint() } else { salt };
-        block.chain = salt;
+        self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
+        block.chain = self.chain;
         block
     }
 
-    /// Dismisses the missing, if the set is the owner's recovery of exactly this history.
-    fn obey_recovery(&mut self, set: &ParcelSet) {
-        if let [parcel] = set.parcels()
-            && let Some(recovery) = Recovery::of(parcel)
-            && (recovery.after(), recovery.terms.chain) == (self.head, prefix(self.chain()))
-            && recovery.is_authentic(&self.world, self.gate.owner)
-        {
-            Arc::make_mut(&mut self.roster)
-                .dismiss_all(self.head + 1, |slot, _| !recovery.keeps(slot));
-            self.recovery = Some(recovery);
-        }
+    /// The owner's recovery of exactly this history, if that is what `set` is.
+    fn recovery_in(&self, set: &ParcelSet) -> Option<Recovery> {
+        let [parcel] = set.parcels() else { return None };
+        Recovery::of(parcel).filter(|recovery| {
+            (recovery.after(), recovery.terms.chain) == (self.head, prefix(&self.chain))
+                && recovery.is_authentic(&self.world, self.gate.owner)
+        })
     }
 
-    /// Whether a sealed parcel counts. One that follows a missing parcel, repeats a sequence number
-    /// or passes the rate limit is void; an honest publisher then stamps its events again.
-    fn count(&mut self, round: Round, chain: &Hash, parcel: &Parcel) -> bool {
-        let slot = parcel.header.name.slot;
-        if parcel.header.round != round
-            || parcel.header.name.index >= SUGGESTION_INDEX
-            || self.roster.active(slot, round).is_none()
-            || self.mutes.covers(slot, round)
-        {
+    /// Evicts the silent, and fixes the council of the term after next.
+    fn end_term(&mut self) {
+        // Nobody could answer an accusation in the rounds that a recovery declared empty.
+        let could_answer = self.recovery.as_ref().is_none_or(|it| it.through() < self.head);
+        let roster = Arc::make_mut(&mut self.roster);
+        let evicted = if could_answer { roster.evict(self.head) } else { 0 };
+        self.shrinkage += evicted as f32 - self.shrinkage / EVICTIONS_FADE;
+        let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
+        self.terms.rotate_left(1);
+        self.terms[1] = Term { anchor: prefix(&self.chain), council };
+    }
+
+    /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
+    /// number or passes the rate limit is void; an honest publisher then stamps its events again.
+    fn count(&mut self, round: Round, parcel: &Parcel, scheme: Scheme) -> bool {
+        let (name, slot) = (parcel.header.name, parcel.header.name.slot);
+        if parcel.header.round != round || self.roster.active(slot, round).is_none() {
+            return false;
+        }
+        if self.roster.is_accused(slot) {
+            Arc::make_mut(&mut self.roster).acquit(slot);
+        }
+        if name.index == HELLO_INDEX {
+            self.account_mut(slot).next_hello = round + HELLO_ROUNDS;
+        }
+        if !name.is_ordinary() || self.mutes.covers(slot, round) {
             return false;
         }
         let limit = self.limits.usage();
@@ -280,14 +337,14 @@ impl Ledger {
         for item in parcel.items() {
             let Item::Change(change) = item else { continue };
             if let Change::Complain(flooder) = change {
-                let when = (round, self.voters());
-                Arc::make_mut(&mut self.mutes).complain(&self.roster, when, slot, flooder);
+                Arc::make_mut(&mut self.mutes).complain(&self.roster, round, slot, flooder);
                 continue;
             }
-            let when = (round, self.voters(), chain);
+            let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
             let roster = Arc::make_mut(&mut self.roster);
-            if let Some(new) = roster.apply((&self.world, &mut self.gate), when, slot, &change) {
+            if let Some(new) = roster.apply(rules, when, slot, &change) {
                 *self.account_mut(new) = Account::default();
+                self.shrinkage = (self.shrinkage - 1.0).max(0.0);
                 Arc::make_mut(&mut self.mutes).forget(new);
             }
         }
@@ -298,12 +355,6 @@ impl Ledger {
         if !self.mutes.is_empty() {
             Arc::make_mut(&mut self.mutes).expire(self.head);
         }
-        let chain_hash = prefix(self.chain());
-        let milestones = Arc::make_mut(&mut self.milestones);
-        if milestones.len() == MAX_MILESTONES {
-            milestones.pop_front();
-        }
-        milestones.push_back(chain_hash);
         let due = CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64;
         if self.head.since(self.checkpoint.0) >= CHECKPOINT_ROUNDS
             || self.bytes.saturating_sub(self.checkpoint.2) >= due.max(MIN_CHECKPOINT_BYTES)

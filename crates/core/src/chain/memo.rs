@@ -9,7 +9,9 @@ use foldhash::fast::FixedState;
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelSet};
-use crate::types::{Hash, PeerId, Round};
+use crate::chain::sum::Sum;
+use crate::types::codec::pack;
+use crate::types::{Hash, PeerId, Round, Scheme};
 
 /// How many parcels one generation of the memo holds: several seconds of a busy world.
 const GENERATION: usize = 1 << 14;
@@ -28,17 +30,18 @@ pub struct Shared {
     nearby: Option<Arc<Mutex<Verified>>>,
     verified: Arc<Mutex<Verified>>,
     applied: Arc<Mutex<BTreeMap<Application, Applied>>>,
-    /// What the peers' logs hold: blocks by their chain, and checkpoints' ledgers by their hash.
+    /// What the peers' logs hold: blocks by their chain and proof, and checkpoints' ledgers by their hash.
     blocks: Originals<Block>,
     ledgers: Originals<Ledger>,
     packed: Arc<Mutex<VecDeque<(Hash, Bytes)>>>,
+    pub(crate) scheme: Scheme,
 }
 
 type Originals<T> = Arc<Mutex<BTreeMap<Hash, Weak<T>>>>;
 
 /// A ledger, by its head and base, and the set applied to it.
 type Application = (Round, Hash, Hash);
-type Applied = Arc<OnceLock<(Arc<Ledger>, Arc<Block>)>>;
+type Applied = Arc<OnceLock<(Arc<Ledger>, Block)>>;
 
 /// Authentic parcels by the end of their signature: a young generation and an old one.
 #[derive(Default)]
@@ -80,6 +83,12 @@ impl Shared {
         Self::default()
     }
 
+    /// The same memo, for a simulated world whose votes are signed in this way.
+    #[cfg(feature = "lab")]
+    pub fn with_scheme(self, scheme: Scheme) -> Self {
+        Self { scheme, ..self }
+    }
+
     /// A handle for one worker thread's peers, which must all be of one world.
     pub fn for_thread(&self) -> Self {
         Self { nearby: Some(Arc::default()), ..self.clone() }
@@ -110,22 +119,32 @@ impl Shared {
     }
 
     /// Applies the next round's sealed set to `ledger`.
-    pub(crate) fn apply(&self, ledger: &mut Arc<Ledger>, set: Arc<ParcelSet>) -> Arc<Block> {
-        if self.nearby.is_none() {
-            return Arc::new(Arc::make_mut(ledger).apply(set));
-        }
-        let Some(cell) = self.cell((ledger.head, ledger.base, *set.hash())) else {
-            // A peer far behind works on its own ledger, rather than copy one for each round.
-            let block = Arc::make_mut(ledger).apply(set);
-            return original(&self.blocks, block.chain, Arc::new(block));
+    pub(crate) fn apply(
+        &self,
+        ledger: &mut Arc<Ledger>,
+        set: Arc<ParcelSet>,
+        proof: Option<Arc<Sum>>,
+    ) -> Arc<Block> {
+        let application = (ledger.head, ledger.base, *set.hash());
+        // A peer far behind works on its own ledger, rather than copy one for each round.
+        let mut block = match self.remembers().then(|| self.cell(application)).flatten() {
+            None => Arc::make_mut(ledger).apply(set, self.scheme),
+            Some(cell) => {
+                let (next, block) = cell.get_or_init(|| {
+                    let mut next = Ledger::clone(ledger);
+                    let block = next.apply(set, self.scheme);
+                    (Arc::new(next), block)
+                });
+                *ledger = next.clone();
+                block.clone()
+            }
         };
-        let (next, block) = cell.get_or_init(|| {
-            let mut next = Ledger::clone(ledger);
-            let block = next.apply(set);
-            (Arc::new(next), original(&self.blocks, block.chain, Arc::new(block)))
-        });
-        *ledger = next.clone();
-        block.clone()
+        block.proof = proof;
+        if !self.remembers() {
+            return Arc::new(block);
+        }
+        let name = blake3::keyed_hash(&block.chain, &pack(&block.proof)).into();
+        original(&self.blocks, name, Arc::new(block))
     }
 
     /// Where the result of an application goes, unless it is too old to keep.

@@ -1,9 +1,11 @@
-//! What all peers compute alike: parcels, the roster, and the ledger that sealed rounds advance.
+//! What all peers compute alike: parcels, the roster, the council, and the ledger that sealed rounds advance.
 //!
 //! Nothing here knows the time or a link.
 
 pub(crate) mod block;
 pub(crate) mod change;
+pub(crate) mod council;
+pub(crate) mod draw;
 pub(crate) mod gate;
 pub(crate) mod ledger;
 pub(crate) mod memo;
@@ -11,3 +13,4 @@ pub(crate) mod mutes;
 pub(crate) mod parcel;
 pub(crate) mod recovery;
 pub(crate) mod roster;
+pub(crate) mod sum;

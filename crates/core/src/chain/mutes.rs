@@ -1,6 +1,6 @@
-//! Publishers that their own jurors have silenced for flooding.
+//! Publishers that their own neighbours have silenced for flooding.
 //!
-//! A flood can be seen but not proved, so it takes most of a member's jury, as an eviction does.
+//! A flood can be seen but not proved, so it takes most of a member's neighbours.
 //! Their complaints are sealed like events. Every peer therefore drops the same parcels from the
 //! same round on, newcomers included. A muted member still votes, relays and delivers.
 
@@ -35,23 +35,19 @@ impl Mutes {
         self.term(slot).is_some_and(|term| term.contains(&round))
     }
 
-    /// Counts a complaint that `author` published in `round`, which had this many `voters`.
-    pub fn complain(
-        &mut self,
-        roster: &Roster,
-        (round, voters): (Round, usize),
-        author: Slot,
-        flooder: Slot,
-    ) {
+    /// Counts a complaint that `author` published in `round`.
+    pub fn complain(&mut self, roster: &Roster, round: Round, author: Slot, flooder: Slot) {
         if self.muted.contains_key(&flooder) || roster.active(flooder, round).is_none() {
             return;
         }
-        let jurors = roster.neighbours(Some(flooder), round, voters);
-        if !jurors.contains(&author) {
+        let neighbours = roster.neighbours(Some(flooder), round);
+        if !neighbours.contains(&author) {
             return;
         }
         self.last_complaint = round;
-        if self.complaints.entry(flooder).or_default().add(author, round, &jurors) {
+        if self.complaints.entry(flooder).or_default().add(author, round, &neighbours)
+            > neighbours.len() / 2
+        {
             self.complaints.remove(&flooder);
             self.muted.insert(flooder, round + WINDOW..round + WINDOW + MUTE_ROUNDS);
         }
@@ -78,33 +74,27 @@ impl Mutes {
 mod tests {
     use super::*;
     use crate::chain::roster::ACCUSATION_ROUNDS;
-    use crate::types::{Contact, PeerId};
 
-    const VOTERS: u8 = 200;
+    const MEMBERS: u8 = 200;
     const FLOODER: Slot = Slot(0);
 
     fn roster() -> (Roster, Vec<Slot>) {
-        let contact = |number| Contact {
-            id: PeerId([number; 32]),
-            addr: ([127, 0, 0, 1], 1).into(),
-            relay: None,
-        };
-        let roster = Roster::founded(&Vec::from_iter((0..VOTERS).map(contact)), &[0; 32]);
-        let jurors = roster.neighbours(Some(FLOODER), Round(1), VOTERS.into());
-        (roster, jurors)
+        let roster = Roster::of(MEMBERS.into());
+        let neighbours = roster.neighbours(Some(FLOODER), Round(1));
+        (roster, neighbours)
     }
 
     fn complain(mutes: &mut Mutes, roster: &Roster, round: Round, authors: &[Slot]) {
         for &author in authors {
-            mutes.complain(roster, (round, VOTERS.into()), author, FLOODER);
+            mutes.complain(roster, round, author, FLOODER);
         }
     }
 
     #[test]
-    fn it_takes_most_of_the_jury_and_lasts_a_term_that_no_open_round_is_in() {
-        let ((roster, jurors), mut mutes) = (roster(), Mutes::default());
-        let (half, rest) = jurors.split_at(jurors.len() / 2);
-        let others = (0..VOTERS.into()).map(Slot).filter(|slot| !rest.contains(slot));
+    fn it_takes_most_neighbours_and_lasts_a_term_that_no_open_round_is_in() {
+        let ((roster, neighbours), mut mutes) = (roster(), Mutes::default());
+        let (half, rest) = neighbours.split_at(neighbours.len() / 2);
+        let others = (0..MEMBERS.into()).map(Slot).filter(|slot| !rest.contains(slot));
         complain(&mut mutes, &roster, Round(1), &Vec::from_iter(others));
         complain(&mut mutes, &roster, Round(2), half);
         assert_eq!(mutes.term(FLOODER), None);
@@ -118,8 +108,8 @@ mod tests {
 
     #[test]
     fn old_complaints_do_not_add_up_with_new_ones() {
-        let ((roster, jurors), mut mutes) = (roster(), Mutes::default());
-        let (half, rest) = jurors.split_at(jurors.len() / 2);
+        let ((roster, neighbours), mut mutes) = (roster(), Mutes::default());
+        let (half, rest) = neighbours.split_at(neighbours.len() / 2);
         complain(&mut mutes, &roster, Round(1), half);
         complain(&mut mutes, &roster, Round(1 + ACCUSATION_ROUNDS), &rest[..half.len()]);
         assert_eq!(mutes.term(FLOODER), None);

@@ -25,10 +25,12 @@ pub(crate) const PARCEL_OVERHEAD_BYTES: usize = 76;
 pub(crate) const ITEM_ROOM: usize = MAX_PARCEL_BYTES - SIGNATURE_BYTES - MAX_HEADER_BYTES;
 /// The most that an item's kind, length and key add to its payload.
 pub(crate) const ITEM_OVERHEAD: usize = 10;
+/// The index of a parcel that holds only a [`Change::Hello`]. Those of events are below it.
+pub const HELLO_INDEX: u32 = 128;
+/// No such parcel is larger.
+pub(crate) const MAX_HELLO_BYTES: usize = SIGNATURE_BYTES + MAX_HEADER_BYTES + 12;
 /// Parcel indices from this one up name the parts of suggestions, which are never sealed.
-pub const SUGGESTION_INDEX: u8 = 128;
-/// The most parcels in one suggestion.
-pub(crate) const MAX_PARTS: usize = 16;
+pub const SUGGESTION_INDEX: u32 = 256;
 
 /// What a parcel is called within its round. Only its own publisher can make two with one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,19 +38,24 @@ pub struct ParcelId {
     /// The publisher.
     pub slot: Slot,
     /// How many parcels it had already stamped for this round.
-    pub index: u8,
+    pub index: u32,
 }
 
 impl ParcelId {
+    /// Whether the parcel may hold events, and so counts against its publisher's limits.
+    pub fn is_ordinary(self) -> bool {
+        self.index < HELLO_INDEX
+    }
+
+    /// Whether the parcel is part of a suggestion.
+    pub fn is_suggestion(self) -> bool {
+        self.index >= SUGGESTION_INDEX
+    }
+
     /// About how much the publisher has stamped for the round, if this parcel has so many `bytes`.
     pub(crate) fn claim(self, bytes: usize) -> u64 {
-        bytes as u64 * if self.index < SUGGESTION_INDEX { u64::from(self.index) + 1 } else { 1 }
+        bytes as u64 * if self.is_ordinary() { u64::from(self.index) + 1 } else { 1 }
     }
-}
-
-/// The attempt that a parcel is a suggestion for, if it is one.
-pub(crate) fn attempt_of(name: ParcelId) -> Option<usize> {
-    Some(usize::from(name.index.checked_sub(SUGGESTION_INDEX)?) / MAX_PARTS + 1)
 }
 
 /// What a parcel says about itself.
@@ -73,7 +80,7 @@ impl Header {
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             round: Round(input.number()?),
-            name: ParcelId { slot: Slot(input.number()?), index: input.byte()? },
+            name: ParcelId { slot: Slot(input.number()?), index: input.number()? },
             sequence: input.short()?,
             fraction: input.byte()?,
         })
@@ -142,7 +149,7 @@ impl Parcel {
         let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + items.len() + SIGNATURE_BYTES);
         put_number(&mut bytes, header.round.0);
         put_number(&mut bytes, header.name.slot.0.into());
-        bytes.push(header.name.index);
+        put_number(&mut bytes, header.name.index.into());
         bytes.extend_from_slice(&header.sequence.to_le_bytes());
         bytes.push(header.fraction);
         bytes.extend_from_slice(items);
@@ -225,8 +232,8 @@ pub(crate) struct ParcelSet {
 }
 
 impl ParcelSet {
-    /// The digest of the empty set in every round, which costs no bytes to send.
-    pub const EMPTY: Digest = Digest([0; 16]);
+    /// The digest of the empty set.
+    pub const EMPTY: Digest = Digest([0; 32]);
 
     pub fn parcels(&self) -> &[Arc<Parcel>] {
         &self.parcels
@@ -236,13 +243,9 @@ impl ParcelSet {
         &self.hash
     }
 
-    /// What votes call this set. The round's salt is only seconds old, which leaves no time to
-    /// search for two sets with one short digest.
-    pub fn digest(&self, salt: &Hash) -> Digest {
-        if self.parcels.is_empty() {
-            return Self::EMPTY;
-        }
-        Digest(prefix(blake3::keyed_hash(salt, &self.hash).as_bytes()))
+    /// What votes call this set.
+    pub fn digest(&self) -> Digest {
+        if self.parcels.is_empty() { Self::EMPTY } else { Digest(self.hash) }
     }
 
     /// Each parcel's name, and its version under `salt`.
@@ -254,6 +257,12 @@ impl ParcelSet {
     pub fn named(&self, name: ParcelId) -> impl Iterator<Item = &Arc<Parcel>> {
         let start = self.parcels.partition_point(|parcel| parcel.header.name < name);
         self.parcels[start..].iter().take_while(move |parcel| parcel.header.name == name)
+    }
+}
+
+impl Default for ParcelSet {
+    fn default() -> Self {
+        Vec::new().into()
     }
 }
 

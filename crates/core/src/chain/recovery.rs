@@ -1,10 +1,9 @@
-//! The owner's way out for a world that has lost too many voters for good.
+//! The owner's way out for a world whose council has lost its quorum for good.
 //!
 //! A [`Recovery`] names the end of the survivors' longest history, and the survivors. It takes the
-//! place of the next round's vote, as that round's only parcel, and dismisses everyone else. Like
-//! any dismissal that takes effect a window later, so the rounds in between are declared empty.
-//! They are exactly the rounds in which a ballot can have been cast before the recovery: no old
-//! ballot can count afterwards, and votes need no epoch.
+//! place of the next round's vote, as that round's only parcel, and dismisses everyone else. The
+//! rounds until that takes effect are declared empty. They include every round in which a vote can
+//! have been cast before the recovery, and later votes name a chain that holds it.
 //!
 //! Being a parcel, it is logged, chained and replayed like any other.
 
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::change::{Change, Resumption, Slot};
 use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
-use crate::params::WINDOW;
+use crate::chain::roster::dismissed_from;
 use crate::types::codec::text_form;
 use crate::types::{ChainHash, Date, Hash, Identity, PeerId, Position, Revocation, Round, World};
 
@@ -123,7 +122,7 @@ impl Recovery {
 
     /// The last of the rounds that it declares empty.
     pub(crate) fn through(&self) -> Round {
-        self.after() + WINDOW
+        dismissed_from(self.parcel.header.round) - 1
     }
 
     pub(crate) fn keeps(&self, Slot(slot): Slot) -> bool {

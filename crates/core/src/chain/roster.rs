@@ -1,11 +1,11 @@
-//! Who is in the world, and who listens to whom.
+//! Who is in the world, and who keeps a link to whom.
 //!
-//! Joins, leaves and evictions are sealed like events, so every peer holds the same roster. A
-//! change takes effect [`WINDOW`] rounds after the round that sealed it. One roster therefore knows
-//! the voters of every round that can be open.
+//! Joins, leaves and evictions are sealed like events, so every peer holds the same roster. A change
+//! takes effect at least [`WINDOW`] rounds after the round that sealed it. One roster therefore
+//! knows the members of every round that can be open.
 //!
-//! Members sit on [`RINGS`] rings, each in the order of a salted hash. A member's neighbours on
-//! the rings are its jury, and they alone can evict it.
+//! Members sit on [`RINGS`] rings, each in the order of a salted hash. A member's *neighbours* on
+//! the rings watch it. If enough accuse it of silence, and it does not answer, it is evicted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,17 +14,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::change::{Application, Change, Slot};
 use crate::chain::gate::Gate;
-use crate::params::WINDOW;
-use crate::types::codec::prefix;
-use crate::types::{Certificate, Contact, Hash, Malformed, PeerId, Round, Validity};
-use crate::vote::{EXACT_VOTERS, JURY};
+use crate::params::{FULL_MESH, NEIGHBOURS, WINDOW};
+use crate::types::codec::{pack, prefix};
+use crate::types::{
+    Certificate, Contact, Hash, Malformed, PeerId, Round, Scheme, Validity, VoteKey,
+};
 
-/// Each ring gives a member two jurors.
-const RINGS: usize = JURY / 2;
-/// One ring gets a new salt this often, so that no unlucky or chosen jury lasts.
+/// Each ring gives a member two neighbours.
+const RINGS: usize = NEIGHBOURS / 2;
+/// One ring gets a new salt this often, so that no unlucky set of neighbours lasts.
 const RING_RENEWAL_ROUNDS: u64 = 640;
 /// How long an accusation counts.
 pub(crate) const ACCUSATION_ROUNDS: u64 = 300;
+/// A member is suspected once more than one in this many of its neighbours accuse it. The share can
+/// be low, since the accused can answer, and must be, since many neighbours may be dead too.
+const ACCUSERS_ONE_IN: usize = 4;
 /// Bounds the roster's memory.
 const MAX_MEMBERS: usize = 1 << 20;
 const NEVER: Round = Round(u64::MAX);
@@ -32,30 +36,33 @@ const NEVER: Round = Round(u64::MAX);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub contact: Contact,
-    /// The first round in which it votes and publishes.
+    /// None if it never sits on the council. A member keeps one key until it leaves.
+    pub vote_key: Option<VoteKey>,
+    /// The first round in which it publishes.
     pub since: Round,
-    /// The first round in which it no longer does.
+    /// The first round in which it neither publishes nor sits.
     pub until: Option<Round>,
     /// When its certificate holds, if the world has such.
     pub validity: Option<Validity>,
-    /// Decides its places on the rings. It is drawn from the round that let the member in: were it
-    /// the key, a joiner could try keys until one sat next to its victim.
+    /// Decides its places on the rings.
     lot: [u8; 8],
     accusers: Charges,
+    /// Since when enough have accused it. It has a window from then in which to publish anything.
+    pub suspected: Option<Round>,
 }
 
-/// Which of a member's jurors have spoken against it, and when.
+/// Which of a member's neighbours have spoken against it, and when.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Charges(Vec<(Slot, Round)>);
 
 impl Charges {
-    /// Adds the word of one of the `jurors`. Returns whether most of them now agree.
-    pub fn add(&mut self, juror: Slot, round: Round, jurors: &[Slot]) -> bool {
+    /// Adds the word of one of the `neighbours`. Returns how many of them now agree.
+    pub fn add(&mut self, neighbour: Slot, round: Round, neighbours: &[Slot]) -> usize {
         self.0.retain(|&(other, when)| {
-            other != juror && round < when + ACCUSATION_ROUNDS && jurors.contains(&other)
+            other != neighbour && round < when + ACCUSATION_ROUNDS && neighbours.contains(&other)
         });
-        self.0.push((juror, round));
-        self.0.len() > jurors.len() / 2
+        self.0.push((neighbour, round));
+        self.0.len()
     }
 
     /// Whether any still counts in `round`.
@@ -64,7 +71,27 @@ impl Charges {
     }
 }
 
+/// The round in which a dismissal that `round` sealed takes effect: the first of the first term
+/// whose council is fixed after it.
+pub(crate) fn dismissed_from(round: Round) -> Round {
+    Round(round.0.next_multiple_of(WINDOW)) + WINDOW + 1
+}
+
 impl Member {
+    fn new(contact: Contact, vote_key: Option<VoteKey>, since: Round, lot: [u8; 8]) -> Self {
+        let accusers = Charges::default();
+        Self {
+            contact,
+            vote_key,
+            since,
+            until: None,
+            validity: None,
+            lot,
+            accusers,
+            suspected: None,
+        }
+    }
+
     pub fn is_active(&self, round: Round) -> bool {
         self.since <= round && self.until.is_none_or(|until| round < until)
     }
@@ -124,14 +151,9 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    pub fn founded(founders: &[Contact], seed: &Hash) -> Self {
-        let member = |&contact: &Contact| Member {
-            contact,
-            since: Round(0),
-            until: None,
-            validity: None,
-            lot: lot(seed, contact.id),
-            accusers: Charges::default(),
+    pub fn founded(founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
+        let member = |(contact, key): &(Contact, VoteKey)| {
+            Member::new(*contact, Some(key.clone()), Round(0), lot(seed, contact.id))
         };
         let ring = |index: usize| Ring {
             salt: blake3::keyed_hash(seed, &[index as u8]).into(),
@@ -140,7 +162,7 @@ impl Roster {
             order: Vec::new(),
         };
         let mut roster = Self {
-            members: founders.iter().map(|contact| Some(Arc::new(member(contact)))).collect(),
+            members: founders.iter().map(|founder| Some(Arc::new(member(founder)))).collect(),
             rings: (0..RINGS).map(ring).collect(),
             slots: BTreeMap::new(),
             departing: Vec::new(),
@@ -161,7 +183,8 @@ impl Roster {
         for ring in &mut self.rings {
             ring.fill(&self.members);
         }
-        (self.slots.len() == members().count() && self.staying() > 0).then_some(()).ok_or(Malformed)
+        let is_sound = self.slots.len() == members().count() && self.candidates().next().is_some();
+        is_sound.then_some(()).ok_or(Malformed)
     }
 
     pub fn member(&self, slot: Slot) -> Option<&Member> {
@@ -183,12 +206,9 @@ impl Roster {
         self.member(slot).filter(|member| member.is_active(round))
     }
 
-    #[cfg(feature = "lab")]
-    pub fn voters(&self, round: Round) -> impl Iterator<Item = PeerId> {
-        self.slots
-            .iter()
-            .filter(move |(_, slot)| self.active(**slot, round).is_some())
-            .map(|(id, _)| *id)
+    /// The members that a council can be drawn from.
+    pub fn candidates(&self) -> impl Iterator<Item = (Slot, &Member)> {
+        self.members().filter(|(_, member)| member.until.is_none() && member.vote_key.is_some())
     }
 
     /// How many members there will be once every sealed change has taken effect.
@@ -196,13 +216,13 @@ impl Roster {
         self.slots.len() - self.departing.len()
     }
 
-    /// The jurors that everyone knows `slot` to have in a round with this many `voters`.
-    pub fn neighbours(&self, slot: Option<Slot>, round: Round, voters: usize) -> Vec<Slot> {
+    /// The neighbours of `slot` in a round. One that is no member has only those of a full mesh.
+    pub fn neighbours(&self, slot: Option<Slot>, round: Round) -> Vec<Slot> {
         let other = |&other: &Slot| Some(other) != slot && self.active(other, round).is_some();
-        if voters <= EXACT_VOTERS {
+        if self.staying() <= FULL_MESH {
             return self.slots.values().copied().filter(other).collect();
         }
-        let mut found = Vec::with_capacity(JURY);
+        let mut found = Vec::with_capacity(NEIGHBOURS);
         let Some((slot, member)) = slot.and_then(|slot| Some((slot, self.member(slot)?))) else {
             return found;
         };
@@ -217,7 +237,7 @@ impl Roster {
         found
     }
 
-    /// An endless random sample of a round's voters, with repeats. It changes little from one round
+    /// An endless random sample of a round's members, with repeats. It changes little from one round
     /// to the next.
     pub fn draw(&self, seed: u64, round: Round) -> impl Iterator<Item = Slot> {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -230,22 +250,32 @@ impl Roster {
         self.rings.iter().filter(move |ring| (ring.since..ring.until).contains(&round))
     }
 
-    /// Applies a change that `author` published in `round`, which had this many `voters` and ends
-    /// in `chain`. Returns the slot that it gave out, if any. A senseless change does nothing.
+    /// Applies a change that `author` published in `round`, which ends in `chain`. Returns the slot
+    /// that it gave out, if any. A senseless change does nothing.
     pub fn apply(
         &mut self,
-        (world, gate): (&Hash, &mut Gate),
-        (round, voters, chain): (Round, usize, &Hash),
+        (world, gate, scheme): (&Hash, &mut Gate, Scheme),
+        (round, chain): (Round, &Hash),
         author: Slot,
         change: &Change,
     ) -> Option<Slot> {
         match change {
             Change::Join(application) => {
-                let new = !self.slots.contains_key(&application.contact.id);
-                if new && self.slots.len() < MAX_MEMBERS && application.is_valid(world, round) {
-                    let Application { contact, certificate, .. } = &**application;
+                let Application { contact, certificate, vote_key, .. } = &**application;
+                if !self.slots.contains_key(&contact.id)
+                    && self.slots.len() < MAX_MEMBERS
+                    && application.is_valid(world, round)
+                    && application.possesses_its_key(scheme)
+                {
                     let validity = gate.let_in(contact.id, certificate.as_ref()).ok()?;
-                    return Some(self.admit(*contact, validity, round, chain));
+                    // A joiner must not choose its neighbours. It cannot foresee the owner's signature,
+                    // and rejoining does not change it. With no certificate it could try keys, so its
+                    // lot is drawn from the round that lets it in.
+                    let certified = validity.map(|_| blake3::hash(&pack(certificate)).into());
+                    let lot = lot(&certified.unwrap_or(*chain), contact.id);
+                    let key = vote_key.as_ref().map(|(key, _)| key.clone());
+                    let member = Member::new(*contact, key, round + WINDOW, lot);
+                    return Some(self.admit(Member { validity, ..member }));
                 }
             }
             Change::Leave => self.dismiss(author, round),
@@ -255,8 +285,8 @@ impl Roster {
                     self.dismiss_barred(gate, round);
                 }
             }
-            Change::Recovery(_) | Change::Complain(_) => {}
-            Change::Accuse(accused) => self.accuse(author, *accused, round, voters),
+            Change::Recovery(_) | Change::Complain(_) | Change::Hello(_) => {}
+            Change::Accuse(accused) => self.accuse(author, *accused, round),
             Change::Move(addr, relay) => {
                 let contact = &mut self.member_mut(author)?.contact;
                 (contact.addr, contact.relay) = (*addr, *relay);
@@ -293,20 +323,11 @@ impl Roster {
         self.members.get_mut(slot.0 as usize)?.as_mut().map(Arc::make_mut)
     }
 
-    fn admit(
-        &mut self,
-        contact: Contact,
-        validity: Option<Validity>,
-        round: Round,
-        chain: &Hash,
-    ) -> Slot {
+    fn admit(&mut self, member: Member) -> Slot {
         let free = self.members.iter().position(Option::is_none).unwrap_or(self.members.len());
         self.members.resize(self.members.len().max(free + 1), None);
-        let (since, lot) = (round + WINDOW, lot(chain, contact.id));
-        let member =
-            Member { contact, since, until: None, validity, lot, accusers: Charges::default() };
         let slot = Slot(free as u32);
-        self.slots.insert(contact.id, slot);
+        self.slots.insert(member.contact.id, slot);
         for ring in &mut self.rings {
             let entry = (ring.place(&member), slot);
             ring.order.insert(ring.order.partition_point(|&other| other < entry), entry);
@@ -315,28 +336,55 @@ impl Roster {
         slot
     }
 
-    /// The last member stays on the roster, so that the world can start again from its disk.
+    /// Whether `slot` is the only one left that can sit. It stays on the roster for good, so that
+    /// the world can start again from its disk.
+    pub fn is_last(&self, slot: Slot) -> bool {
+        self.candidates().all(|(other, _)| other == slot)
+    }
+
     fn dismiss(&mut self, slot: Slot, round: Round) {
-        if self.staying() > 1
+        if !self.is_last(slot)
             && let Some(member) = self.member_mut(slot).filter(|member| member.until.is_none())
         {
-            member.until = Some(round + WINDOW);
+            (member.until, member.suspected) = (Some(dismissed_from(round)), None);
             member.accusers = Charges::default();
-            self.departing.push((round + WINDOW, slot));
+            self.departing.push((dismissed_from(round), slot));
         }
     }
 
-    fn accuse(&mut self, accuser: Slot, accused: Slot, round: Round, voters: usize) {
+    fn accuse(&mut self, accuser: Slot, accused: Slot, round: Round) {
         if self.active(accused, round).is_none_or(|member| member.until.is_some()) {
             return;
         }
-        let jurors = self.neighbours(Some(accused), round, voters);
-        if !jurors.contains(&accuser) {
+        let neighbours = self.neighbours(Some(accused), round);
+        if !neighbours.contains(&accuser) {
             return;
         }
-        if self.member_mut(accused).expect("it is active").accusers.add(accuser, round, &jurors) {
-            self.dismiss(accused, round);
+        let member = self.member_mut(accused).expect("it is active");
+        if member.accusers.add(accuser, round, &neighbours) > neighbours.len() / ACCUSERS_ONE_IN {
+            member.suspected.get_or_insert(round);
         }
+    }
+
+    /// Whether anyone has accused a member since it last published.
+    pub fn is_accused(&self, slot: Slot) -> bool {
+        self.member(slot).is_some_and(|member| !member.accusers.0.is_empty())
+    }
+
+    /// Drops the accusations against a member that has shown itself to be running.
+    pub fn acquit(&mut self, slot: Slot) {
+        if let Some(member) = self.member_mut(slot) {
+            (member.accusers, member.suspected) = (Charges::default(), None);
+        }
+    }
+
+    /// Dismisses the suspects that have had a window in which to answer. Returns how many went.
+    pub fn evict(&mut self, round: Round) -> usize {
+        let before = self.staying();
+        self.dismiss_all(round, |_, member| {
+            member.suspected.is_some_and(|it| it + WINDOW <= round)
+        });
+        before - self.staying()
     }
 
     /// Whether [`Roster::tidy`] has anything to do after `round`.
@@ -346,7 +394,7 @@ impl Roster {
     }
 
     /// Forgets what no open round needs, and renews the oldest ring when that is due.
-    pub fn tidy(&mut self, round: Round, chain: &Hash) {
+    pub fn tidy(&mut self, round: Round) {
         let gone = self.departing.partition_point(|&(until, _)| until <= round);
         for (_, slot) in self.departing.drain(..gone) {
             let member = self.members[slot.0 as usize].take().expect("departing slots are taken");
@@ -360,7 +408,9 @@ impl Roster {
         if round.0.is_multiple_of(RING_RENEWAL_ROUNDS) && self.rings.len() == RINGS {
             let since = round + WINDOW;
             self.rings[0].until = since;
-            let mut ring = Ring { salt: *chain, since, until: NEVER, order: Vec::new() };
+            // The chain would be no better a salt: whoever publishes last can grind it.
+            let salt = blake3::hash(&self.rings[RINGS - 1].salt).into();
+            let mut ring = Ring { salt, since, until: NEVER, order: Vec::new() };
             ring.fill(&self.members);
             self.rings.push(ring);
         }
@@ -372,26 +422,4 @@ fn lot(chain: &Hash, id: PeerId) -> [u8; 8] {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The attacker knows the roster and the present chain, but not the round that will admit it.
-    #[test]
-    fn a_joiner_cannot_pick_a_key_that_sits_on_its_victims_jury() {
-        let contact = |number: u32| Contact {
-            id: PeerId(blake3::hash(&number.to_le_bytes()).into()),
-            addr: ([127, 0, 0, 1], 1).into(),
-            relay: None,
-        };
-        let roster = Roster::founded(&Vec::from_iter((0..320).map(contact)), &[0; 32]);
-        let is_juror = |&number: &u32, chain: Hash| {
-            let mut roster = roster.clone();
-            let slot = roster.admit(contact(number), None, Round(1), &chain);
-            roster.neighbours(Some(Slot(0)), Round(1) + WINDOW, 321).contains(&slot)
-        };
-        let chosen = (320..2000).filter(|number| is_juror(number, [0; 32])).take(40);
-        let seated: Vec<bool> = chosen.map(|number| is_juror(&number, [1; 32])).collect();
-        assert_eq!(seated.len(), 40);
-        assert!(seated.iter().filter(|&&seated| seated).count() < 12, "chance seats one in ten");
-    }
-}
+mod tests;

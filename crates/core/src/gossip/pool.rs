@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 
 use crate::chain::change::Slot;
-use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, ParcelSet, attempt_of};
+use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, ParcelSet};
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::types::{Round, Time};
@@ -225,7 +225,14 @@ impl Pool {
         let share = if needed { 2 } else { 1 };
         if known && self.versions(name).any(|parcel| parcel.bytes == bytes) {
             Novelty::Duplicate
-        } else if self.count() >= share * MAX_PARCELS || self.bytes >= share * self.max_bytes {
+        } else if name.is_suggestion() {
+            // A full pool must not keep the vote from ending, and few peers may suggest.
+            if known { Novelty::NoRoom } else { Novelty::New }
+        } else if self.count() >= share * MAX_PARCELS
+            || self.bytes >= share * self.max_bytes
+            // Two hellos of one name prove nothing: their peer may have restarted in between.
+            || (known && !needed && !name.is_ordinary())
+        {
             Novelty::NoRoom
         } else if needed {
             Novelty::Needed
@@ -252,7 +259,7 @@ impl Pool {
         let first = entry.parcel.is_none();
         if first {
             entry.parcel = Some(parcel);
-            (entry.aside, entry.punctual) = (attempt_of(name).is_some(), !self.closing);
+            (entry.aside, entry.punctual) = (name.is_suggestion(), !self.closing);
         } else {
             self.equivocations.push(parcel);
         }
@@ -279,7 +286,10 @@ impl Pool {
                 settle(net, request.from, None);
                 *request = ask(net, self.round, name, from, 0);
             }
-        } else if net[from].owed < MAX_OWED && self.entries.len() < 2 * MAX_PARCELS && wanted() {
+        } else if net[from].owed < MAX_OWED
+            && (self.entries.len() < 2 * MAX_PARCELS || name.is_suggestion())
+            && wanted()
+        {
             let wait = delay(net, from);
             if wait.is_zero() {
                 self.request(net, name, &[from]);

@@ -1,9 +1,9 @@
-//! Finding near peers to listen to, for a peer whose jury has too few.
+//! Finding near peers to listen to, for a peer that has too few near neighbours.
 //!
-//! A jury is drawn from the whole world, so a peer in a small region has about two jurors there.
+//! Neighbours are drawn from the whole world, so a peer in a small region has about two there.
 //! Each parcel that it fetches from elsewhere costs it three long crossings, and the slowest
 //! quarter of the peers sets the pace of the vote. So it asks its nearest links whom they are near,
-//! tries those, and keeps whichever become its sources. Such links never sit on a jury.
+//! tries those, and keeps whichever become its sources.
 
 use std::time::Duration;
 
@@ -13,7 +13,6 @@ use crate::net::link::Link;
 use crate::params;
 use crate::types::stats::quantile;
 use crate::types::{Contact, PeerId, Time};
-use crate::vote::WIDE_JURY;
 use crate::wire::Message;
 
 /// The pause between searches doubles from the first to the second, until one is fruitful.
@@ -49,7 +48,7 @@ impl Proximity {
     /// Keeps the links that serve, and searches if that is due. Call this once a round.
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, behind: bool) {
         let (now, head) = (net.now, ledger.head);
-        for link in net.links_mut().filter(|link| link.source && link.route.is_some()) {
+        for link in net.links_mut().filter(|link| link.source && link.is_needed(now)) {
             link.kept_until = now + TRIAL;
         }
         // A peer that is replaying needs its uplink for other things.
@@ -65,7 +64,7 @@ impl Proximity {
         self.pause = if fruitful { PAUSE.0 } else { (2 * self.pause).min(PAUSE.1) };
         self.due = now + self.pause;
         // Where every link is quick, or everyone is a link, there is nothing to gain.
-        if lacking == 0 || far < net.round || ledger.voters() <= WIDE_JURY {
+        if lacking == 0 || far < net.round || ledger.members() <= 2 * params::NEIGHBOURS {
             return;
         }
         let near: Vec<PeerId> = near.iter().map(|link| link.peer).collect();

@@ -19,7 +19,6 @@ use crate::params;
 use crate::params::WINDOW;
 use crate::types::stats::quantile;
 use crate::types::{Round, Time};
-use crate::vote::JURY;
 use crate::wire::Frame;
 
 /// Backlogs of the uplink at which a peer stops pushing, and stops answering requests. A home
@@ -49,7 +48,7 @@ pub(crate) struct Ball<'a> {
     /// How many more copies are to be pushed, by this peer and by those that it pushes to.
     pub reach: usize,
     /// The size of the world in the parcel's round.
-    pub voters: usize,
+    pub members: usize,
 }
 
 /// An amount of what the world publishes.
@@ -132,6 +131,10 @@ impl Gossip {
         &self.relays
     }
 
+    pub fn listeners(&self) -> &[LinkId] {
+        &self.listeners
+    }
+
     pub fn is_full(&self) -> bool {
         self.listeners.len() >= self.max_listeners
     }
@@ -153,19 +156,24 @@ impl Gossip {
     }
 
     /// Sends as many of this peer's own parcels as its uplink has room for.
-    pub fn send_own(&mut self, net: &mut Net, voters: usize) {
+    pub fn send_own(&mut self, net: &mut Net, members: usize) {
         while self.own_sent_at.since(net.now) < RELAY_BACKLOG
             && let Some(parcel) = self.own.pop_front()
         {
             self.own_sent_at = self.own_sent_at.max(net.now) + own_time(net, parcel.bytes.len());
-            self.push(net, &parcel, voters);
+            self.push(net, &parcel, members);
         }
     }
 
     /// Starts a parcel of this peer's own on its way.
-    pub fn push(&mut self, net: &mut Net, parcel: &Parcel, voters: usize) {
+    pub fn push(&mut self, net: &mut Net, parcel: &Parcel, members: usize) {
         self.new_bytes.add(parcel);
-        self.push_ball(net, Ball { parcel, reach: params::balls(voters), voters }, usize::MAX, &[]);
+        self.push_ball(
+            net,
+            Ball { parcel, reach: params::balls(members), members },
+            usize::MAX,
+            &[],
+        );
         // Those pushed to hear of it too, since nobody else may be there to repair a loss.
         self.announce(net, parcel, &[]);
     }
@@ -183,7 +191,7 @@ impl Gossip {
         if ball.reach == 0 || (ball.reach <= params::LAST_REACH && net.backlog() >= RELAY_BACKLOG) {
             return self.announce(net, ball.parcel, holders);
         }
-        ball.reach = ball.reach.min(params::balls(ball.voters) / 2);
+        ball.reach = ball.reach.min(params::balls(ball.members) / 2);
         // The links of a busy publisher get all that it sends, so they pass the work on.
         let share = self.planned_bytes_per_s
             * (net.round * USAGE_ROUNDS as u32).as_secs_f64()
@@ -212,7 +220,8 @@ impl Gossip {
         // Announcements stay mostly within a region, so the pushes must reach every region. The
         // nearest relays will do for the last push, or if each will push to all of its links.
         let is_last = ball.reach <= params::LAST_REACH;
-        let scatter = !is_last && (widest < ball.reach.min(room) || ball.reach < fanout * JURY);
+        let scatter =
+            !is_last && (widest < ball.reach.min(room) || ball.reach < fanout * params::NEIGHBOURS);
         let (span, start) = if scatter {
             (others.len(), net.rng.usize(..others.len().max(1)))
         } else {
@@ -255,7 +264,7 @@ impl Gossip {
             *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
         }
 
-        let level = |link: &Link| link.alive && link.heartbeat.head + WINDOW / 2 > head;
+        let level = |link: &Link| link.alive && link.heartbeat.head + WINDOW / 2 >= head;
         let mut near: Vec<_> = net
             .links()
             .filter(|(_, link)| level(link))
@@ -263,7 +272,7 @@ impl Gossip {
             .collect();
         near.sort_unstable();
         // Anyone can become a guest, so pushes go only to links of this peer's own choosing.
-        let chosen = near.iter().map(|&(_, id)| id).filter(|&id| net[id].is_needed(net.now, head));
+        let chosen = near.iter().map(|&(_, id)| id).filter(|&id| net[id].is_needed(net.now));
         let uplink = |id| unpack_rate(net[id].heartbeat.uplink);
         let usual = quantile(chosen.clone().map(uplink), 0.5).unwrap_or(0.0);
         self.planned_bytes_per_s =

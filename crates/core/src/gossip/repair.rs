@@ -1,7 +1,7 @@
 //! Finding out which parcels stand behind another peer's digest, and fetching them.
 //!
 //! This is the last resort of gossip, and the one that the bound on misses rests on. It asks
-//! jurors, which are drawn uniformly, and asks others each time until it has the set. If a sealed
+//! neighbours, which are drawn uniformly, and asks others each time until it has the set. If a sealed
 //! set is slow to come, it also *hedges*: each round it asks a few more, and waits for none of
 //! them.
 
@@ -14,12 +14,12 @@ use crate::gossip::push::cost;
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::params;
-use crate::types::{Hash, PeerId, Round, Time};
+use crate::types::{PeerId, Round, Time};
 use crate::vote::Digest;
 use crate::wire::{ListPart, Message};
 
 /// As many entries as always fit one datagram.
-const ENTRIES_PER_PART: usize = 210;
+const ENTRIES_PER_PART: usize = 180;
 /// After this many requests for one list, each waits twice as long as the last. A peer that kept
 /// asking would stay over its rate limit for good, so the longest wait outlasts any debt.
 const QUICK_ASKS: u8 = 8;
@@ -33,8 +33,6 @@ type Entry = (ParcelId, u8);
 /// The sets that a peer has for one round, and the ones that it is after.
 pub(crate) struct Repair {
     round: Round,
-    /// The round's salt for digests.
-    salt: Hash,
     /// This peer's own salt for versions. It is the same in all lists, so that they compare.
     version_salt: u32,
     sets: Vec<(Digest, Arc<ParcelSet>)>,
@@ -68,16 +66,8 @@ impl Listing {
 }
 
 impl Repair {
-    pub fn new(round: Round, salt: Hash, version_salt: u32) -> Self {
-        Self {
-            round,
-            salt,
-            version_salt,
-            sets: vec![],
-            asked: vec![],
-            compared_at: None,
-            hedged: None,
-        }
+    pub fn new(round: Round, version_salt: u32) -> Self {
+        Self { round, version_salt, sets: vec![], asked: vec![], compared_at: None, hedged: None }
     }
 
     pub fn get(&self, digest: Digest) -> Option<&Arc<ParcelSet>> {
@@ -85,15 +75,15 @@ impl Repair {
     }
 
     pub fn keep(&mut self, set: Arc<ParcelSet>) -> Digest {
-        let digest = set.digest(&self.salt);
+        let digest = set.digest();
         if self.get(digest).is_none() {
             self.sets.push((digest, set));
         }
         digest
     }
 
-    /// Starts afresh, for a new attempt or after a list that was false.
-    pub fn reset(&mut self, net: &mut Net) {
+    /// Starts afresh, after a list that was false.
+    fn reset(&mut self, net: &mut Net) {
         self.asked.clear();
         self.version_salt = net.rng.u32(..);
     }
@@ -107,13 +97,13 @@ impl Repair {
         holders: &[LinkId],
     ) -> bool {
         if digest == ParcelSet::EMPTY {
-            self.keep(Arc::new(Vec::new().into()));
+            self.keep(Arc::default());
         }
         if self.get(digest).is_none()
             && self.compared_at.replace(pool.count()) != Some(pool.count())
         {
             let everything = pool.snapshot();
-            if everything.digest(&self.salt) == digest {
+            if everything.digest() == digest {
                 self.keep(Arc::new(everything));
             }
         }
@@ -143,7 +133,7 @@ impl Repair {
             Some(_) => {}
         }
         let Some(set) = pool.gather(&entries, self.version_salt) else { return false };
-        if set.digest(&self.salt) == digest {
+        if set.digest() == digest {
             self.keep(Arc::new(set));
             return true;
         }
@@ -159,7 +149,7 @@ impl Repair {
     }
 
     /// Asks more holders for a sealed set that is overdue, once a round until the deadline.
-    pub fn hedge(&mut self, net: &mut Net, digest: Digest, holders: &[LinkId], voters: usize) {
+    pub fn hedge(&mut self, net: &mut Net, digest: Digest, holders: &[LinkId], members: usize) {
         let (since, rounds) = self.hedged.get_or_insert((net.now, params::HEDGE_AFTER_ROUNDS));
         if *rounds >= params::DEADLINE_ROUNDS || net.now.since(*since) < net.round * *rounds {
             return;
@@ -167,7 +157,7 @@ impl Repair {
         *rounds = net.now.since(*since).div_duration_f64(net.round) as u32 + 1;
         let loss = holders.iter().map(|&id| net[id].loss() / holders.len() as f64).sum();
         let longest = holders.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
-        let width = params::hedge_width(voters, loss, longest.div_duration_f64(net.round));
+        let width = params::hedge_width(members, loss, longest.div_duration_f64(net.round));
         for &from in net.rng.choose_multiple(holders, width) {
             self.request(net, digest, from, 0);
         }

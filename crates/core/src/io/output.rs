@@ -7,9 +7,7 @@ use bytes::Bytes;
 
 use crate::chain::block::Block;
 use crate::store::record::Record;
-use crate::types::{
-    Contact, Gap, Offer, PeerId, Position, Receipt, Refused, Round, Snapshot, Ticket,
-};
+use crate::types::{Contact, Gap, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
 
 /// One request from a peer to its driver.
 #[derive(Clone, Debug)]
@@ -42,7 +40,11 @@ pub enum Output {
     /// The answer to `fetch_snapshot`: one that other peers agree on, if there is any now.
     Snapshot(Option<Snapshot>),
     /// The peer has left the world, and may be dropped.
-    Left,
+    Left {
+        /// No council will ever count its vote key again. Erase the key, so that whoever steals
+        /// the disk cannot use it to forge the past.
+        off_roster: bool,
+    },
 }
 
 /// Which records a peer wants back from its log.
@@ -56,9 +58,6 @@ pub enum Read {
         /// How many rounds.
         count: u32,
     },
-    /// The newest retained checkpoint at or before a position, else the oldest retained one.
-    Checkpoint {
-        /// The position.
-        at_most: Position,
-    },
+    /// The checkpoint after this round, if it is retained.
+    Checkpoint(Round),
 }

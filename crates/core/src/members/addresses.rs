@@ -1,9 +1,9 @@
-//! Finding jurors that have moved while the roster cannot say so.
+//! Finding neighbours that have moved while the roster cannot say so.
 //!
 //! A new address reaches the roster by being sealed. When many peers come back at new addresses at
 //! once, as after a regional power cut, they cannot reach each other and nothing can be sealed. So
 //! a peer that is not where the roster says tells its links, and while the world holds they pass
-//! that on. It is hearsay: a silent juror is tried at the rumoured and the listed address in turn.
+//! that on. It is hearsay: a silent neighbour is tried at the rumoured and the listed address in turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,7 +50,7 @@ impl AddressHints {
         }
     }
 
-    /// Points links at rumoured addresses, and spreads the news. Call it after drawing juries.
+    /// Points links at rumoured addresses, and spreads the news. Call it after choosing neighbours.
     pub fn review(&mut self, net: &mut Net, roster: &Roster, me: Contact, stalled: Duration) {
         let mut news = Vec::new();
         self.rumours.retain(|&peer, rumour| {

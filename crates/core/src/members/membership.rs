@@ -1,36 +1,50 @@
-//! This peer's own business with the roster: joining, moving, leaving, and accusing the silent.
+//! This peer's own business with the roster: joining, moving, leaving, answering accusations, and
+//! accusing the silent.
 //!
 //! Nothing here keeps track of what was sent. It compares the roster with how things should be,
 //! and asks again now and then until they agree.
 
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
+use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId};
 use crate::chain::roster::ACCUSATION_ROUNDS;
+use crate::council::fence::Fence;
 use crate::net::Net;
-use crate::order::jury::Jury;
-use crate::types::{Contact, Identity, Round, Time};
+use crate::params::WINDOW;
+use crate::types::{Contact, Identity, Round, Scheme, Time, VoteKey};
 use crate::wire::Message;
 
-/// How long a juror must be silent to be accused, in rounds of at least 100 ms. It outlasts most
-/// restarts, and at 5% churn a minute it leaves under 1% of the roster dead.
-const SILENT_ROUNDS: u32 = 100;
-/// The same for one that answers but does not vote.
+/// How long a neighbour must be silent to be accused, in rounds of at least 100 ms. With the window
+/// in which it can answer, that outlasts most restarts, and leaves about 1% of the roster dead at 5%
+/// churn a minute.
+const SILENT_ROUNDS: u32 = 70;
+/// The same for one that answers but never catches up.
 const IDLE_ROUNDS: u32 = 600;
-/// Jurors accuse at random, once in about this many rounds, so that those after the majority can
-/// save their breath.
+/// Neighbours accuse at random, once in about this many rounds, so that those after the first few
+/// can save their breath.
 const ACCUSING_ROUNDS: u8 = 16;
+/// When a whole world starts again, its hellos are spread out to about this many a round.
+const HELLOS_PER_ROUND: usize = 256;
 
 pub(crate) struct Membership {
     pub contact: Contact,
+    vote_key: Option<VoteKey>,
     pub leaving: bool,
     ask_at: Time,
+    /// The round of its last hello.
+    greeted: Option<Round>,
     /// Since when this peer has been live without a break. Before that, it may have been the deaf one.
     live_since: Option<Time>,
 }
 
 impl Membership {
-    pub fn new(contact: Contact) -> Self {
-        Self { contact, leaving: false, ask_at: Time(0), live_since: None }
+    pub fn new(contact: Contact, vote_key: Option<VoteKey>) -> Self {
+        Self { contact, vote_key, leaving: false, ask_at: Time(0), greeted: None, live_since: None }
+    }
+
+    /// Whether the roster has the vote key that this peer has, so that it can use its seats.
+    pub fn has_its_key(&self, ledger: &Ledger) -> bool {
+        ledger.roster.find(self.contact.id).is_some_and(|(_, me)| me.vote_key == self.vote_key)
     }
 
     /// Has the next review ask at once for whatever is needed.
@@ -38,31 +52,59 @@ impl Membership {
         self.ask_at = Time(0);
     }
 
-    /// Asks a juror to publish this peer's application, unless it is on the roster. It must not
-    /// be sealed before `from`.
+    /// Asks a neighbour to publish this peer's application, unless it is on the roster.
     pub fn apply(
         &mut self,
         net: &mut Net,
-        ledger: &Ledger,
+        (ledger, scheme): (&Ledger, Scheme),
         identity: &Identity,
-        jury: &Jury,
-        from: Round,
+        fence: &Fence,
     ) {
         if self.leaving || net.now < self.ask_at || ledger.roster.find(self.contact.id).is_some() {
             return;
         }
-        let willing = jury
-            .links
-            .iter()
-            .map(|&id| &net[id])
-            .filter(|link| link.alive && link.heartbeat.flags.voting);
+        let links = net.neighbours.iter().map(|&id| &net[id]);
+        let willing = links.filter(|link| link.alive && link.heartbeat.flags.serving);
         let sponsors: Vec<Contact> = willing.filter_map(|link| link.route).collect();
         if let Some(sponsor) = net.rng.choice(sponsors) {
+            let rules = (&ledger.world, scheme);
             let application =
-                Application::new(&ledger.world, identity, self.contact, from.max(ledger.head));
+                Application::new(rules, identity, self.contact, ledger.head, fence.nonce);
             net.ask(sponsor, Message::Apply(Box::new(application)));
             self.ask_at = net.now + net.time_to_seal();
         }
+    }
+
+    /// A hello to publish now, if this member has yet to find its fence or stands suspected. `clock` is
+    /// the round under way.
+    pub fn hello(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        identity: &Identity,
+        fence: &Fence,
+        clock: Round,
+    ) -> Option<Parcel> {
+        let (slot, me) = ledger.roster.find(self.contact.id)?;
+        if self.greeted > Some(ledger.head) || (fence.is_known() && me.suspected.is_none()) {
+            return None;
+        }
+        // Neighbours that accuse a running member may mislead its clock too. Half a window past the
+        // head is still open whatever they say, and also suits a hello that missed its round.
+        let is_first = self.greeted.is_none() && !fence.is_known();
+        let soonest = if is_first { clock } else { clock.max(ledger.head + WINDOW / 2) };
+        let serving = net.neighbours.iter().filter(|&&id| net[id].heartbeat.flags.serving).count();
+        let crowd = if 2 * serving < net.neighbours.len() { ledger.members() } else { 0 };
+        let round = soonest + net.rng.usize(..=crowd / HELLOS_PER_ROUND) as u64;
+        let round = round.min(ledger.head + WINDOW).max(ledger.account(slot).next_hello);
+        if round > ledger.head + WINDOW || !me.is_active(round) {
+            return None;
+        }
+        self.greeted = Some(round);
+        let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
+        Item::Change(Change::Hello(fence.nonce)).write(&mut items);
+        let header = Header { round, name, sequence: 0, fraction: 0 };
+        Some(Parcel::sign(&ledger.world, identity, header, &items))
     }
 
     /// The change to its own entry that this peer should publish now, if any.
@@ -72,12 +114,13 @@ impl Membership {
         ledger: &Ledger,
         identity: &Identity,
     ) -> Option<Change> {
-        let (_, me) = ledger.roster.find(self.contact.id)?;
+        let (slot, me) = ledger.roster.find(self.contact.id)?;
         if net.now < self.ask_at || me.until.is_some() {
             return None;
         }
-        let change = if self.leaving {
-            (ledger.roster.staying() > 1).then_some(Change::Leave)
+        // A member changes its vote key by leaving and joining again.
+        let change = if self.leaving || !self.has_its_key(ledger) {
+            (!ledger.roster.is_last(slot)).then_some(Change::Leave)
         } else if let Some(certificate) = identity.certificate()
             && me.validity.is_some_and(|old| old.issued < certificate.validity.issued)
         {
@@ -90,31 +133,26 @@ impl Membership {
     }
 
     /// The accusations that this peer should publish now.
-    pub fn accusations(
-        &mut self,
-        net: &mut Net,
-        ledger: &Ledger,
-        jury: &Jury,
-        live: bool,
-    ) -> Vec<Change> {
+    pub fn accusations(&mut self, net: &mut Net, ledger: &Ledger, live: bool) -> Vec<Change> {
         self.live_since = live.then(|| self.live_since.unwrap_or(net.now));
         let (silent, idle) = (net.patience(SILENT_ROUNDS, 100), net.patience(IDLE_ROUNDS, 100));
         let live_for = net.now.since(self.live_since.unwrap_or(net.now));
         if live_for < silent || net.rng.u8(..ACCUSING_ROUNDS) != 0 {
             return Vec::new();
         }
-        let mut changes = Vec::new();
-        for &id in &jury.links {
+        let (me, mut changes) = (ledger.roster.find(self.contact.id), Vec::new());
+        for id in net.neighbours.clone() {
             let link = &net[id];
             let absent =
-                link.silence(net.now) >= silent || net.now.since(link.voted).min(live_for) >= idle;
+                link.silence(net.now) >= silent || net.now.since(link.served).min(live_for) >= idle;
             if absent
                 && net.now >= link.accusable
                 && let Some((slot, member)) = ledger.roster.find(link.peer)
                 && member.until.is_none()
+                && member.suspected.is_none()
             {
-                let jurors = ledger.roster.neighbours(Some(slot), ledger.head + 1, jury.voters);
-                if jury.slot.is_some_and(|me| jurors.contains(&me)) {
+                let watchers = ledger.roster.neighbours(Some(slot), ledger.head + 1);
+                if me.is_some_and(|(me, _)| watchers.contains(&me)) {
                     changes.push(Change::Accuse(slot));
                 }
                 net[id].accusable = net.now + net.round * (ACCUSATION_ROUNDS / 2) as u32;

@@ -38,7 +38,7 @@ pub(crate) struct RollCall {
 impl RollCall {
     /// What a peer says when it is called.
     pub fn answer(ledger: &Ledger) -> Message {
-        Message::Present(ledger.head, ledger.position, prefix(ledger.chain()))
+        Message::Present(ledger.head, ledger.position, prefix(&ledger.chain))
     }
 
     pub fn on_message(&mut self, ledger: &Ledger, id: PeerId, message: &Message) {

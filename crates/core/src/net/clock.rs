@@ -1,6 +1,6 @@
 //! Logical time, which all peers keep within a few milliseconds of each other.
 //!
-//! It runs with the local timer and steers toward the median of the jurors' clocks, so a minority
+//! It runs with the local timer and steers toward the median of the neighbours' clocks, so a minority
 //! cannot move it. It never follows an event's timestamp and never reads the wall clock. It stops a
 //! window past the last sealed round, which bounds memory while the world is holding.
 //!
@@ -26,7 +26,7 @@ pub(crate) struct Clock {
     round_us: i64,
     /// Logical time less the timer, in microseconds.
     offset: i64,
-    /// The jurors' median offset, while enough of them are heard.
+    /// The neighbours' median offset, while enough of them are heard.
     target: Option<i64>,
     /// When it was last found well behind them.
     lagged: Option<Time>,
@@ -63,12 +63,12 @@ impl Clock {
         Time((self.start_of(round + 1) - self.offset).max(0) as u64)
     }
 
-    /// The round that the jurors are in, however far behind this peer is.
+    /// The round that the neighbours are in, however far behind this peer is.
     pub fn round_elsewhere(&self, now: Time) -> Option<Round> {
         self.target.map(|offset| Round(((now.0 as i64 + offset) / self.round_us).max(0) as u64))
     }
 
-    /// How far this clock is ahead of the jurors'.
+    /// How far this clock is ahead of the neighbours'.
     pub fn error_us(&self) -> i64 {
         self.target.map_or(0, |target| self.offset - target)
     }
@@ -95,7 +95,7 @@ impl Clock {
         then + delay.as_micros() as i64 - now.0 as i64
     }
 
-    /// Takes in the jurors' offsets. Small errors are left alone: chasing them would turn any bias
+    /// Takes in the neighbours' offsets. Small errors are left alone: chasing them would turn any bias
     /// in the measured delays into a drift of the whole world.
     pub fn steer(&mut self, now: Time, offsets: impl Iterator<Item = i64>) {
         self.target = quantile(offsets, 0.5);
@@ -130,7 +130,7 @@ impl Clock {
     }
 }
 
-/// The driver's timer, corrected if it runs at a different pace from most jurors'. Everything else
+/// The driver's timer, corrected if it runs at a different pace from most neighbours'. Everything else
 /// in the core sees only the corrected time.
 pub(crate) struct Timer {
     /// A raw time and its corrected one.
@@ -156,7 +156,7 @@ impl Timer {
         Time(self.anchor.0.0 + span.ceil() as u64 + u64::from(self.rate != 1.0))
     }
 
-    /// A juror's timer ran this fast against the corrected time.
+    /// A neighbour's timer ran this fast against the corrected time.
     pub fn note_pace(&mut self, pace: f64) {
         if self.paces.len() < MAX_PACES {
             self.paces.push(pace);
@@ -165,8 +165,8 @@ impl Timer {
 
     /// Corrects the rate if two reviews running found it off by the same factor, which a pause or
     /// a change of route does not imitate. Returns whether it did.
-    pub fn review(&mut self, now: Time, jurors: usize) -> bool {
-        if now.since(self.reviewed) < PACE_REVIEW || 2 * self.paces.len() < jurors {
+    pub fn review(&mut self, now: Time, neighbours: usize) -> bool {
+        if now.since(self.reviewed) < PACE_REVIEW || 2 * self.paces.len() < neighbours {
             return false;
         }
         self.reviewed = now;

@@ -32,28 +32,24 @@ pub(crate) struct Link {
     pub peer: PeerId,
     /// Where the roster says that it is. A guest may have no route.
     pub route: Option<Contact>,
-    /// The last round for which it is on our jury. Zero for a guest, which only has us on its own.
-    pub juror_through: Round,
-    /// It is wanted as a source until then, juror or not.
+    /// It is in this peer's sample of the world. A link that only the other end wants is a *guest*.
+    pub is_neighbour: bool,
+    /// It is wanted as a source until then, neighbour or not.
     pub kept_until: Time,
     /// Whether its last heartbeat is recent.
     pub alive: bool,
     pub opened: Time,
     /// When it last came alive.
     revived: Time,
-    /// Its last heartbeat, with no digest abbreviated.
+    /// Its last heartbeat.
     pub heartbeat: Heartbeat,
     pub heard: Option<Time>,
-    /// When it last said that it votes.
-    pub voted: Time,
+    /// When it last said that it is serving.
+    pub served: Time,
     /// When it may next be accused.
     pub accusable: Time,
     /// Its logical clock less our timer, in microseconds.
     pub clock_offset: i64,
-    /// A chain that it claimed and that we cannot check yet.
-    pub claim: Option<(Round, [u8; 2])>,
-    /// Whether the last claim that we could check differed from our chain.
-    pub differs: bool,
     /// We asked it to announce parcels to us.
     pub source: bool,
     /// We announce parcels to it.
@@ -144,18 +140,16 @@ impl Link {
         Self {
             peer,
             route: None,
-            juror_through: Round(0),
+            is_neighbour: false,
             kept_until: now,
             alive: false,
             opened: now,
             revived: now,
             heartbeat: Heartbeat::default(),
             heard: None,
-            voted: now,
+            served: now,
             accusable: now,
             clock_offset: 0,
-            claim: None,
-            differs: false,
             source: false,
             listener: false,
             owed: 0,
@@ -179,8 +173,8 @@ impl Link {
     }
 
     /// Whether this peer has a use of its own for the link.
-    pub fn is_needed(&self, now: Time, head: Round) -> bool {
-        self.juror_through > head || self.kept_until > now
+    pub fn is_needed(&self, now: Time) -> bool {
+        self.is_neighbour || self.kept_until > now
     }
 
     pub fn silence(&self, now: Time) -> Duration {
@@ -263,8 +257,8 @@ impl Link {
             let back = Way { delay: back, sent: skipped.min(3) + 1, lost: skipped.min(3) };
             sample.echo = self.alive.then_some([out, back]);
         }
-        if heartbeat.flags.voting {
-            self.voted = now;
+        if heartbeat.flags.serving {
+            self.served = now;
         }
         (self.heartbeat, self.heard, self.alive) = (heartbeat, Some(now), true);
         sample

@@ -22,7 +22,7 @@ const PROBED_LINKS: usize = 16;
 const HANDSHAKE_BYTES: usize = 2800;
 const HANDSHAKE_LEAD: Duration = Duration::from_millis(150);
 /// As many names as always fit one datagram.
-pub(crate) const NAMES_PER_FRAME: usize = 200;
+pub(crate) const NAMES_PER_FRAME: usize = 160;
 
 pub(crate) struct Net {
     /// The time of the input being handled.
@@ -32,6 +32,8 @@ pub(crate) struct Net {
     pub rng: fastrand::Rng,
     /// The round trip to a typical source.
     pub nearby: Duration,
+    /// The links to this peer's sample of the world.
+    pub neighbours: Vec<LinkId>,
     pub uplink: Uplink,
     pacer: Pacer,
     pub cpu_lag: CpuLag,
@@ -65,6 +67,7 @@ impl Net {
             round,
             rng: fastrand::Rng::with_seed(seed),
             nearby: Duration::ZERO,
+            neighbours: Vec::new(),
             uplink: Uplink::new(now),
             pacer: Pacer::default(),
             cpu_lag: CpuLag::default(),
@@ -135,13 +138,13 @@ impl Net {
         })
     }
 
-    /// A link for a peer that has us on its jury, if there is room.
-    pub fn welcome(&mut self, peer: PeerId, head: Round) -> Option<LinkId> {
-        let guests = self.links().filter(|(_, link)| link.juror_through <= head).count();
+    /// A link for a peer that has us for a neighbour, if there is room.
+    pub fn welcome(&mut self, peer: PeerId) -> Option<LinkId> {
+        let guests = self.links().filter(|(_, link)| !link.is_neighbour).count();
         (guests < MAX_GUESTS).then(|| self.open(peer))
     }
 
-    /// Whether one more link may be greeted now. A whole jury's handshakes at once would overflow a
+    /// Whether one more link may be greeted now. All neighbours' handshakes at once would overflow a
     /// narrow uplink, and each that is lost waits a second.
     pub fn may_greet(&mut self) -> bool {
         let has_room = self.handshakes_end.since(self.now) < HANDSHAKE_LEAD;
@@ -225,7 +228,7 @@ impl Net {
     ) {
         let mut names = std::mem::take(list(&mut self[id]));
         names.sort_unstable_by_key(|&(round, ParcelId { slot, index })| {
-            u128::from(round.0) << 64 | u128::from(slot.0) << 8 | u128::from(index)
+            u128::from(round.0) << 64 | u128::from(slot.0) << 32 | u128::from(index)
         });
         for part in names.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(NAMES_PER_FRAME)) {
             self.post(id, &frame(part[0].0, part.iter().map(|&(_, name)| name).collect()));
@@ -247,16 +250,29 @@ impl Net {
 
     /// Sends a message by itself, to a peer that need not be a link.
     pub fn send_message(&mut self, to: PeerId, route: Option<Contact>, message: Message) {
-        let mut bytes = Vec::new();
-        Frame::Message(message).write(&mut bytes);
-        self.pacer.waiting_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
-        self.pacer.queue.push_back(Datagram {
-            to,
-            route,
-            bytes,
-            queued: self.now,
-            heartbeat_at: None,
-        });
+        self.send_messages(to, route, [message].into_iter());
+    }
+
+    /// The same for several, in as few datagrams as they fit.
+    pub fn send_messages(
+        &mut self,
+        to: PeerId,
+        route: Option<Contact>,
+        messages: impl Iterator<Item = Message>,
+    ) {
+        let mut datagrams = vec![Vec::new()];
+        for message in messages {
+            let last = datagrams.last_mut().expect("there is always one");
+            let before = last.len();
+            Frame::Message(message).write(last);
+            let rest = (last.len() > MAX_DATAGRAM_BYTES).then(|| last.split_off(before));
+            datagrams.extend(rest);
+        }
+        for bytes in datagrams {
+            self.pacer.waiting_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
+            let datagram = Datagram { to, route, bytes, queued: self.now, heartbeat_at: None };
+            self.pacer.queue.push_back(datagram);
+        }
     }
 
     pub fn ask(&mut self, whom: Contact, message: Message) {

@@ -5,6 +5,7 @@ pub(crate) mod cpu_lag;
 pub(crate) mod link;
 pub(crate) mod links;
 pub(crate) mod pacer;
+pub(crate) mod poll;
 pub(crate) mod probe;
 pub(crate) mod rate_limit;
 pub(crate) mod uplink;

@@ -2,27 +2,27 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::chain::block::Block;
+use crate::chain::council::Term;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelId, ParcelSet};
+use crate::chain::sum::Sum;
 use crate::net::Net;
-use crate::net::link::LinkId;
-use crate::order::round::Open;
-use crate::params::{FOLLOW_ROUNDS, WINDOW};
-use crate::types::Round;
-use crate::vote::{Ballot, Digest, Stance};
-use crate::wire::{Heartbeat, Vote, abbreviated};
+use crate::order::round::OpenRound;
+use crate::params::{QUIET_BATCH, WINDOW};
+use crate::types::{Hash, PeerId, Round, Time};
+use crate::vote::Digest;
 
 /// How many sealed rounds stay in memory for links that are a little behind.
 const RECENT_ROUNDS: usize = 48;
-/// Leaves room in a datagram for the rest of a heartbeat.
-const VOTE_BYTES: usize = 1100;
 
 pub(crate) struct Window {
+    me: PeerId,
     head: Round,
     /// Rounds `head + 1 ..= head + WINDOW`.
-    open: VecDeque<Open>,
+    open: VecDeque<OpenRound>,
     /// Rounds up to `head`, newest first.
     recent: VecDeque<Recent>,
     pool_bytes: usize,
@@ -30,17 +30,20 @@ pub(crate) struct Window {
 
 pub(crate) struct Recent {
     pub block: Arc<Block>,
-    pub digest: Digest,
-    /// Whether the sealed set is the one that this peer first held.
-    held: bool,
+    pub term: Term,
     /// The parcels that came too late and have been reported.
     pub late: Vec<ParcelId>,
 }
 
 impl Window {
-    pub fn new(net: &mut Net, ledger: &Ledger, pool_bytes: usize) -> Self {
-        let mut window =
-            Self { head: ledger.head, open: VecDeque::new(), recent: VecDeque::new(), pool_bytes };
+    pub fn new(net: &mut Net, ledger: &Ledger, me: PeerId, pool_bytes: usize) -> Self {
+        let mut window = Self {
+            me,
+            head: ledger.head,
+            open: VecDeque::new(),
+            recent: VecDeque::new(),
+            pool_bytes,
+        };
         for ahead in 1..=WINDOW {
             window.open_round(net, ledger, ledger.head + ahead);
         }
@@ -48,32 +51,37 @@ impl Window {
     }
 
     fn open_round(&mut self, net: &mut Net, ledger: &Ledger, round: Round) {
-        let terms = ledger.terms(round).expect("the round is in the window");
-        self.open.push_back(Open::new(net, round, terms, self.pool_bytes));
+        let seat = ledger.term(round).council.seat_of(self.me);
+        self.open.push_back(OpenRound::new(net, round, seat, self.pool_bytes));
     }
 
     /// The round after the head.
-    pub fn next(&self) -> &Open {
+    pub fn next(&self) -> &OpenRound {
         &self.open[0]
     }
 
-    pub fn rounds(&self) -> impl Iterator<Item = &Open> {
+    /// The last round that is open.
+    pub fn last(&self) -> Round {
+        self.head + WINDOW
+    }
+
+    pub fn rounds(&self) -> impl Iterator<Item = &OpenRound> {
         self.open.iter()
     }
 
-    pub fn rounds_mut(&mut self) -> impl Iterator<Item = &mut Open> {
+    pub fn rounds_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
         self.open.iter_mut()
     }
 
-    pub fn open(&self, round: Round) -> Option<&Open> {
+    pub fn open(&self, round: Round) -> Option<&OpenRound> {
         self.open.get(round.0.checked_sub(self.head.0 + 1)? as usize)
     }
 
-    pub fn open_mut(&mut self, round: Round) -> Option<&mut Open> {
+    pub fn open_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
         self.open.get_mut(round.0.checked_sub(self.head.0 + 1)? as usize)
     }
 
-    fn recent(&self, round: Round) -> Option<&Recent> {
+    pub fn recent(&self, round: Round) -> Option<&Recent> {
         self.recent.get(self.head.0.checked_sub(round.0)? as usize)
     }
 
@@ -81,21 +89,15 @@ impl Window {
         self.recent.get_mut(self.head.0.checked_sub(round.0)? as usize)
     }
 
-    /// Moves on past `block`, which `ledger` has applied. Returns how many events this peer had for
-    /// the round that were left out.
-    pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>) -> u64 {
+    /// Moves on past `block`, which `ledger` has applied and which was in `term`. Returns how many
+    /// events this peer had for the round that were left out.
+    pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
         done.pool.abandon(net);
-        let digest = done.repair.keep(block.set.clone());
-        let held = done.first_hold() == Some(digest);
         let left_out = |parcel: &&Arc<Parcel>| block.set.named(parcel.header.name).next().is_none();
-        let late: Vec<_> = if held && done.pool.count() == block.set.parcels().len() {
-            Vec::new()
-        } else {
-            done.pool.parcels().filter(left_out).collect()
-        };
+        let late = Vec::from_iter(done.pool.parcels().filter(left_out));
         let names = late.iter().map(|parcel| parcel.header.name).collect();
-        self.recent.push_front(Recent { block: block.clone(), digest, held, late: names });
+        self.recent.push_front(Recent { block: block.clone(), term, late: names });
         self.recent.truncate(RECENT_ROUNDS);
         self.head = ledger.head;
         self.open_round(net, ledger, ledger.head + WINDOW);
@@ -105,9 +107,22 @@ impl Window {
     /// The set with this digest, if this peer has it.
     pub fn set(&self, round: Round, digest: Digest) -> Option<&Arc<ParcelSet>> {
         match self.recent(round) {
-            Some(recent) => (recent.digest == digest).then_some(&recent.block.set),
+            Some(recent) => Some(&recent.block.set).filter(|set| set.digest() == digest),
             None => self.open(round)?.repair.get(digest),
         }
+    }
+
+    /// The proof of a round that is open or recent, if this peer has it.
+    pub fn proof(&self, round: Round) -> Option<&Arc<Sum>> {
+        match self.recent(round) {
+            Some(recent) => recent.block.proof.as_ref(),
+            None => self.open(round)?.proof.as_ref(),
+        }
+    }
+
+    /// The chain after a recent round.
+    pub fn chain(&self, round: Round) -> Option<&Hash> {
+        self.recent(round).map(|recent| &recent.block.chain)
     }
 
     /// The parcels of this name.
@@ -117,107 +132,23 @@ impl Window {
         sealed.chain(self.open(round).into_iter().flat_map(move |open| open.pool.versions(name)))
     }
 
-    /// Spells out the digests that a link abbreviated, and marks dirty the rounds in which it has
-    /// news.
-    pub fn on_heartbeat(&mut self, from: LinkId, heartbeat: &mut Heartbeat, before: &[Vote]) {
-        heartbeat.votes.retain_mut(|vote| {
-            if let Some(short) = vote.ballot.hold.filter(|&digest| digest == abbreviated(digest)) {
-                let Some(full) =
-                    self.first_hold(vote.round).filter(|&own| abbreviated(own) == short)
-                else {
-                    return false;
-                };
-                vote.ballot = respelt(vote.ballot, short, full);
-            }
-            if vote.sealed {
-                let Some(digest) = vote.ballot.hold else { return false };
-                vote.ballot = Ballot::sealed(digest);
-            }
-            if let Some(open) = self.open_mut(vote.round).filter(|_| !before.contains(vote)) {
-                open.mark_dirty(Some(from));
-            }
-            true
-        });
+    /// The last round in which this peer's seat has done anything, or else the head.
+    pub fn last_voted(&self) -> Round {
+        let voted = |open: &&OpenRound| open.seat.as_ref().is_some_and(|seat| seat.has_begun());
+        self.open.iter().rfind(voted).map_or(self.head, |open| open.round)
     }
 
-    fn first_hold(&self, round: Round) -> Option<Digest> {
-        match self.recent(round) {
-            Some(recent) => recent.held.then_some(recent.digest),
-            None => self.open(round)?.first_hold(),
-        }
+    /// The rounds of the batch that `round` is in, unless some of them have been delivered.
+    pub fn batch(&self, round: Round) -> Option<impl Iterator<Item = &OpenRound> + Clone> {
+        let first = ((round.0 - 1) / QUIET_BATCH * QUIET_BATCH).checked_sub(self.head.0)?;
+        Some(self.open.iter().skip(first as usize).take(QUIET_BATCH as usize))
     }
 
-    /// The last round in which this peer has anything to say.
-    pub fn last_spoken(&self) -> Round {
-        let spoken = |open: &&Open| open.sealed.is_some() || open.said(0).is_some();
-        self.open.iter().rfind(spoken).map_or(self.head, |open| open.round)
+    /// Whether the vote on a round waits for the end of its batch, because nothing has happened in
+    /// any round of that. One vote will then do for them all.
+    pub fn is_postponed(&self, round: Round, now: Time, stable_age: Duration) -> bool {
+        let last = Round(round.0.next_multiple_of(QUIET_BATCH));
+        self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
+            && !self.open(last).is_some_and(|last| last.is_stable(now, stable_age))
     }
-
-    /// The votes that a link needs, going by its last heartbeat.
-    pub fn votes_for(&self, net: &Net, id: LinkId, last_spoken: Round) -> Vec<Vote> {
-        let link = &net[id];
-        let (their_head, heard) = if link.alive {
-            (link.heartbeat.head, &link.heartbeat.votes[..])
-        } else {
-            (self.head, &[][..])
-        };
-        let mut votes = Vec::with_capacity(8);
-        for round in (their_head.0 + 1..=last_spoken.min(their_head + WINDOW).0).map(Round) {
-            let (mut they_sealed, mut their_first, mut theirs) = (false, None, 0);
-            for vote in heard.iter().filter(|vote| vote.round == round) {
-                they_sealed |= vote.sealed;
-                their_first = their_first.or((vote.attempt == 0).then_some(vote));
-                theirs = theirs.max(usize::from(vote.attempt));
-            }
-            if they_sealed {
-                continue;
-            }
-            let their_hold = their_first.and_then(|vote| vote.ballot.hold);
-            let mut say = |attempt: usize, sealed, mut ballot: Ballot| {
-                if let Some(full) =
-                    their_hold.filter(|&d| ballot.hold == Some(d) && d != ParcelSet::EMPTY)
-                {
-                    ballot = respelt(ballot, full, abbreviated(full));
-                }
-                votes.push(Vote { round, attempt: attempt as u16, sealed, ballot });
-            };
-            if let Some(recent) = self.recent(round) {
-                if round <= their_head + FOLLOW_ROUNDS {
-                    say(0, true, Ballot::sealed(recent.digest));
-                }
-            } else if let Some(open) = self.open(round) {
-                if let Some(digest) = open.sealed {
-                    say(0, true, Ballot::sealed(digest));
-                    continue;
-                }
-                // Their attempt and the next, for their tally; ours, so that they know what we need.
-                let ours = open.said_attempt();
-                for attempt in (theirs..ours.min(theirs + 2)).chain([ours]) {
-                    if let Some(ballot) = open.said(attempt) {
-                        say(attempt, false, ballot);
-                    }
-                }
-            }
-        }
-        if votes.len() * Vote::MAX_BYTES > VOTE_BYTES {
-            let mut bytes = 0;
-            votes.retain(|vote| {
-                bytes += vote.size();
-                bytes <= VOTE_BYTES
-            });
-        }
-        votes
-    }
-}
-
-/// A ballot that holds `from`, with that digest written as `to` for as long as it repeats.
-fn respelt(mut ballot: Ballot, from: Digest, to: Digest) -> Ballot {
-    ballot.hold = Some(to);
-    for stance in [&mut ballot.ready, &mut ballot.commit] {
-        if *stance != Some(Stance::For(from)) {
-            break;
-        }
-        *stance = Some(Stance::For(to));
-    }
-    ballot
 }

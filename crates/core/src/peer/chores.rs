@@ -1,24 +1,23 @@
 //! What a peer reviews once a round: its links, its timing, and its place on the roster.
 
-use std::time::Duration;
-
 use super::{End, Peer, Replica};
+use crate::gossip::neighbours;
 use crate::io::output::Output;
 use crate::net::link::Link;
+use crate::order::round::Timing;
 use crate::params;
 use crate::params::WINDOW;
 use crate::types::stats::quantile;
 use crate::types::{Phase, Round};
-use crate::vote::witnessed;
 
 impl Peer {
     pub(super) fn chores(&mut self) {
         self.review_links();
-        if self.has_diverged() {
-            self.stop(End::Diverged);
-        }
         self.review_timing();
         self.look_ahead();
+        self.review_fence();
+        self.pull_proofs();
+        self.review_council();
         self.review_standing();
         self.run_errands();
         if self.late > 0 && self.net.now >= self.times.next_late_report {
@@ -27,20 +26,12 @@ impl Peer {
         }
     }
 
-    /// Draws juries, notices which links are silent or on another chain, and closes the unneeded.
+    /// Chooses neighbours, notices which links are silent, and closes the unneeded.
     fn review_links(&mut self) {
-        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
+        let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let (now, ledger) = (net.now, &replica.ledger);
         let stalled = now.since(self.times.progress);
-        let next = replica.window.next();
-        let unaided = self.has_been_live && next.sealed.is_none();
-        self.clerk.review(net, &next.jury, ledger.head, stalled, unaided);
-        for open in replica.window.rounds_mut() {
-            // Who is alive, or on another chain, may be about to change too.
-            if self.clerk.draw(net, ledger, open.round, &mut open.jury) || open.ended.is_some() {
-                open.mark_dirty(None);
-            }
-        }
+        neighbours::choose(net, ledger, self.me, self.sample_seed);
         // A link is taken for dead once it has missed about five heartbeats, or four if it is idle.
         let (busy_wait, idle_wait) =
             (net.patience(5, 50) + net.cpu_lag.turns(4), net.patience(20, 25));
@@ -48,75 +39,73 @@ impl Peer {
             let Some(link) = net.get_mut(id) else { continue };
             let wait = if link.heartbeat.flags.busy { busy_wait } else { idle_wait };
             link.alive = link.heard.is_some_and(|heard| now.since(heard) < wait);
-            if let Some((round, claimed)) = link.claim.take_if(|(round, _)| *round <= ledger.head) {
-                link.differs = ledger
-                    .chain_hash(round)
-                    .map_or(link.differs, |chain_hash| chain_hash[..2] != claimed);
-            }
+            // Two peers behind NAT get a direct path only if each dials the other.
+            link.route = link.route.or_else(|| Some(ledger.roster.find(link.peer)?.1.contact));
             let needs_us = link.heartbeat.flags.needs_you && link.silence(now) < idle_wait;
-            if !link.is_needed(now, ledger.head) && !needs_us {
+            if !link.is_needed(now) && !needs_us {
                 net.close(id);
             }
         }
         self.address_hints.review(net, &ledger.roster, self.membership.contact, stalled);
         self.gossip.review(net, ledger.head);
         self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
-        self.admission.review(net, ledger.head, self.gossip.bytes_per_s());
+        self.admission.review(net, self.gossip.bytes_per_s());
         self.rate_limits.review(net, self.gossip.bytes_per_s().all);
         self.flood_guard.review(net, ledger, self.gossip.bytes_per_s());
     }
 
-    /// Whether more jurors are on another chain than liars could make up.
-    fn has_diverged(&self) -> bool {
-        let (Some(replica), net) = (&self.replica, &self.net) else { return false };
-        let jury = &replica.window.next().jury;
-        let alive = jury.links.iter().map(|&id| &net[id]).filter(|link| link.alive);
-        let differ = alive.clone().filter(|link| link.differs).count();
-        witnessed(differ, alive.count() - differ, jury.links.len(), jury.voters)
+    /// Looks for collectors, and gets ready for the councils to come.
+    fn review_council(&mut self) {
+        let busy = self.is_busy();
+        let Some(Replica { ledger, window, head_elsewhere, .. }) = &self.replica else { return };
+        // The councils that a replay passes through are of no use to it.
+        if *head_elsewhere > window.last() {
+            return;
+        }
+        let unsealed = |round| window.open(round).filter(|open| open.proof.is_none());
+        self.exchange.review(&mut self.net, ledger, busy, |round| Some(unsealed(round)?.attempt()));
+        // Decompressing all of a council's keys for its first proof would hold that up by 60 ms.
+        if let Some(council) = &ledger.succession.successors {
+            let seats = (0..council.len() as u16).skip((ledger.head.0 % WINDOW) as usize);
+            seats
+                .step_by(WINDOW as usize)
+                .for_each(|seat| self.notary.scheme.prepare(council.key(seat)));
+        }
     }
 
     /// Steers the clock and the timer, and sizes the uplink and the stable age.
     fn review_timing(&mut self) {
         let busy = self.is_busy();
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        if self.timer.review(net.now, replica.window.next().jury.links.len()) {
+        if self.timer.review(net.now, net.neighbours.len()) {
             for link in net.links_mut() {
                 link.forget_timing();
             }
             net.uplink.doubt(net.now);
         }
-        let jury = &replica.window.next().jury;
         let timed =
             |link: &Link| link.alive && link.heartbeat.flags.on_time && link.round_trip.is_some();
-        let jurors = jury.links.iter().map(|&id| &net[id]).filter(|link| timed(link));
-        let heard = jury.has_quorum(true, |id| timed(&net[id]));
+        let neighbours = net.neighbours.iter().map(|&id| &net[id]).filter(|link| timed(link));
+        // A few links could all be liars, or as lost as this peer.
+        let heard = 3 * neighbours.clone().count() >= net.neighbours.len();
         replica
             .clock
-            .steer(net.now, jurors.clone().map(|link| link.clock_offset).filter(|_| heard));
+            .steer(net.now, neighbours.clone().map(|link| link.clock_offset).filter(|_| heard));
         replica.clock.settle(net.now, replica.ledger.head);
 
-        // One-way delays: to a far juror, and to a typical source.
-        let far = quantile(jurors.clone().map(Link::distance), 0.8).unwrap_or_default() / 2;
-        let near = quantile(jurors.clone().filter(|link| link.source).map(Link::distance), 0.5)
+        // One-way delays: to a far neighbour, and to a typical source.
+        let far = quantile(neighbours.clone().map(Link::distance), 0.8).unwrap_or_default() / 2;
+        let near = quantile(neighbours.clone().filter(|link| link.source).map(Link::distance), 0.5)
             .unwrap_or(far * 2)
             / 2;
-        self.times.stable_age =
-            params::stable_age(jury.voters, net.round, far, near) + net.cpu_lag.turns(1);
-        let heads = jurors.map(|link| link.heartbeat.head);
+        let stable_age = params::stable_age(replica.ledger.members(), net.round, far, near)
+            + net.cpu_lag.turns(1);
+        let patience = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
+        self.times.timing = Timing { stable_age, patience };
+        let heads = neighbours.map(|link| link.heartbeat.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);
-        net.review_uplink(&jury.links, busy);
-
-        let clock = replica
-            .clock
-            .read(net.now)
-            .0
-            .max(replica.clock.round_elsewhere(net.now).unwrap_or_default());
-        let level = replica.head_elsewhere <= replica.ledger.head;
-        let stalled = if level { net.now.since(self.times.progress) } else { Duration::ZERO };
-        if let Some(note) = self.fence.review(net, jury, heard.then_some(clock), stalled) {
-            self.log.append(net, note.into());
-        }
+        net.review_uplink(&net.neighbours.clone(), busy);
     }
 
     /// Joins, moves, accuses and leaves.
@@ -126,25 +115,44 @@ impl Peer {
         if self.membership.leaving {
             self.finish_leaving();
         }
+        self.greet();
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
-        let (ledger, jury) = (&replica.ledger, &replica.window.next().jury);
+        let ledger = &replica.ledger;
         // A member is counted on, so a peer first shows that it can follow and has a log.
         if replica.head_elsewhere <= self.log.delivered().0 + WINDOW / 2
             && self.log.delivered().0 > Round(0)
-            && let Some(from) =
-                self.fence.first_join().filter(|&from| from < replica.clock.read(net.now).0)
         {
-            self.membership.apply(net, ledger, &self.identity, jury, from);
+            self.membership.apply(net, (ledger, self.notary.scheme), &self.identity, &self.fence);
         }
-        let mut changes = self.membership.accusations(net, ledger, jury, live);
+        let mut changes = self.membership.accusations(net, ledger, live);
         if live {
             changes.extend(self.membership.own_change(net, ledger, &self.identity));
-            changes.extend(
-                jury.slot.into_iter().flat_map(|me| self.flood_guard.complaints(net, ledger, me)),
-            );
+            let me = replica.slot(self.me, ledger.head + 1).into_iter();
+            changes.extend(me.flat_map(|me| self.flood_guard.complaints(net, ledger, me)));
         }
         for change in changes {
             self.publisher.change(replica.clock.read(net.now), change);
+        }
+    }
+
+    /// Publishes a hello if one is due, once this peer knows which rounds are open.
+    fn greet(&mut self) {
+        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
+        let Replica { ledger, window, clock, head_elsewhere } = replica;
+        let has_listened = clock.round_elsewhere(net.now).is_some()
+            || net.neighbours.is_empty()
+            || net.now.since(self.times.started) > net.patience(15, 100);
+        // The end of the round under way may be too near to reach everyone.
+        let soon = clock.read(net.now).0 + 1;
+        if has_listened
+            && *head_elsewhere <= ledger.head + WINDOW / 2
+            && let Some(hello) =
+                self.membership.hello(net, ledger, &self.identity, &self.fence, soon)
+            && let Some(open) = window.open_mut(hello.header.round)
+            && open.pool.versions(hello.header.name).next().is_none()
+        {
+            self.gossip.push(net, &hello, ledger.members());
+            open.pool.insert(net, hello.into(), None);
         }
     }
 
@@ -154,30 +162,34 @@ impl Peer {
             return;
         }
         let is_running = self.end.is_none() && self.replica.is_some();
-        if is_running && (self.has_duties() || self.lingers()) {
+        // Until a later council has sealed something, the last one may yet need this peer's votes.
+        let off_roster = is_running
+            && self.replica.as_ref().is_some_and(|it| it.ledger.roster.find(self.me).is_none());
+        if is_running && !off_roster && (self.has_duties() || self.lingers()) {
             return;
         }
         self.stop(End::Left);
-        self.log.then(&mut self.net, Output::Left);
+        self.log.then(&mut self.net, Output::Left { off_roster });
     }
 
     /// Whether the roster still counts on this peer. The last member stays on it for good, and so
     /// only finishes its calls.
     fn has_duties(&self) -> bool {
         let Some(Replica { ledger, .. }) = &self.replica else { return false };
-        let Some((_, me)) = ledger.roster.find(self.me) else { return false };
-        let is_last = ledger.roster.staying() == 1 && ledger.voters() == 1;
+        let Some((slot, me)) = ledger.roster.find(self.me) else { return false };
+        let is_last = ledger.roster.is_last(slot) && ledger.councils().all(|it| it.len() == 1);
         match me.until {
-            Some(until) => until > ledger.head + 1,
+            // It waits for the first round without it, unless nobody is left to seal that.
+            Some(until) => until > ledger.head + u64::from(self.times.is_stalled(&self.net)),
             None => !is_last || self.publisher.has_calls(),
         }
     }
 
-    /// Whether a peer without duties should stay a little longer, for voters that listen to it.
+    /// Whether a peer without duties should stay a little longer, for members that listen to it.
     fn lingers(&mut self) -> bool {
         let dismissed = *self.times.dismissed.get_or_insert(self.net.now);
         let waits = |(_, link): (_, &Link)| {
-            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.voting
+            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.serving
         };
         self.net.now.since(dismissed) < self.net.patience(20, 50) && self.net.links().any(waits)
     }

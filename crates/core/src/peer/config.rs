@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use crate::chain::gate::Barred;
 use crate::chain::memo::Shared;
+use crate::sync::trust::Trust;
 use crate::types::{Contact, Identity, World};
 
 /// A peer's settings.
@@ -21,6 +22,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// Whether it starts the world. Ignored when it recovers a log.
     pub found: bool,
+    /// Whom it believes about a checkpoint, if it cannot follow the proofs up to one.
+    pub trust: Trust,
     /// Its memo of pure results.
     pub shared: Shared,
 }
@@ -31,6 +34,12 @@ pub enum RecoverError {
     /// There is no log, no contact, and no order to found the world.
     #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
     NoWayIn,
+    /// The founder has no vote key.
+    #[error("a world's first peer is its whole council, so it cannot be one that only follows")]
+    FounderMustSit,
+    /// The world's settings are out of range.
+    #[error("this world file cannot be used: {0}")]
+    BadSettings(&'static str),
     /// The log was written in another world.
     #[error("this data belongs to another world; pass its world file, or use a new data directory")]
     WrongWorld,

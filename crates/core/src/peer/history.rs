@@ -5,25 +5,25 @@ use std::sync::Arc;
 use super::{End, Peer, Replica};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::Sum;
 use crate::net::clock::Clock;
-use crate::order::fence::Fence;
 use crate::order::window::Window;
 use crate::peer::config::RecoverError;
 use crate::store::record::{Checkpoint, NoteKind, Record};
-use crate::types::{Gap, Hash};
+use crate::types::{Gap, Hash, VoteKey};
 
 /// A round's pool holds several times what an honest world admits in a round.
 const POOL_ROUNDS: f64 = 8.0;
 const LEAST_POOL_BYTES: usize = 1 << 20;
 
 impl Peer {
-    pub(super) fn found(&mut self, seed: &Hash) {
-        let ledger = Ledger::founded(&self.world, &[self.membership.contact], seed);
+    pub(super) fn found(&mut self, vote_key: VoteKey, seed: &Hash) {
+        let ledger = Ledger::founded(&self.world, &[(self.membership.contact, vote_key)], seed);
         let ledger = Arc::new(ledger.certified(self.identity.certificate()));
         self.log
             .append(&mut self.net, Record::Checkpoint(Arc::new(Checkpoint::bare(ledger.clone()))));
         self.adopt(ledger);
-        self.fence = Fence::none();
+        self.fence.lift();
     }
 
     /// Makes `ledger` the head, and forgets every round that was open.
@@ -36,7 +36,7 @@ impl Peer {
                 open.pool.abandon(net);
             }
         }
-        let window = Window::new(net, &ledger, pool_bytes.max(LEAST_POOL_BYTES));
+        let window = Window::new(net, &ledger, self.me, pool_bytes.max(LEAST_POOL_BYTES));
         let clock = Clock::new(net.now, net.round, ledger.head + 1);
         self.replica = Some(Replica { head_elsewhere: ledger.head, ledger, window, clock });
     }
@@ -61,14 +61,16 @@ impl Peer {
         for record in rest {
             match record {
                 Record::Block(stored) => {
-                    let block = self.shared.apply(&mut replica.ledger, stored.set.clone());
+                    let term = replica.ledger.term(replica.ledger.head + 1).clone();
+                    let (set, proof) = (stored.set.clone(), stored.proof.clone());
+                    let block = self.shared.apply(&mut replica.ledger, set, proof);
                     if (block.round(), block.after(), block.chain)
                         != (stored.round(), stored.after(), stored.chain)
                     {
                         return Err(RecoverError::Damaged("its blocks do not form a chain"));
                     }
                     self.publisher.sealed(&mut self.net, &mut self.log, &replica.ledger, &block);
-                    replica.window.slide(&mut self.net, &replica.ledger, block);
+                    replica.window.slide(&mut self.net, &replica.ledger, block, term);
                 }
                 Record::Note(note) => notes.push(&note.0),
                 Record::Gap(_) => {}
@@ -84,7 +86,6 @@ impl Peer {
     /// Takes back what this peer had said, and which of its calls were open.
     fn recover_notes(&mut self, notes: &[&NoteKind]) {
         let replica = self.replica.as_mut().expect("the ledger is recovered first");
-        let mut memory = None;
         for note in notes {
             match note {
                 NoteKind::Ballots(ballots) => {
@@ -92,41 +93,51 @@ impl Peer {
                         open.recover(&mut self.net, ballots);
                     }
                 }
-                NoteKind::Memory(round) => memory = memory.or(Some(*round)),
+                NoteKind::Memory(round) => self.fence.recover(*round),
                 NoteKind::Key(open) => self.publisher.keys.reopen(*open),
             }
         }
-        self.fence = Fence::unknown(memory);
         self.log.resume(&replica.ledger);
-        let last = replica.window.last_spoken();
+        let last = replica.window.last_voted();
         replica.clock = Clock::new(self.net.now, self.net.round, last + 1);
     }
 
     /// Delivers every round at the head that is sealed and here in full.
     pub(super) fn deliver_sealed(&mut self) {
         while !self.log.is_backed_up() {
-            let commanded = self.commanded_set();
-            let voted = || self.replica.as_ref()?.window.next().outcome().cloned();
-            let Some(set) = commanded.or_else(voted).filter(|_| self.end.is_none()) else { return };
-            self.deliver(set);
+            let dictated = self.commanded_set().map(|set| (set, None));
+            let voted = || {
+                let next = self.replica.as_ref()?.window.next();
+                Some((next.outcome()?.clone(), next.proof.clone()))
+            };
+            let Some((set, proof)) = dictated.or_else(voted).filter(|_| self.end.is_none()) else {
+                return;
+            };
+            self.deliver(set, proof);
         }
     }
 
-    pub(super) fn deliver(&mut self, set: Arc<ParcelSet>) {
+    /// Delivers the next round, which `proof` or else the owner has sealed with `set`.
+    pub(super) fn deliver(&mut self, set: Arc<ParcelSet>, proof: Option<Arc<Sum>>) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        let (slot, round) = (replica.window.next().jury.slot, replica.ledger.head + 1);
+        let round = replica.ledger.head + 1;
+        let (slot, term) = (replica.slot(self.me, round), replica.ledger.term(round).clone());
         net.counters.muted_rounds +=
             u64::from(slot.is_some_and(|me| replica.ledger.mutes.covers(me, round)));
-        let block = self.shared.apply(&mut replica.ledger, set);
-        self.log.append(net, Record::Block(block.clone()));
-        self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
-        self.late += replica.window.slide(net, &replica.ledger, block);
-        self.times.progress = net.now;
-        if replica.ledger.recovery.as_ref().is_some_and(|it| it.after() + 1 == replica.ledger.head)
-        {
-            // The owner has given up whatever was sealed beyond here.
-            replica.head_elsewhere = replica.ledger.head;
+        if let Some(statement) = proof.as_ref().map(|proof| proof.statement) {
+            net.counters.contested_rounds += u64::from(statement.attempt > 0);
+            if statement.round == round {
+                self.exchange.on_sealed(round);
+            }
         }
+        let block = self.shared.apply(&mut replica.ledger, set, proof);
+        self.log.append(net, Record::Block(block.clone()));
+        if let Some(note) = self.fence.on_block(&block, self.me) {
+            self.log.append(net, note.into());
+        }
+        self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
+        self.late += replica.window.slide(net, &replica.ledger, block, term);
+        self.times.progress = net.now;
         if replica.ledger.is_checkpoint() {
             self.write_checkpoint(None);
         }
@@ -134,8 +145,8 @@ impl Peer {
 
     pub(super) fn write_checkpoint(&mut self, lost: Option<Gap>) {
         let Some(replica) = &self.replica else { return };
-        let notes =
-            replica.window.rounds().filter_map(|open| open.whole_note().map(NoteKind::Ballots));
+        let notes = replica.window.rounds().filter_map(|it| it.seat.as_ref()?.whole_note(it.round));
+        let notes = notes.map(NoteKind::Ballots);
         let keys = self.publisher.keys.open.values().copied().map(NoteKind::Key);
         let notes = notes.chain(self.fence.note()).chain(keys).collect();
         let checkpoint = Checkpoint {

@@ -4,30 +4,29 @@ use std::sync::Arc;
 
 use super::Peer;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Header, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId, attempt_of};
+use crate::chain::parcel::{
+    HELLO_INDEX, Header, MAX_HELLO_BYTES, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId,
+};
 use crate::gossip::pool::Novelty;
 use crate::gossip::push::{ANSWER_BACKLOG, Ball, Gossip, SPARE_BACKLOG};
 use crate::net::link::LinkId;
-use crate::order::tiebreak;
+use crate::order::suggestion::{attempt_of, suggesters};
 use crate::params;
 use crate::types::{PeerId, Round, Time};
-use crate::vote::EXACT_VOTERS;
+use crate::vote::Attempt;
 use crate::wire::{Frame, Heartbeat, Message};
 
 /// How many late parcels of one round are checked and reported.
 const MAX_LATE: usize = 256;
 
-/// Whether a parcel of an open round can have this name, when this peer is at this attempt.
-fn may_exist(ledger: &Ledger, (round, attempt): (Round, usize), name: ParcelId) -> bool {
-    match attempt_of(name) {
-        Some(next) => {
-            next <= attempt + 2 && tiebreak::suggesters(ledger, round, next).contains(&name.slot)
-        }
-        None => {
-            name.index < ledger.limits.parcels_per_round
-                && ledger.roster.active(name.slot, round).is_some()
-        }
+/// Whether a parcel of an open round can have this name, if no attempt is later than `latest`.
+fn may_exist(ledger: &Ledger, (round, latest): (Round, Attempt), name: ParcelId) -> bool {
+    if let Some(attempt) = attempt_of(name) {
+        return attempt <= latest && suggesters(ledger, round, attempt).contains(&name.slot);
     }
+    let may_greet = || name.index == HELLO_INDEX && round >= ledger.account(name.slot).next_hello;
+    (name.index < ledger.limits.parcels_per_round.into() || may_greet())
+        && ledger.roster.active(name.slot, round).is_some()
 }
 
 impl Peer {
@@ -39,7 +38,7 @@ impl Peer {
         if self.end.is_some() || from == self.me {
             return;
         }
-        let mut link = self.net.find(from);
+        let (mut link, mut is_for_council) = (self.net.find(from), false);
         for frame in Frame::parse(bytes) {
             match (frame, link) {
                 (Err(_), _) => self.net.counters.dropped_malformed += 1,
@@ -47,7 +46,13 @@ impl Peer {
                     self.proclaim(from, &heartbeat);
                     link = self.on_heartbeat(from, link, heartbeat);
                 }
-                (Ok(Frame::Message(message)), _) => self.on_message(from, link, message),
+                (Ok(Frame::Message(message)), _) => {
+                    is_for_council |= matches!(
+                        message,
+                        Message::Vote { .. } | Message::Sum(_) | Message::Certificate(_)
+                    );
+                    self.on_message(from, link, message);
+                }
                 (Ok(Frame::Ball(0, parcel)), Some(link)) => self.queue_ball(link, parcel),
                 (Ok(Frame::Ball(reach, parcel)), Some(link)) => {
                     self.on_ball(link, reach, parcel, &[])
@@ -64,20 +69,23 @@ impl Peer {
                 (Ok(_), None) => {}
             }
         }
+        if is_for_council {
+            self.collect();
+        }
     }
 
     fn on_heartbeat(
         &mut self,
         from: PeerId,
         link: Option<LinkId>,
-        mut heartbeat: Heartbeat,
+        heartbeat: Heartbeat,
     ) -> Option<LinkId> {
-        let (replica, net) = (self.replica.as_mut()?, &mut self.net);
-        let (now, head) = (net.now, replica.ledger.head);
+        let (replica, net) = (self.replica.as_ref()?, &mut self.net);
+        let now = net.now;
         if link.is_none() && !heartbeat.flags.needs_you {
             return None;
         }
-        let Some(id) = link.or_else(|| net.welcome(from, head)) else {
+        let Some(id) = link.or_else(|| net.welcome(from)) else {
             net.counters.dropped_over_limit += 1;
             return None;
         };
@@ -85,15 +93,11 @@ impl Peer {
         if link.is_overtaken(&heartbeat) {
             return Some(id);
         }
-        replica.window.on_heartbeat(id, &mut heartbeat, &link.heartbeat.votes);
-        if link.claim.is_none_or(|(round, _)| round > heartbeat.head) {
-            link.claim = Some((heartbeat.head, heartbeat.chain_hash));
-        }
         let sample = link.on_heartbeat(now, heartbeat);
         let delay = link.round_trip.unwrap_or_default() / 2;
         link.clock_offset =
             replica.clock.offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
-        if link.juror_through > head {
+        if link.is_neighbour {
             if let Some(pace) = sample.pace.filter(|_| !net.cpu_lag.is_felt()) {
                 self.timer.note_pace(pace);
             }
@@ -159,14 +163,15 @@ impl Peer {
             open.pool.answered(net, name, None);
         }
         let excess = novelty == Novelty::NoRoom
-            || !(needed || may_exist(ledger, (round, open.attempt()), name));
+            || (name.index == HELLO_INDEX && bytes.len() > MAX_HELLO_BYTES && !needed)
+            || !(needed || may_exist(ledger, (round, open.latest_attempt(net)), name));
         // What its own publisher hands over this late cannot reach all in time for the second
         // attempt, and would divide that one too.
         let divisive = !needed
-            && open.jury.voters > EXACT_VOTERS
-            && open.ended.is_some_and(|end| net.now.since(end) > self.times.stable_age)
+            && ledger.members() > params::FULL_MESH
+            && open.ended.is_some_and(|end| net.now.since(end) > self.times.timing.stable_age)
             && first_hand
-            && attempt_of(name).is_none();
+            && !name.is_suggestion();
         let dropped = barred || excess || divisive;
         net.counters.dropped_over_limit += u64::from(dropped);
         !dropped
@@ -179,13 +184,13 @@ impl Peer {
         let Some(open) = replica.window.open_mut(round) else { return };
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
-            // An honest peer may suggest twice, if it restarts in between.
-            if attempt_of(name).is_none() && self.flood_guard.convict(&mut replica.window, parcel) {
+            if name.is_ordinary() && self.flood_guard.convict(&mut replica.window, parcel) {
                 Gossip::expose(net, replica.window.parcels(round, name));
             }
         } else if self.flood_guard.bars(ledger, round, name, parcel.bytes.len()) {
             open.pool.set_aside_one(name);
         } else {
+            open.suggestions.on_parcel(name);
             self.flood_guard.weigh(ledger, parcel, false);
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
@@ -193,7 +198,7 @@ impl Peer {
             let copies = if first_hand.is_some() {
                 0
             } else {
-                params::priced_reach(reach, open.jury.voters)
+                params::priced_reach(reach, ledger.members())
             };
             if copies > 0
                 && !self.rate_limits.pushes.grant(
@@ -204,7 +209,7 @@ impl Peer {
             {
                 reach = 0;
             }
-            let ball = Ball { parcel, reach, voters: open.jury.voters };
+            let ball = Ball { parcel, reach, members: ledger.members() };
             self.gossip.relay(net, ball, first_hand, open.pool.holders(name));
         }
     }
@@ -236,7 +241,7 @@ impl Peer {
         if self.net[from].doubt > 0 && !self.net[from].source {
             return;
         }
-        let (ledger, attempt) = (&replica.ledger, open.attempt());
+        let (ledger, attempt) = (&replica.ledger, open.latest_attempt(&self.net));
         for &name in names {
             let possible = || {
                 may_exist(ledger, (round, attempt), name)
@@ -272,13 +277,21 @@ impl Peer {
 
     fn on_message(&mut self, from: PeerId, link: Option<LinkId>, message: Message) {
         match message {
-            Message::Directions(directions) => {
-                // A contact that is behind this peer is no more use than a silent one.
-                if self.replica.as_ref().is_none_or(|own| own.ledger.head <= directions.head) {
-                    self.guides.on_directions(self.net.now, self.me, from, &directions);
-                }
+            Message::Vote { vote, again } => return self.on_vote(from, vote, again),
+            Message::Sum(sum) => return self.on_sum(from, sum),
+            Message::Certificate(sum) => return self.on_certificate(from, &sum),
+            Message::Proof(proof) => self.on_proof(from, link, &proof),
+            Message::Ping(nonce) => {
+                let pong = self.exchange.pong(&self.net, nonce);
+                let member = self.replica.as_ref().and_then(|it| it.ledger.roster.find(from));
+                let route = member.map(|(_, member)| member.contact);
+                return self.net.send_message(from, route, Message::Pong(pong));
             }
-            Message::ChainHash(..)
+            Message::Pong(pong) => return self.exchange.on_pong(&self.net, from, pong),
+            Message::Bootstrap(info) => {
+                self.catchup.bootstrap.on_info(&mut self.net, self.me, from, info)
+            }
+            Message::Checkpoint(..)
             | Message::Chunk(_)
             | Message::Missing(_)
             | Message::Snapshots(_) => {

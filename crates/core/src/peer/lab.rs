@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use super::{Peer, Replica};
 use crate::chain::change::{Change, Slot};
+use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelId, ParcelSet, attempt_of};
+use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
+use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
-use crate::order::tiebreak::Tiebreak;
+use crate::order::suggestion::{self, Choice, attempt_of};
 use crate::store::record::{Checkpoint, Record};
-use crate::types::{Contact, PeerId, Position, Round, Time, World};
+use crate::types::codec::unpack;
+use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
+use crate::vote::{Memory, Thresholds};
 
 /// Where a peer stands. Whoever modifies a peer knows this much.
 #[derive(Clone, Copy, Debug)]
@@ -22,8 +26,8 @@ pub struct Bearings {
     pub position: Position,
     /// The sequence number that its next sealed parcel must have.
     pub sequence: u16,
-    /// How many voters the world has.
-    pub voters: usize,
+    /// How many members the world has.
+    pub members: usize,
 }
 
 impl Peer {
@@ -34,7 +38,7 @@ impl Peer {
             round: clock.read(self.timer.corrected(now)).0,
             head: ledger.head,
             position: ledger.position,
-            voters: ledger.voters(),
+            members: ledger.members(),
             sequence: ledger.account(self.slot_of(self.me)?).sequence,
         })
     }
@@ -55,21 +59,20 @@ impl Peer {
             let Replica { ledger, window, .. } = self.replica.as_ref()?;
             let mut parcels = window.open(round)?.pool.snapshot().parcels().to_vec();
             parcels.retain(|parcel| keep(parcel));
-            let set = ParcelSet::from(parcels);
-            let named = (set.digest(&ledger.terms(round)?.salt), &set);
-            let tiebreak = Tiebreak::new(ledger, round, attempt_of(name)?);
-            Some(tiebreak.sign(ledger, &self.identity, (round, name.slot), named))
+            let choice = Choice::Set(Arc::new(ParcelSet::from(parcels)));
+            let place = (round, attempt_of(name)?, name.slot);
+            Some(suggestion::sign(ledger, &self.identity, place, &choice))
         };
         sign().unwrap_or_default()
     }
 
-    /// Whether its accusation of a member would count, or `None` unless it is a voter that stays.
+    /// Whether its accusation of a member would count, or `None` unless it is a member that stays.
     pub fn may_accuse(&self, accused: Slot) -> Option<bool> {
         let ledger = &self.replica.as_ref()?.ledger;
         let (roster, round) = (&ledger.roster, ledger.head + 1);
         let (slot, me) = roster.find(self.me)?;
-        let jurors = roster.neighbours(Some(accused), round, ledger.voters());
-        (me.is_active(round) && me.until.is_none()).then(|| jurors.contains(&slot))
+        let neighbours = roster.neighbours(Some(accused), round);
+        (me.is_active(round) && me.until.is_none()).then(|| neighbours.contains(&slot))
     }
 
     /// Publishes a change to the roster, whether or not it has cause.
@@ -83,7 +86,7 @@ impl Peer {
     /// Seals empty rounds on nobody's vote.
     pub fn forge_rounds(&mut self, now: Time, rounds: u64) {
         self.wake(now);
-        (0..rounds).for_each(|_| self.deliver(Arc::new(Vec::new().into())));
+        (0..rounds).for_each(|_| self.deliver(Arc::default(), None));
     }
 
     /// Whether it has been live in this run, and is now being taken off the roster against its will.
@@ -107,21 +110,90 @@ impl Peer {
         self.net.links().map(|(_, link)| link.peer).collect()
     }
 
-    /// The voters of a round, or none unless the round is open here.
-    pub fn voters(&self, round: Round) -> Vec<PeerId> {
-        let ledger = self.replica.as_ref().map(|replica| &replica.ledger);
-        let open = ledger.filter(|ledger| ledger.terms(round).is_some());
-        open.map_or(Vec::new(), |ledger| ledger.roster.voters(round).collect())
+    /// The councils that it knows of, from the next round's on, each with its members by seat.
+    pub fn councils(&self) -> Vec<(Thresholds, Vec<PeerId>)> {
+        let councils = self.replica.iter().flat_map(|replica| replica.ledger.councils());
+        councils
+            .map(|it| (it.thresholds(), (0..it.len() as u16).map(|seat| it.id(seat)).collect()))
+            .collect()
     }
 
-    /// Whether it has taken its disk's word for how it voted, because the world needed it.
+    /// How many members it knows of.
+    pub fn members(&self) -> usize {
+        self.replica.as_ref().map_or(0, |replica| replica.ledger.members())
+    }
+
+    fn council(&self, round: Round) -> Option<&Council> {
+        let Replica { ledger, window, .. } = self.replica.as_ref()?;
+        window.open(round).map(|_| &*ledger.term(round).council)
+    }
+
+    /// The collectors of a round that is open here.
+    pub fn collectors(&self, round: Round) -> Vec<PeerId> {
+        let ids =
+            |council: &Council| council.collectors().iter().map(|&it| council.id(it)).collect();
+        self.council(round).map_or(Vec::new(), ids)
+    }
+
+    /// Whether other members are to sit within a term.
+    pub fn is_handing_over(&self) -> bool {
+        let mut councils = self.replica.iter().flat_map(|replica| replica.ledger.councils());
+        councils.next().zip(councils.next()).is_some_and(|(now, next)| now.slots() != next.slots())
+    }
+
+    /// Its seat's signature on anything about an open round, whatever it has promised.
+    pub fn sign_vote(&self, statement: Statement, memory: Memory) -> Option<Sum> {
+        let signer =
+            Signer { memory, times: 1, seat: self.council(statement.round)?.seat_of(self.me)? };
+        Some(self.notary.clone().sign(self.identity.vote_secret()?, statement, signer))
+    }
+
+    /// The certificate in a parcel, if that is a suggestion of a certified set.
+    pub fn certificate_in(parcel: &[u8]) -> Option<Arc<Sum>> {
+        let parcel = Parcel::parse(PeerId([0; 32]), parcel.to_vec().into()).ok()?;
+        let Item::Piece([1, content @ ..]) = parcel.items().next()? else { return None };
+        // A suggestion's content is an enum, whose first variant is the certificate.
+        unpack(content.strip_prefix(&[0])?).ok()
+    }
+
+    /// The name by which peers ask for a checkpoint.
+    pub fn name_of(checkpoint: &Checkpoint) -> Option<CheckpointId> {
+        checkpoint.ledger.own_id()
+    }
+
+    /// Whether it is one of the next round's collectors.
+    pub fn collects(&self) -> bool {
+        let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
+        council.is_some_and(|it| it.collectors().iter().any(|&seat| it.id(seat) == self.me))
+    }
+
+    /// How well it remembers its votes in the next round.
+    pub fn memory(&self) -> Memory {
+        self.replica.as_ref().map_or(Memory::Blank, |it| self.fence.memory(it.ledger.head + 1))
+    }
+
+    /// Whether it votes in the next round on its log's word, because the world has stalled.
     pub fn trusts_its_disk(&self) -> bool {
-        self.fence.is_trusting()
+        self.fence.needed && self.memory() == Memory::Restarted
+    }
+
+    /// The processor time that its votes' signatures would have taken on a busy machine.
+    pub fn signature_us(&self) -> u64 {
+        self.notary.spent_us
+    }
+
+    /// Tells a peer that has just started from [`Peer::genesis`] that it has never run before.
+    pub fn assume_first_run(&mut self) {
+        self.fence.lift();
     }
 
     /// One log for each member of a world that was founded with them all. They start as if after a
-    /// power cut, and are live some 70 rounds later.
-    pub fn genesis(world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    /// power cut, and are live some 60 rounds later.
+    pub fn genesis(
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let ledger = Arc::new(Ledger::founded(world, members, &seed));
         vec![vec![Record::Checkpoint(Arc::new(Checkpoint::bare(ledger)))]; members.len()]
     }

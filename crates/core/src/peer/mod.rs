@@ -3,7 +3,7 @@
 //! This file has the calls that a driver makes. The rest is by occasion:
 //!
 //! - a datagram comes: [`inbound`], with [`arrivals`] and [`requests`];
-//! - time passes: [`tick`], with [`heartbeat`] and, once a round, [`chores`];
+//! - time passes: [`tick`], with [`vote`], [`proofs`], [`heartbeat`] and, once a round, [`chores`];
 //! - the head moves: [`history`], or [`behind`] if the world has gone ahead;
 //! - the driver asks: [`status`], [`snapshots`] and [`owner`].
 
@@ -17,20 +17,26 @@ mod inbound;
 #[cfg(feature = "lab")]
 pub(crate) mod lab;
 mod owner;
+mod proofs;
 mod requests;
 mod snapshots;
 mod status;
 mod tick;
+mod vote;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::chain::change::Slot;
+use crate::chain::council::Notary;
 use crate::chain::gate::Gate;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
+use crate::council::exchange::Exchange;
+use crate::council::fence::Fence;
 use crate::gossip::proximity::Proximity;
 use crate::gossip::push::Gossip;
 use crate::io::durable::{AfterSync, Log};
@@ -40,8 +46,6 @@ use crate::members::membership::Membership;
 use crate::net::Net;
 use crate::net::clock::{Clock, Timer};
 use crate::net::rate_limit::RateLimits;
-use crate::order::fence::Fence;
-use crate::order::jury::Clerk;
 use crate::order::window::Window;
 use crate::peer::config::{Config, RecoverError};
 use crate::publish::admission::Admission;
@@ -50,9 +54,8 @@ use crate::publish::publisher::{Publisher, stamped_bytes};
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::{NoteKind, Record};
 use crate::sync::catchup::Catchup;
+use crate::sync::server::Server;
 use crate::sync::snapshot::Search;
-use crate::sync::transfer::Server;
-use crate::sync::trust::Guides;
 use crate::types::codec::prefix;
 use crate::types::{
     Contact, Identity, LogIndex, MAX_PAYLOAD_BYTES, PeerId, Phase, Position, Refused, Round,
@@ -79,7 +82,10 @@ pub struct Peer {
     log: Log,
     /// None until a newcomer has learnt the world's state.
     replica: Option<Replica>,
-    clerk: Clerk,
+    /// Chooses this peer's private neighbours.
+    sample_seed: u64,
+    notary: Notary,
+    exchange: Exchange,
     fence: Fence,
     arrivals: arrivals::Arrivals,
     gossip: Gossip,
@@ -90,20 +96,20 @@ pub struct Peer {
     publisher: Publisher,
     membership: Membership,
     catchup: Catchup,
-    /// The head that the last stage left, if the head had not been moving by itself.
-    replayed: Option<Round>,
-    guides: Guides,
+    /// The last round that came by a replay.
+    replayed: Round,
+    /// This peer is the only seat, and another has claimed this head, which its log does not reach.
+    outrun: Option<Round>,
+    /// Those that signed two conflicting proofs.
+    equivocators: Vec<PeerId>,
     address_hints: AddressHints,
     server: Server,
     search: Option<Search>,
     /// The position that the game last asked for a snapshot from.
     snapshot_wanted: Option<Position>,
     errands: owner::Errands,
-    /// Reads of the log on behalf of peers that asked for an old mark.
-    chain_hash_reads: Vec<(Ticket, PeerId)>,
     tickets: u64,
     times: tick::Times,
-    cadence: heartbeat::Cadence,
     /// Late events that have yet to be reported.
     late: u64,
     has_been_live: bool,
@@ -115,12 +121,20 @@ struct Replica {
     ledger: Arc<Ledger>,
     window: Window,
     clock: Clock,
-    /// The last round that the jurors are known to have sealed.
+    /// The head that most of its neighbours claim, if that is past its own.
     head_elsewhere: Round,
+}
+
+impl Replica {
+    /// A member's slot in an open round.
+    fn slot(&self, member: PeerId, round: Round) -> Option<Slot> {
+        self.ledger.roster.find(member).filter(|(_, it)| it.is_active(round)).map(|(slot, _)| slot)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum End {
+    /// It holds a certificate that conflicts with its history.
     Diverged,
     /// The owner restarted the world from another history.
     Overruled,
@@ -136,22 +150,26 @@ impl Peer {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, RecoverError> {
-        let Config { world, identity, addr, relay, mut contacts, found, shared } = config;
+        let Config { world, identity, addr, relay, mut contacts, found, trust, shared } = config;
         let me = identity.id();
         contacts.retain(|contact| contact.id != me);
         if recovered.is_empty() && contacts.is_empty() && !found {
             return Err(RecoverError::NoWayIn);
         }
+        world.council.check().map_err(RecoverError::BadSettings)?;
         Gate::new(&world).admits(me, identity.certificate())?;
-        let dice = u64::from_le_bytes(prefix(&blake3::derive_key("murmuration dice", &seed)));
+        let random = |purpose| u64::from_le_bytes(prefix(&blake3::derive_key(purpose, &seed)));
+        let vote_key = identity.vote_secret().map(|secret| shared.scheme.key(secret));
         let mut peer = Self {
             me,
             timer: Timer::new(now),
-            net: Net::new(now, world.round(), dice),
+            net: Net::new(now, world.round(), random("murmuration dice")),
             log: Log::default(),
             replica: None,
-            clerk: Clerk::new(&identity),
-            fence: Fence::unknown(None),
+            sample_seed: random("murmuration neighbours"),
+            notary: Notary::new(world.id(), shared.scheme),
+            exchange: Exchange::new(me),
+            fence: Fence::new(random("murmuration nonce")),
             arrivals: arrivals::Arrivals::default(),
             gossip: Gossip::new(now),
             proximity: Proximity::new(now),
@@ -159,19 +177,18 @@ impl Peer {
             flood_guard: FloodGuard::new(&world),
             rate_limits: RateLimits::new(),
             publisher: Publisher::new(identity.clone(), IdempotencyKeys::new(me, &world)),
-            membership: Membership::new(Contact { id: me, addr, relay }),
-            catchup: Catchup::new(world.id(), shared.clone()),
+            membership: Membership::new(Contact { id: me, addr, relay }, vote_key.clone()),
             address_hints: AddressHints::new(&contacts),
-            replayed: None,
-            guides: Guides::new(contacts),
+            catchup: Catchup::new(me, contacts, trust),
+            replayed: Round(u64::MAX),
+            outrun: None,
+            equivocators: Vec::new(),
             server: Server::default(),
             search: None,
             snapshot_wanted: None,
             errands: owner::Errands::default(),
-            chain_hash_reads: Vec::new(),
             tickets: 0,
             times: tick::Times::new(now),
-            cadence: heartbeat::Cadence::new(now),
             late: 0,
             has_been_live: false,
             end: None,
@@ -183,7 +200,8 @@ impl Peer {
             peer.recover(&recovered)?;
             peer.gate().admits(me, peer.identity.certificate())?;
         } else if found {
-            peer.found(&blake3::derive_key("murmuration founding", &seed));
+            let vote_key = vote_key.ok_or(RecoverError::FounderMustSit)?;
+            peer.found(vote_key, &blake3::derive_key("murmuration founding", &seed));
         }
         Ok(peer)
     }
@@ -219,7 +237,7 @@ impl Peer {
         let clock = replica.clock.read(self.net.now);
         let queued = self.publisher.queue_bytes();
         let own = |slot| self.flood_guard.best_allowance(&replica.ledger, clock.0, slot);
-        let allowance = replica.window.next().jury.slot.map_or(usize::MAX, own);
+        let allowance = replica.slot(self.me, clock.0).map_or(usize::MAX, own);
         if stamped_bytes(payload.len()) > allowance {
             return Err(Refused::Busy { retry_after: self.net.round * 50 });
         }
@@ -275,13 +293,13 @@ impl Peer {
                 AfterSync::Noted(note) => self.noted(&note.0),
             }
         }
+        self.send_votes();
     }
 
     /// Answers an [`Output::Read`]. `records` is empty if the log does not retain them.
     pub fn handle_read(&mut self, now: Time, ticket: Ticket, records: Vec<Record>) {
         self.wake(now);
         self.server.read(&self.shared, ticket, &records);
-        self.answer_old_chain_hash(ticket, &records);
         self.tick_soon();
     }
 
@@ -293,7 +311,7 @@ impl Peer {
     }
 
     /// Starts to leave. The peer finishes its open calls and votes until it is off the roster, which
-    /// takes about 50 rounds; then comes [`Output::Left`].
+    /// takes 40 to 80 rounds; then comes [`Output::Left`].
     pub fn leave(&mut self, now: Time) {
         self.wake(now);
         self.membership.leaving = true;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{End, Peer};
+use super::{End, Peer, Replica};
 use crate::chain::change::Change;
 use crate::chain::gate::Gate;
 use crate::chain::parcel::ParcelSet;
@@ -16,8 +16,6 @@ use crate::chain::recovery::{OwnerCommand, Recovery, Rejected};
 use crate::gossip::push::ANSWER_BACKLOG;
 use crate::members::roll_call::{Roll, RollCall};
 use crate::params::WINDOW;
-use crate::sync::catchup::MAX_STAGE_ROUNDS;
-use crate::sync::trust::{Panel, Trust};
 use crate::types::codec::prefix;
 use crate::types::{Contact, PeerId, Phase, Revocation, Time};
 use crate::wire::{Heartbeat, Message};
@@ -151,10 +149,10 @@ impl Peer {
 
     /// Tells of the last recovery, now and then, if a heartbeat may come from a history without it.
     pub(super) fn proclaim(&mut self, to: PeerId, heartbeat: &Heartbeat) {
-        let Some(ledger) = self.replica.as_ref().map(|replica| &replica.ledger) else { return };
+        let Some(Replica { ledger, window, .. }) = &self.replica else { return };
         let Some(recovery) = &ledger.recovery else { return };
         let unaware = heartbeat.head <= recovery.after()
-            || match ledger.chain_hash(heartbeat.head) {
+            || match window.chain(heartbeat.head) {
                 Some(chain_hash) => chain_hash[..2] != heartbeat.chain_hash,
                 None => !(ledger.head..ledger.head + WINDOW).contains(&heartbeat.head),
             };
@@ -200,15 +198,8 @@ impl Peer {
     }
 
     /// Whom to fetch an impending recovery's history from, if this peer lacks some of it.
-    pub(super) fn recovery_panel(&self) -> Option<Panel> {
-        let Impending { recovery, servers, .. } = self.errands.recovery.as_ref()?;
-        let lag = recovery.after().since(self.replica.as_ref()?.ledger.head);
-        // Further behind than one stage, a peer finds its way back as after any long absence.
-        (1..=MAX_STAGE_ROUNDS).contains(&lag).then(|| Panel {
-            members: servers.clone(),
-            head: recovery.after(),
-            trust: Trust::Owner(recovery.terms.chain),
-        })
+    pub(super) fn recovery_servers(&self) -> Vec<Contact> {
+        self.errands.recovery.as_ref().map_or(Vec::new(), |impending| impending.servers.clone())
     }
 
     /// The next round's set, if the owner has decided it. A peer whose history is not the one that
@@ -219,13 +210,12 @@ impl Peer {
         if let Some(Impending { recovery, .. }) = self.errands.recovery.take_if(due)
             && self.is_news(&recovery)
         {
-            if recovery.after() == ledger.head && recovery.terms.chain == prefix(ledger.chain()) {
+            if recovery.after() == ledger.head && recovery.terms.chain == prefix(&ledger.chain) {
                 return Some(Arc::new(vec![recovery.parcel].into()));
             }
             self.stop(End::Overruled);
             return None;
         }
-        let empty = ledger.recovery.as_ref().is_some_and(|last| ledger.head < last.through());
-        empty.then(|| Arc::new(Vec::new().into()))
+        ledger.is_recovering().then(Arc::default)
     }
 }

@@ -1,16 +1,16 @@
 //! A peer's account of itself.
 
-use super::{End, Peer};
+use super::{End, Peer, Replica, requests};
 use crate::net::link::Link;
 use crate::params::WINDOW;
-use crate::types::{LinkStatus, Phase, Status, Time};
+use crate::types::{CouncilStatus, LinkStatus, Phase, Round, Status, Time};
 
 impl End {
     fn phase(self) -> (Phase, &'static str) {
         match self {
             Self::Diverged => (
                 Phase::Diverged,
-                "its history differs from its jurors'; keep its data directory as evidence, and join again with a new one",
+                "it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one",
             ),
             Self::Overruled => (
                 Phase::Diverged,
@@ -25,36 +25,39 @@ impl Peer {
     /// What it is doing at this corrected time, and why.
     pub(super) fn phase(&self, now: Time) -> (Phase, &'static str) {
         let Some(replica) = &self.replica else {
-            return match self.guides.latest {
-                None => (
-                    Phase::Joining,
-                    "no contact has answered yet; check that one is running and can be reached",
-                ),
-                Some(_) => (Phase::Joining, "fetching the roster"),
+            let reason = match (self.catchup.is_stranded, self.catchup.is_busy()) {
+                (true, _) => {
+                    "its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts"
+                }
+                (false, true) => "fetching the roster",
+                (false, false) => {
+                    "no contact has answered yet; check that one is running and can be reached"
+                }
             };
+            return (Phase::Joining, reason);
         };
-        let (ledger, net, jury) = (&replica.ledger, &self.net, &replica.window.next().jury);
+        let (ledger, net) = (&replica.ledger, &self.net);
         let stalled = now.since(self.times.progress);
         let current = replica.clock.read(now).0.min(ledger.head + WINDOW);
         let me = ledger.roster.find(self.me).map(|(_, me)| me);
-        let outnumbered = !jury.has_quorum(true, |id| net[id].alive);
+        let alive = net.neighbours.iter().filter(|&&id| net[id].alive).count();
+        let outnumbered = 2 * (alive + 1) <= net.neighbours.len() + 1;
         match self.end {
             Some(end) => end.phase(),
-            None if jury.is_alone()
-                && replica.head_elsewhere > ledger.head
-                && !self.catchup.is_busy() =>
-            {
-                (
-                    Phase::Holding,
-                    "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner restart the world",
-                )
-            }
+            None if self.catchup.is_stranded => (
+                Phase::Holding,
+                "nobody retains the rounds that it missed, and too few of the members that it knew are left to vouch for a later checkpoint; give it a checkpoint to trust",
+            ),
+            None if self.outrun.is_some() && stalled > net.patience(10, 100) => (
+                Phase::Holding,
+                "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner restart the world",
+            ),
             None if replica.head_elsewhere > ledger.head + WINDOW => {
                 (Phase::CatchingUp, "replaying rounds that it missed")
             }
             None if outnumbered && stalled > net.patience(10, 100) => (
                 Phase::Holding,
-                "too few of its jurors answer: it is cut off, or too much of the world is gone",
+                "too few of its neighbours answer: it is cut off, or too much of the world is gone",
             ),
             None if stalled > net.patience(30, 100) => {
                 (Phase::Holding, "no round has been sealed for a while")
@@ -65,14 +68,32 @@ impl Peer {
             None if !self.fence.may_publish(ledger.head) => {
                 (Phase::CatchingUp, "sitting out the rounds that were open before it started")
             }
-            None if jury.slot.is_some_and(|slot| ledger.mutes.covers(slot, current)) => (
-                Phase::Live,
-                "delivering, but its jurors have muted it for flooding; it can publish again within 3,000 rounds",
-            ),
+            None if replica
+                .slot(self.me, current)
+                .is_some_and(|slot| ledger.mutes.covers(slot, current)) =>
+            {
+                (
+                    Phase::Live,
+                    "delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds",
+                )
+            }
             None if self.flood_guard.is_throttled(ledger) => {
                 (Phase::Live, "delivering, and publishing little while the world is flooded")
             }
             None => (Phase::Live, "publishing and delivering"),
+        }
+    }
+
+    fn council_status(&self, Replica { ledger, window, .. }: &Replica) -> CouncilStatus {
+        let thresholds = ledger.term(ledger.head + 1).council.thresholds();
+        CouncilStatus {
+            seats: thresholds.seats,
+            liars: thresholds.liars,
+            quorum: thresholds.quorum(),
+            grown_quorum: thresholds.grown_quorum(),
+            seated: window.next().seat.is_some(),
+            possible_liars_percent: ledger.possible_liars_percent(),
+            equivocators: self.equivocators.clone(),
         }
     }
 
@@ -91,6 +112,8 @@ impl Peer {
             reason: reason.to_owned(),
             contact: self.membership.contact,
             members: replica.map_or(0, |replica| replica.ledger.roster.staying()),
+            council: replica.map(|replica| self.council_status(replica)).unwrap_or_default(),
+            checkpoint: replica.map(|it| requests::start(&it.ledger, &self.server, Round(0))),
             position,
             round,
             rounds_behind: replica

@@ -4,14 +4,12 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::net::Net;
-use crate::order::round::Licence;
-use crate::params::FOLLOW_ROUNDS;
-use crate::store::record::{Ballots, NoteKind};
+use crate::order::round::Timing;
+use crate::store::record::NoteKind;
 use crate::types::{Round, Time, World};
-use crate::vote::Stance;
 
 /// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.
-pub(super) const IDLE_HEARTBEAT_ROUNDS: u32 = 5;
+pub(super) const IDLE_HEARTBEAT_ROUNDS: u32 = 6;
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
 /// A slow uplink stamps no further ahead than this, which is well inside the window.
@@ -27,15 +25,20 @@ pub(super) struct Times {
     /// When it last signed anything. Peers that are short of time put more under one signature.
     stamped: Time,
     next_chores: Time,
-    /// When the head last moved.
+    /// When the head last moved, or had no reason to.
     pub progress: Time,
     /// The world counts as busy until then.
     busy_until: Time,
     pub next_late_report: Time,
     /// Since when nothing but the links' sake has kept a leaving peer.
     pub dismissed: Option<Time>,
-    pub stable_age: Duration,
-    /// The last round that most jurors have opened. They would drop a parcel of a later one.
+    pub started: Time,
+    /// When every link was last sent a heartbeat.
+    pub heartbeat: Time,
+    pub timing: Timing,
+    /// The furthest head that a link had claimed a round ago.
+    pub furthest_head: Round,
+    /// The last round that most neighbours have opened. They would drop a parcel of a later one.
     pub open_elsewhere: Round,
 }
 
@@ -50,7 +53,10 @@ impl Times {
             busy_until: now,
             next_late_report: now,
             dismissed: None,
-            stable_age: Duration::ZERO,
+            started: now,
+            heartbeat: now,
+            timing: Timing::default(),
+            furthest_head: Round(0),
             open_elsewhere: Round(0),
         }
     }
@@ -58,6 +64,11 @@ impl Times {
     /// Brings the chores forward.
     pub fn hurry(&mut self, now: Time) {
         (self.next_tick, self.next_chores) = (now, now);
+    }
+
+    /// Whether the next round is long overdue.
+    pub fn is_stalled(&self, net: &Net) -> bool {
+        net.now.since(self.progress) >= net.time_to_seal()
     }
 
     pub fn note_traffic(&mut self, net: &Net) {
@@ -93,6 +104,7 @@ impl Peer {
         }
         self.publish();
         self.vote();
+        self.push_proofs();
         self.deliver_sealed();
         self.replay();
         self.heartbeat();
@@ -117,16 +129,16 @@ impl Peer {
 
     fn publish(&mut self) {
         let Some(replica) = &self.replica else { return };
-        let (head, voters) = (replica.ledger.head, replica.ledger.voters());
+        let (head, members) = (replica.ledger.head, replica.ledger.members());
         if self.publisher.waits_for().is_some() && self.fence.may_publish(head) {
             self.times.note_traffic(&self.net);
             self.stamp();
             self.tick_at_rounds_end();
         }
-        self.gossip.send_own(&mut self.net, voters);
+        self.gossip.send_own(&mut self.net, members);
     }
 
-    /// Signs what waits, if it is due and both the uplink and the jurors can take it.
+    /// Signs what waits, if it is due and both the uplink and the neighbours can take it.
     fn stamp(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         // What a slow uplink would still be sending after the round's end goes in a later one.
@@ -137,8 +149,8 @@ impl Peer {
             && self.gossip.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.times.stamped) >= net.cpu_lag.turns(4)
             && round <= self.times.open_elsewhere
+            && let Some(slot) = replica.slot(self.me, round)
             && let Some(open) = replica.window.open_mut(round)
-            && let Some(slot) = open.jury.slot
             && !self.flood_guard.should_rest(slot)
         {
             self.times.stamped = net.now;
@@ -161,70 +173,16 @@ impl Peer {
         }
     }
 
-    fn vote(&mut self) {
-        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        let (head, current) = (replica.ledger.head, replica.clock.read(net.now).0);
-        self.flood_guard.watch(net, &mut replica.window, &replica.ledger, current);
-        for open in replica.window.rounds_mut() {
-            if open.round < current && open.ended.is_none() {
-                // A clock that jumped says nothing of how long the round has been over.
-                let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
-                open.ended = Some(replica.clock.end_of(open.round).max(earliest));
-            }
-            if !open.is_under_way() {
-                continue;
-            }
-            let licence = Licence {
-                vote: self.fence.may_vote(open.round),
-                fetch: open.round <= head + FOLLOW_ROUNDS || !self.catchup.is_busy(),
-                stable_age: self.times.stable_age,
-                unsettled: self.flood_guard.is_unsettled(&replica.ledger),
-            };
-            if let Some(note) = open.advance(net, licence) {
-                self.log.append(net, NoteKind::Ballots(note).into());
-            }
-            for parcel in open.suggest(net, &replica.ledger, &self.identity, licence) {
-                self.gossip.push(net, &parcel, open.jury.voters);
-            }
-            if open.has_substance() {
-                self.times.note_traffic(net);
-            }
-            if std::mem::take(&mut open.newly_sure) {
-                self.cadence.note_news(net.now);
-            }
-        }
-    }
-
     /// Acts on a note that is now durable.
     pub(super) fn noted(&mut self, kind: &NoteKind) {
         match (kind, &self.replica) {
-            (NoteKind::Ballots(ballots), _) => self.say(ballots),
-            (NoteKind::Memory(_), _) => self.fence.noted(),
+            (NoteKind::Ballots(ballots), _) => self.on_ballots_synced(ballots),
             (NoteKind::Key(open), Some(replica)) => {
                 self.publisher.release(replica.clock.read(self.net.now), Some(open.key));
                 self.times.next_tick = self.net.now;
             }
-            (NoteKind::Key(_), None) => {}
+            (NoteKind::Memory(_) | NoteKind::Key(_), _) => {}
         }
-    }
-
-    /// Lets others hear these ballots.
-    fn say(&mut self, note: &Ballots) {
-        let Some(open) =
-            self.replica.as_mut().and_then(|replica| replica.window.open_mut(note.round))
-        else {
-            return;
-        };
-        open.synced(note);
-        // A peer that is ready is usually sure a moment later, and one heartbeat can carry both.
-        let ballot = open.said(open.said_attempt()).unwrap_or_default();
-        let nearly_sure =
-            matches!(ballot.ready, Some(Stance::For(_))) && !ballot.sure && ballot.commit.is_none();
-        let due = self.net.now + if nearly_sure { self.net.round / 2 } else { Duration::ZERO };
-        self.cadence.note_news(due);
-        self.heartbeat();
-        self.flush();
-        self.tick_soon();
     }
 
     /// Sends what is urgent, and what has waited long enough for company.

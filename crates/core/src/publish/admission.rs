@@ -59,12 +59,12 @@ impl Admission {
         }
     }
 
-    pub fn review(&mut self, net: &Net, head: Round, bytes_per_s: Stream) {
+    pub fn review(&mut self, net: &Net, bytes_per_s: Stream) {
         // Those that do not vote yet may not have measured their uplinks.
-        let voting = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.voting);
-        let jurors = voting.filter(|(_, link)| link.juror_through > head);
+        let serving = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.serving);
+        let neighbours = serving.filter(|(_, link)| link.is_neighbour);
         // Strong peers relay for weak ones, so the mean counts. A few boasters must not raise it.
-        let uplinks = jurors.map(|(_, link)| unpack_rate(link.heartbeat.uplink));
+        let uplinks = neighbours.map(|(_, link)| unpack_rate(link.heartbeat.uplink));
         let usual = quantile(uplinks.clone(), 0.75).map(|most| {
             uplinks.clone().map(|rate| rate.min(most)).sum::<f64>() / uplinks.count() as f64
         });

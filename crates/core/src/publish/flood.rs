@@ -4,7 +4,7 @@
 //! and publishing on when the world is full. The first can be proved, and a peer that has the proof
 //! bars the author. Against the second, a peer that sees its world flooded declares a *throttle*,
 //! in which nobody may publish much more than it used to. Honest publishers keep to that, so
-//! whoever does not is a flooder, and its jurors have it [muted](crate::chain::mutes). That ends
+//! whoever does not is a flooder, and its neighbours have it [muted](crate::chain::mutes). That ends
 //! the throttle.
 //!
 //! Bars and throttles are this peer's own opinion and touch neither order nor safety: it still
@@ -14,11 +14,10 @@ use std::collections::BTreeMap;
 
 use crate::chain::change::{Change, Slot};
 use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
-use crate::chain::parcel::{Parcel, ParcelId, attempt_of};
+use crate::chain::parcel::{Parcel, ParcelId};
 use crate::chain::roster::ACCUSATION_ROUNDS;
 use crate::gossip::push::Stream;
 use crate::net::Net;
-use crate::order::jury::Jury;
 use crate::order::window::Window;
 use crate::params::WINDOW;
 use crate::publish::admission::{LIGHT_USAGE, fair_usage};
@@ -60,7 +59,7 @@ const LEAST_GREEDY_USAGE: [f64; 2] = [600.0, 1000.0];
 const DEFIANCE: u64 = 4;
 /// What a peer counts against itself for a round of greed, so that it stops well before others mind.
 const OWN_GREED: u64 = 3;
-/// The counts at which its parcels are no longer taken from it, and at which a juror complains.
+/// The counts at which its parcels are no longer taken from it, and at which a neighbour complains.
 const SHUNNED: u64 = 3 * DEFIANCE;
 const GUILTY: u64 = 6 * DEFIANCE;
 /// Jurors complain at random, so that the whole world sends about this many parcels a round.
@@ -119,7 +118,7 @@ struct Suspect {
 }
 
 impl Suspect {
-    /// Guilt outlasts a pause, or a flooder could wait out its jurors.
+    /// Guilt outlasts a pause, or a flooder could wait out its neighbours.
     fn count_at(&self, round: Round) -> u64 {
         let kept = if self.count >= GUILTY { ACCUSATION_ROUNDS } else { 1 };
         self.count.saturating_sub(round.since(self.last).saturating_sub(kept))
@@ -132,12 +131,12 @@ impl Suspect {
     }
 }
 
-/// Whether many jurors have just seen the world flooded. They stop the flood, so a peer may never
+/// Whether many neighbours have just seen the world flooded. They stop the flood, so a peer may never
 /// see all of it, and would then be taken for a flooder if it published as before.
-fn is_warned(net: &Net, jury: &Jury) -> bool {
+fn is_warned(net: &Net) -> bool {
     let warnings =
-        jury.links.iter().filter(|&&id| net[id].alive && net[id].heartbeat.flags.flooded);
-    3 * warnings.count() > jury.links.len()
+        net.neighbours.iter().filter(|&&id| net[id].alive && net[id].heartbeat.flags.flooded);
+    3 * warnings.count() > net.neighbours.len()
 }
 
 impl FloodGuard {
@@ -200,7 +199,7 @@ impl FloodGuard {
 
     /// Whether a parcel of this name is barred if it has this many bytes.
     pub fn bars(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        attempt_of(name).is_none()
+        name.is_ordinary()
             && (self.equivocators.get(&name.slot).is_some_and(|&(_, until)| round < until)
                 || name.claim(bytes) > self.allowance(ledger, round, name.slot))
     }
@@ -213,7 +212,7 @@ impl FloodGuard {
 
     /// Whether to drop, unchecked, a parcel that a link hands over as its own.
     pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        if attempt_of(name).is_some() {
+        if !name.is_ordinary() {
             return false;
         }
         let testing = |throttle: &Throttle| {
@@ -270,13 +269,13 @@ impl FloodGuard {
             excess = (excess + open.pool.claimed_bytes())
                 .saturating_sub(self.capacity_per_round * 5 / 4);
             most = excess.max(most);
-            if open.round == self.excess.0.max(ledger.head) + 1 && open.said(0).is_some() {
+            if open.round == self.excess.0.max(ledger.head) + 1 && open.pool.closing {
                 self.excess = (open.round, excess);
             }
         }
         if most > LEAST_FLOOD_BYTES.max(10 * self.capacity_per_round) {
             self.flooded = Some(now);
-        } else if !is_warned(net, &window.next().jury) {
+        } else if !is_warned(net) {
             return;
         } else if let Some(throttle) =
             self.throttle.as_mut().filter(|throttle| ledger.head <= throttle.end)
@@ -338,8 +337,9 @@ impl FloodGuard {
 
     /// The complaints that this peer, which holds slot `me`, should publish now.
     pub fn complaints(&mut self, net: &mut Net, ledger: &Ledger, me: Slot) -> Vec<Change> {
-        let (head, voters) = (ledger.head, ledger.voters());
-        if self.suspects.is_empty() || net.rng.usize(..voters.div_ceil(COMPLAINTS_PER_ROUND)) != 0 {
+        let (head, members) = (ledger.head, ledger.members());
+        if self.suspects.is_empty() || net.rng.usize(..members.div_ceil(COMPLAINTS_PER_ROUND)) != 0
+        {
             return Vec::new();
         }
         let mut changes = Vec::new();
@@ -349,8 +349,8 @@ impl FloodGuard {
                 && ledger.mutes.term(slot).is_none()
             {
                 suspect.next_complaint = head + ACCUSATION_ROUNDS / 4;
-                let jurors = ledger.roster.neighbours(Some(slot), head + 1, voters);
-                changes.extend(jurors.contains(&me).then_some(Change::Complain(slot)));
+                let neighbours = ledger.roster.neighbours(Some(slot), head + 1);
+                changes.extend(neighbours.contains(&me).then_some(Change::Complain(slot)));
             }
         }
         changes

@@ -205,7 +205,7 @@ impl Publisher {
         let mut parcels = Vec::new();
         let budget = allowance.saturating_sub(flight.parcels.len() * MAX_PARCEL_BYTES);
         for items in self.pack(room, budget, &mut flight.calls) {
-            let name = ParcelId { slot, index: flight.parcels.len() as u8 };
+            let name = ParcelId { slot, index: flight.parcels.len() as u32 };
             let header = Header { round, name, sequence: self.sequence, fraction };
             let parcel = Parcel::sign(&ledger.world, &self.identity, header, &items);
             self.sequence = self.sequence.wrapping_add(1);
@@ -289,14 +289,17 @@ impl Publisher {
         let slot = ledger.roster.find(me).map(|(slot, _)| slot);
         let parcels = block.set.parcels();
         let start = parcels.partition_point(|parcel| Some(parcel.header.name.slot) < slot);
-        let own =
-            parcels.iter().zip(&block.counted).skip(start).take_while(|(p, _)| p.author == me);
+        let own = parcels
+            .iter()
+            .zip(block.counted.iter())
+            .skip(start)
+            .take_while(|(p, _)| p.author == me);
         let counted: Vec<Hash> =
             own.filter(|(_, counted)| **counted).map(|(p, _)| p.hash).collect();
         let mut receipts = Vec::new();
         if !counted.is_empty() {
             for (event, key) in
-                block.events().iter().zip(&block.keys).filter(|(e, _)| e.id.broadcaster == me)
+                block.events().iter().zip(block.keys.iter()).filter(|(e, _)| e.id.broadcaster == me)
             {
                 if let Some(key) = *key {
                     self.keys.remember(key, event);

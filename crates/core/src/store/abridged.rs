@@ -1,6 +1,6 @@
 //! A block written without the parcels that a note of its round has already put on the disk.
 //!
-//! A peer syncs a round's parcels before it says that it holds them, and nearly all of them are then
+//! A seat syncs a round's parcels before it prevotes them, and nearly all of them are then
 //! sealed. Writing them again in the block would double what a player's disk has to take.
 
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
 use crate::chain::parcel::{Parcel, ParcelSet};
+use crate::chain::sum::Sum;
 use crate::store::record::{DecodeError, Note, NoteKind};
 use crate::types::{Hash, Position, Round};
 
@@ -21,6 +22,7 @@ struct Abridged {
     set: Hash,
     /// Each parcel, and whether it counted.
     parcels: Vec<(Entry, bool)>,
+    proof: Option<Arc<Sum>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,7 +48,12 @@ impl Note {
     #[cfg(feature = "lab")]
     pub fn holding(block: &Block) -> Self {
         let (round, sets) = (block.round(), vec![block.set.clone()]);
-        Self(NoteKind::Ballots(super::record::Ballots { round, voter: Default::default(), sets }))
+        Self(NoteKind::Ballots(super::record::Ballots {
+            round,
+            voter: Default::default(),
+            sets,
+            certificates: Vec::new(),
+        }))
     }
 }
 
@@ -64,7 +71,14 @@ impl Block {
             after: self.after(),
             chain: self.chain,
             set: *self.set.hash(),
-            parcels: self.set.parcels().iter().map(entry).zip(self.counted.clone()).collect(),
+            parcels: self
+                .set
+                .parcels()
+                .iter()
+                .map(entry)
+                .zip(self.counted.iter().copied())
+                .collect(),
+            proof: self.proof.clone(),
         };
         postcard::to_io(&abridged, out).expect("blocks always encode into memory");
     }
@@ -85,7 +99,7 @@ impl Block {
             return Err(DecodeError);
         }
         let mut block = Self::assemble(abridged.round, abridged.after, Arc::new(set), counted);
-        block.chain = abridged.chain;
+        (block.chain, block.proof) = (abridged.chain, abridged.proof);
         Ok(block)
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::Sum;
 use crate::store::idempotency::{OpenKey, Remembered};
 use crate::types::{Gap, Position, Round};
 use crate::vote::Voter;
@@ -44,13 +45,16 @@ impl Record {
     }
 }
 
-/// A peer's ballots for one round, with the parcels that it newly said it holds. Were those lost in
-/// a power cut everywhere, a set could be sealed that nobody has.
+/// A seat's votes in one round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ballots {
     pub round: Round,
     pub voter: Voter,
+    /// The sets that it has newly prevoted. Were those lost in a power cut everywhere, a set could be
+    /// sealed that nobody has.
     pub sets: Vec<Arc<ParcelSet>>,
+    /// Those behind its lock and its attempt, which the other seats may need to be shown.
+    pub certificates: Vec<Arc<Sum>>,
 }
 
 /// Something that a peer must not forget until its next checkpoint.
@@ -60,7 +64,7 @@ pub struct Note(pub(crate) NoteKind);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum NoteKind {
     Ballots(Ballots),
-    /// The log holds all of the peer's ballots after this round.
+    /// The log holds all of the peer's votes from this round on.
     Memory(Round),
     /// An event with this key may be on its way.
     Key(OpenKey),

@@ -1,7 +1,7 @@
-//! Sharing out pieces of history among a panel's members, so that none of them sets the pace.
+//! Sharing out pieces of history among servers, so that none of them sets the pace.
 //!
 //! Each server has a few pieces at a time, and gets the next when it delivers. A piece that is late
-//! is asked of another too. What a server has shown of itself is kept from one stage to the next.
+//! is asked of another too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::net::Net;
-use crate::sync::transfer::{Download, Fate};
-use crate::sync::trust::Panel;
-use crate::types::{Contact, PeerId};
+use crate::params::WINDOW;
+use crate::sync::download::{Download, Fate};
+use crate::types::{Contact, PeerId, Round};
 use crate::wire::{Message, Object};
 
 pub(super) const MAX_SERVERS: usize = 16;
-/// Beyond this many, it forgets the servers of earlier panels.
+/// Beyond this many, it forgets those that are no longer sources.
 const MAX_KNOWN: usize = 256;
 /// One less than a server takes orders, since a piece that another delivered may still be there.
 const PIECES_PER_SERVER: usize = 3;
@@ -29,34 +29,44 @@ const SLACK: Duration = Duration::from_millis(50);
 /// A piece takes 4 s on half of a 1 Mbit/s uplink. A server that drips is dropped after this long.
 const MAX_PIECE_TIME: Duration = Duration::from_secs(20);
 
+/// A peer that claims to have history.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub contact: Contact,
+    /// How far it says that its history goes.
+    pub head: Round,
+    /// It is known to be within reach.
+    pub is_heard: bool,
+}
+
 #[derive(Default)]
-pub(super) struct Crew {
+pub(super) struct Fetcher {
     /// The best first.
-    members: Vec<Contact>,
-    conduct: BTreeMap<PeerId, Showing>,
+    sources: Vec<Source>,
+    scores: BTreeMap<PeerId, Score>,
     downloads: Vec<Download>,
     /// How long pieces have lately taken.
     piece_time: Option<Duration>,
-    /// How many crews in a row have failed before this one. All servers may be crowded.
-    failures: u8,
+    /// How many tries in a row have failed before this one. All servers may be crowded.
+    pub failures: u8,
 }
 
 /// What one server has shown.
 #[derive(Clone, Copy, Default)]
-struct Showing {
+struct Score {
     /// It is within reach.
     heard: bool,
     /// Another delivered its last piece first, though asked later.
     slow: bool,
     /// It answers other things, and yet did not deliver.
     failed: bool,
-    /// It may have lied.
+    /// It has lied.
     suspect: bool,
-    /// It lacks what has a [`place`] before this.
-    has_from: u64,
+    /// It lacks the rounds before this.
+    has_from: Round,
 }
 
-impl Showing {
+impl Score {
     /// How many pieces it is given at a time.
     fn share(self) -> usize {
         match (self.heard, self.slow) {
@@ -68,78 +78,56 @@ impl Showing {
     }
 }
 
-/// Orders objects so that a server that lacks one probably lacks those before it.
-fn place(object: Object) -> u64 {
+/// The first round that a server must have, to have an object.
+fn first_round(object: Object) -> Round {
     match object {
-        Object::Sets(from, _) => from.0 + 1,
-        Object::Checkpoint(_, 0) => 0,
-        _ => 1,
+        Object::Sets(round, _) | Object::Checkpoint(round, _) => round,
+        _ => Round(0),
     }
 }
 
-impl Crew {
-    /// The crew that follows one that failed. It is more patient, and asks for less at once.
+impl Fetcher {
+    /// The fetcher that follows one that failed. It is more patient, and asks for less at once.
     pub fn successor(&self) -> Self {
         Self { failures: (self.failures + 1).min(3), ..Self::default() }
     }
 
-    /// Takes a panel's members for servers. It greets strangers, so that they are connected by the
-    /// time that there is work for them.
-    pub fn enlist(&mut self, net: &mut Net, panel: &Panel) {
-        let members = &panel.members;
-        self.members.clone_from(members);
-        if self.conduct.len() > MAX_KNOWN {
-            self.conduct.retain(|id, _| members.iter().any(|member| member.id == *id));
+    pub fn enlist(&mut self, sources: Vec<Source>) {
+        if self.scores.len() > MAX_KNOWN {
+            self.scores.retain(|id, _| sources.iter().any(|source| source.contact.id == *id));
         }
-        for &member in members {
-            let heard = net.find(member.id).is_some_and(|id| net[id].alive)
-                || panel.trust.guide() == Some(member.id);
-            if !heard && !self.conduct.contains_key(&member.id) {
-                net.ask(member, Message::AskChainHash(panel.head));
-            }
-            self.conduct.entry(member.id).or_default().heard |= heard;
+        for source in &sources {
+            self.scores.entry(source.contact.id).or_default().heard |= source.is_heard;
         }
+        self.sources = sources;
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
-        self.conduct.entry(from).and_modify(|showing| showing.heard = true);
+        self.scores.entry(from).and_modify(|score| score.heard = true);
         for download in &mut self.downloads {
             download.on_message(net, from, message);
         }
     }
 
-    /// A stage has ended well. Those that lacked its newest rounds have them by now.
-    pub fn succeed(&mut self) {
-        self.failures = 0;
-        self.conduct.values_mut().for_each(|showing| showing.has_from = 0);
+    /// Asks no more of a server that has lied.
+    pub fn suspect(&mut self, server: PeerId) {
+        self.scores.entry(server).or_default().suspect = true;
+        self.downloads.retain(|download| download.server.id != server);
     }
 
-    /// Asks no more of servers of which one lied. If that leaves none, one gets a chance alone.
-    pub fn suspect(&mut self, net: &mut Net, servers: &[PeerId]) {
-        for &server in servers {
-            self.conduct.entry(server).or_default().suspect = true;
-        }
-        self.downloads.retain(|download| !servers.contains(&download.server.id));
-        if self.members.iter().all(|member| self.showing(member).share() == 0) {
-            let suspects = self.members.iter().filter(|member| self.showing(member).suspect);
-            if let Some(pardoned) = net.rng.choice(suspects.collect::<Vec<_>>()) {
-                self.conduct.entry(pardoned.id).or_default().suspect = false;
-            }
-        }
-    }
-
-    /// Asks only these for a checkpoint's outline.
-    pub fn prefer(&mut self, holders: &[Contact]) {
-        for (id, showing) in &mut self.conduct {
-            showing.has_from = u64::from(holders.iter().all(|holder| holder.id != *id));
-        }
-    }
-
-    /// Whether most of those within reach said that they lack what was asked.
+    /// Whether most of those within reach said that they no longer retain what was asked.
     pub fn mostly_lacks(&self) -> bool {
-        let lacking = self.members.iter().filter(|member| self.showing(member).has_from > 1);
-        let heard = self.members.iter().filter(|member| self.showing(member).heard);
-        2 * lacking.count() > heard.count()
+        let scores = self.sources.iter().map(|source| self.score(source));
+        let lacking = scores.clone().filter(|score| score.has_from > Round(0));
+        2 * lacking.count() > scores.filter(|score| score.heard).count()
+    }
+
+    /// Whether a round is on its way.
+    pub fn brings(&self, round: Round) -> bool {
+        self.objects().any(|object| match object {
+            Object::Sets(from, count) => (from..from + count.into()).contains(&round),
+            _ => false,
+        })
     }
 
     /// What is under way.
@@ -151,18 +139,18 @@ impl Crew {
         self.downloads.retain(|download| !is_needless(download.object));
     }
 
-    fn showing(&self, member: &Contact) -> Showing {
-        self.conduct.get(&member.id).copied().unwrap_or_default()
+    fn score(&self, source: &Source) -> Score {
+        self.scores.get(&source.contact.id).copied().unwrap_or_default()
     }
 
     /// The servers that may have an object, each with its share.
     fn servers(&self, object: Object) -> impl Iterator<Item = (Contact, usize)> {
-        let able = move |member: &Contact| {
-            let showing = self.showing(member);
-            (showing.share() > 0 && showing.has_from <= place(object))
-                .then_some((*member, showing.share()))
+        let able = move |source: &Source| {
+            let score = self.score(source);
+            (score.share() > 0 && (score.has_from..=source.head).contains(&first_round(object)))
+                .then_some((source.contact, score.share()))
         };
-        self.members.iter().filter_map(able).take(MAX_SERVERS)
+        self.sources.iter().filter_map(able).take(MAX_SERVERS)
     }
 
     pub fn can_supply(&self, object: Object) -> bool {
@@ -192,7 +180,7 @@ impl Crew {
     pub fn hedge(&mut self, net: &mut Net) {
         let patience = self.piece_time.unwrap_or(FIRST_PIECE_TIME) * 3 / 2 + SLACK;
         let mut objects: Vec<Object> = self.objects().collect();
-        objects.sort_by_key(|&object| place(object));
+        objects.sort_by_key(|&object| first_round(object));
         for object in objects {
             let copies = self.downloads.iter().filter(|download| download.object == object);
             let is_late =
@@ -213,18 +201,26 @@ impl Crew {
                 continue;
             }
             let Download { server, object, started, .. } = self.downloads.remove(index);
-            let showing = self.conduct.entry(server.id).or_default();
+            let score = self.scores.entry(server.id).or_default();
             let Fate::Done(bytes) = fate else {
-                match fate {
-                    Fate::Missing => showing.has_from = showing.has_from.max(place(object) + 1),
-                    _ => (showing.failed, showing.slow) = (showing.heard, true),
+                let first = first_round(object);
+                match (fate, self.sources.iter_mut().find(|source| source.contact.id == server.id))
+                {
+                    // Its newest rounds may just not be synced yet.
+                    (Fate::Missing, Some(source))
+                        if matches!(object, Object::Sets(..)) && source.head < first + WINDOW =>
+                    {
+                        source.head = source.head.min(first - 1)
+                    }
+                    (Fate::Missing, _) => score.has_from = score.has_from.max(first + 1),
+                    _ => (score.failed, score.slow) = (score.heard, true),
                 }
                 continue;
             };
-            showing.slow = false;
+            score.slow = false;
             self.piece_time = Some((self.piece_time.unwrap_or(took) * 3 + took) / 4);
             for rival in self.downloads.extract_if(.., |download| download.object == object) {
-                self.conduct.entry(rival.server.id).or_default().slow |= rival.started < started;
+                self.scores.entry(rival.server.id).or_default().slow |= rival.started < started;
             }
             return Some((server.id, object, bytes));
         }

@@ -1,10 +1,20 @@
 //! Brings a peer that is behind up to date, with rounds, checkpoints and snapshots from others.
+//!
+//! Rounds are fetched from anyone and believed on their proofs. Only a peer that cannot follow the
+//! proofs, because it is new or nobody retains its next round, has to trust someone.
+//!
+//! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
+//!   and [`bootstrap`] finds peers to ask.
+//! - [`snapshot`] fetches the game's own state, once a [`survey`] agrees on it.
+//! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
+pub(crate) mod bootstrap;
 pub(crate) mod catchup;
-pub(crate) mod checkpoint;
+mod checkpoint;
+mod download;
 pub(crate) mod fetch;
-pub(crate) mod rounds;
+mod rounds;
+pub(crate) mod server;
 pub(crate) mod snapshot;
-pub(crate) mod survey;
-pub(crate) mod transfer;
+mod survey;
 pub(crate) mod trust;

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use crate::chain::ledger::Ledger;
 use crate::io::output::Output;
 use crate::net::Net;
+use crate::sync::download::{Download, Fate};
 use crate::sync::survey::Survey;
-use crate::sync::transfer::{Download, Fate};
 use crate::types::snapshot::hash;
 use crate::types::{Contact, Manifest, Offer, PeerId, Position, Snapshot, Time};
 use crate::wire::{Message, Object};
@@ -86,9 +86,9 @@ impl Search {
             }
         }
         let mut survey = self.survey.take().unwrap_or_else(|| Survey::of_roster(net, ledger, me));
-        let over = survey.poll(net);
+        let over = survey.poll.advance(net);
         let begun = self.assembly.as_ref().filter(|it| it.received_bytes > 0).map(|it| it.offer);
-        let agreed = survey.agreed(self.at_least, ledger.voters(), over);
+        let agreed = survey.agreed(self.at_least, over);
         match agreed.max_by_key(|&(offer, _)| (Some(offer) == begun, offer)) {
             Some((offer, servers)) => {
                 self.assembly.take_if(|assembly| assembly.offer != offer);

@@ -9,38 +9,55 @@ use std::time::Duration;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
+use crate::types::bls::VoteSecret;
 use crate::types::codec::{Hash, pack, text_form, unpack};
 use crate::types::key::{PeerId, Signature};
 use crate::types::world::World;
 
-/// A secret signing key, and its certificate if it has one.
+/// A peer's secret keys, and its certificate if it has one.
 #[derive(Clone)]
-pub struct Identity(SigningKey, Option<Certificate>);
+pub struct Identity {
+    key: SigningKey,
+    vote_secret: Option<VoteSecret>,
+    certificate: Option<Certificate>,
+}
 
 impl Identity {
-    /// The key with this 32-byte Ed25519 seed.
+    /// The key with this 32-byte Ed25519 seed, and a vote key that follows from it.
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(SigningKey::from(secret), None)
+        let vote_secret = Some(VoteSecret(blake3::derive_key("murmuration vote key", &secret)));
+        Self { key: SigningKey::from(secret), vote_secret, certificate: None }
+    }
+
+    /// The same key with a vote key of its own, which can be erased when the peer has left. A peer
+    /// with none follows the world and publishes, and never sits on its council.
+    pub fn with_vote_secret(self, vote_secret: Option<VoteSecret>) -> Self {
+        Self { vote_secret, ..self }
     }
 
     /// The same key, to be shown with this certificate.
     pub fn with_certificate(self, certificate: Option<Certificate>) -> Self {
-        Self(self.0, certificate)
+        Self { certificate, ..self }
     }
 
     /// Its certificate.
     pub fn certificate(&self) -> Option<&Certificate> {
-        self.1.as_ref()
+        self.certificate.as_ref()
+    }
+
+    /// What it signs votes with.
+    pub fn vote_secret(&self) -> Option<&VoteSecret> {
+        self.vote_secret.as_ref()
     }
 
     /// The public half.
     pub fn id(&self) -> PeerId {
-        PeerId(VerificationKeyBytes::from(&self.0).into())
+        PeerId(VerificationKeyBytes::from(&self.key).into())
     }
 
     /// Signs `message`, which should begin with something that says what it is for.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        let signature = self.0.sign(message);
+        let signature = self.key.sign(message);
         Signature([*signature.r_bytes(), *signature.s_bytes()])
     }
 }

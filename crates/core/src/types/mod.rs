@@ -1,5 +1,6 @@
 //! Plain values, which know nothing of the protocol.
 
+pub(crate) mod bls;
 pub(crate) mod codec;
 mod contact;
 mod event;
@@ -11,6 +12,7 @@ mod status;
 mod units;
 mod world;
 
+pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
@@ -19,7 +21,8 @@ pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
 pub use self::snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Offers, Snapshot};
 pub use self::status::{
-    Counters, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt, Refused, Status, Ticket,
+    CheckpointId, CouncilStatus, Counters, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt, Refused,
+    Status, Ticket,
 };
 pub use self::units::{LogIndex, Position, Round, Time, Timestamp};
-pub use self::world::World;
+pub use self::world::{CouncilSettings, World};

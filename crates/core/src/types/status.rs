@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::types::codec::{ChainHash, text_form};
 use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
@@ -87,6 +88,10 @@ pub struct Status {
     pub contact: Contact,
     /// How many members it knows of, itself included.
     pub members: usize,
+    /// The council, as far as it knows.
+    pub council: CouncilStatus,
+    /// The checkpoint that it would have a newcomer start from.
+    pub checkpoint: Option<CheckpointId>,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.
@@ -102,6 +107,39 @@ pub struct Status {
     /// Totals since it started.
     pub counters: Counters,
 }
+
+/// The council of the next round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CouncilStatus {
+    /// How many members sit on it.
+    pub seats: usize,
+    /// How many of them may lie.
+    pub liars: usize,
+    /// How many seal a round, if none of them has just restarted.
+    pub quorum: usize,
+    /// How many seal a round otherwise.
+    pub grown_quorum: usize,
+    /// Whether this peer is one of them.
+    pub seated: bool,
+    /// The share of liars that the roster would now have if it had as many as the world bears before
+    /// its recent evictions, and none was evicted. Well above that setting, a draw is no longer safe.
+    pub possible_liars_percent: u8,
+    /// The members that signed two conflicting proofs, if this peer has seen such.
+    pub equivocators: Vec<PeerId>,
+}
+
+/// Names one checkpoint of one history. A peer that is given it believes no other start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointId {
+    /// The last round before it.
+    pub round: Round,
+    /// The last position before it.
+    pub position: Position,
+    /// The hash of the world's whole state there.
+    pub hash: ChainHash,
+}
+
+text_form!(CheckpointId, "checkpoint");
 
 /// One of a peer's links.
 #[derive(Clone, Debug)]
@@ -142,7 +180,7 @@ pub struct Counters {
     /// How often a flood made it limit every publisher for a while.
     #[serde(rename = "sieges")]
     pub throttles: u64,
-    /// Rounds in which it could not publish, because its jurors had it muted for flooding.
+    /// Rounds in which it could not publish, because its neighbours had it muted for flooding.
     pub muted_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,

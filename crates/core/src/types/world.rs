@@ -24,6 +24,48 @@ pub struct World {
     /// Whether each player needs a [`Certificate`](crate::Certificate) as well as the invite.
     #[serde(default)]
     pub certified: bool,
+    /// How its council is drawn.
+    #[serde(default)]
+    pub council: CouncilSettings,
+}
+
+/// What a world's council is to bear. `murmuration plan` prints what each choice costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CouncilSettings {
+    /// The most members that sit at once, up to 2,048. In a smaller world everyone sits.
+    pub seats: u16,
+    /// The share of the members that may lie, from 0 to 25.
+    pub liars_percent: u8,
+    /// How many seats may come back from an outage with an old copy of their logs, unawares.
+    pub rollbacks: u8,
+    /// About how many rounds a council sits for.
+    pub epoch_rounds: u32,
+}
+
+impl Default for CouncilSettings {
+    fn default() -> Self {
+        Self::bearing(10)
+    }
+}
+
+impl CouncilSettings {
+    /// The largest council. Its proofs still fit one datagram.
+    pub const MAX_SEATS: u16 = 2048;
+
+    /// The default settings for a share of liars. `docs/math.md` derives the number of seats.
+    pub fn bearing(liars_percent: u8) -> Self {
+        let seats = if liars_percent == 0 { Self::MAX_SEATS / 2 } else { Self::MAX_SEATS };
+        Self { seats, liars_percent, rollbacks: 1, epoch_rounds: 640 }
+    }
+
+    /// Says what is out of range, if anything is.
+    pub fn check(&self) -> Result<(), &'static str> {
+        if !(1..=Self::MAX_SEATS).contains(&self.seats) {
+            return Err("a council has from 1 to 2,048 seats");
+        }
+        (self.liars_percent <= 25).then_some(()).ok_or("a world bears at most 25% of liars")
+    }
 }
 
 impl World {
@@ -35,6 +77,7 @@ impl World {
             publisher_bytes_per_s: 512 * 1024,
             capacity_bytes_per_s: 1024 * 1024,
             certified: false,
+            council: CouncilSettings::default(),
         }
     }
 

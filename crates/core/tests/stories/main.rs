@@ -1,5 +1,8 @@
 //! The promises, one story at a time.
 
+mod council;
+mod disks;
+mod liars;
 mod owner;
 mod snapshots;
 mod village;
@@ -349,5 +352,8 @@ fn a_busy_founder_lets_newcomers_in() {
             (0..7).for_each(|_| _ = village.add(0));
         }
     }
-    assert!((0..8).all(|index| village.phase(index) == Phase::Live));
+    for index in 0..8 {
+        let status = village.with(index, |peer, now| peer.status(now));
+        assert_eq!(status.phase, Phase::Live, "peer {index}: {status:?}");
+    }
 }

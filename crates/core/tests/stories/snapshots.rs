@@ -50,7 +50,8 @@ impl Village {
 fn a_newcomers_stream_starts_before_the_snapshot_and_has_all_after_it() {
     let mut village = Village::of(4);
     village.fill(400);
-    let state = snapshot(150, "true", 600_000);
+    // This is after the first checkpoint and before the last, wherever the milestones fall.
+    let state = snapshot(250, "true", 600_000);
     village.hand_over(1..4, &state);
     let newcomer = village.add(0);
     village.settle();

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::{
     Certificate, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer, PeerId, Phase,
-    Read, Receipt, Record, Refused, Round, Shared, Snapshot, Ticket, Time, World,
+    Read, Receipt, Record, Refused, Round, Scheme, Shared, Snapshot, Ticket, Time, Trust,
+    VoteSecret, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -34,14 +35,24 @@ pub struct House {
     pub bytes_sent: usize,
 }
 
+/// Takes the time, the receiver and the datagram.
+pub type Censor = Box<dyn FnMut(Time, usize, &[u8]) -> bool>;
+
 pub struct Village {
     pub world: World,
     pub now: Time,
     pub houses: Vec<House>,
     /// What each peer shows when it next starts.
     pub certificates: BTreeMap<usize, Certificate>,
+    pub trusts: BTreeMap<usize, Trust>,
     /// Pairs of a sender and a receiver whose datagrams are lost.
     pub cut: BTreeSet<(usize, usize)>,
+    /// A network that reads each datagram, and loses those for which this says so.
+    pub censor: Option<Censor>,
+    /// Gives the peers other vote keys than their own, for a history that somebody has made up.
+    pub counterfeit: bool,
+    /// The peers that have no vote key.
+    pub followers: BTreeSet<usize>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
     serial: u64,
@@ -63,17 +74,27 @@ fn contact(index: usize) -> Contact {
 impl Village {
     /// A founder and `size - 1` peers that joined through it, all live.
     pub fn of(size: usize) -> Self {
+        Self::with_settings(size, |_| {})
+    }
+
+    /// The same, after `prepare` has changed the empty village.
+    pub fn with_settings(size: usize, prepare: impl FnOnce(&mut Self)) -> Self {
         let mut village = Self {
             world: World::new(identity(255).id()),
             now: Time(0),
             houses: Vec::new(),
             certificates: BTreeMap::new(),
+            trusts: BTreeMap::new(),
             cut: BTreeSet::new(),
+            censor: None,
+            counterfeit: false,
+            followers: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
             serial: 0,
-            shared: Shared::new().for_thread(),
+            shared: Shared::new().with_scheme(Scheme::Insecure).for_thread(),
         };
+        prepare(&mut village);
         (0..size).for_each(|_| _ = village.add(0));
         village.settle();
         village
@@ -90,13 +111,21 @@ impl Village {
 
     /// Starts a peer from whatever its disk holds.
     pub fn start(&mut self, index: usize, via: usize) {
+        let mut identity = identity(index).with_certificate(self.certificates.get(&index).copied());
+        if self.counterfeit {
+            identity = identity.with_vote_secret(Some(VoteSecret([index as u8; 32])));
+        }
+        if self.followers.contains(&index) {
+            identity = identity.with_vote_secret(None);
+        }
         let config = Config {
             world: self.world.clone(),
-            identity: identity(index).with_certificate(self.certificates.get(&index).copied()),
+            identity,
             addr: contact(index).addr,
             relay: None,
             contacts: vec![contact(via)],
             found: self.serial == 0,
+            trust: self.trusts.get(&index).copied().unwrap_or_default(),
             shared: self.shared.clone(),
         };
         self.serial += 1;
@@ -139,6 +168,32 @@ impl Village {
         self.with(index, |peer, now| peer.broadcast(now, payload.into(), None))
     }
 
+    /// Publishes, and waits up to 3 s. Returns whether the event was accepted.
+    pub fn accepts(&mut self, index: usize, payload: &'static str) -> bool {
+        let Ok(ticket) = self.publish(index, payload) else { return false };
+        let answer = (0..3000).find_map(|_| {
+            self.run(0.001);
+            self.houses[index].answers.get(&ticket).copied()
+        });
+        answer.flatten().is_some()
+    }
+
+    /// Cuts a peer's power and swaps its disk. Its game starts afresh too.
+    pub fn swap_disk(&mut self, index: usize, disk: Vec<Record>) {
+        self.cut_power(index);
+        (self.houses[index].disk, self.houses[index].events) = (disk, Vec::new());
+    }
+
+    /// Asserts that of any two peers' streams one begins the other, and that none has diverged.
+    pub fn assert_one_world(&mut self, peers: impl Iterator<Item = usize> + Clone) {
+        let streams = peers.clone().map(|index| &self.houses[index].events);
+        let longest = streams.max_by_key(|events| events.len()).cloned().unwrap_or_default();
+        for index in peers {
+            assert!(longest.starts_with(&self.houses[index].events), "peer {index} differs");
+            assert_ne!(self.phase(index), Phase::Diverged, "peer {index}");
+        }
+    }
+
     pub fn phase(&mut self, index: usize) -> Phase {
         self.with(index, |peer, now| peer.status(now).phase)
     }
@@ -176,7 +231,9 @@ impl Village {
                 self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now)
             {
                 let (from, to, datagram) = entry.remove();
-                if self.houses[to].peer.is_some() && !self.cut.contains(&(from, to)) {
+                let is_lost = self.cut.contains(&(from, to))
+                    || self.censor.as_mut().is_some_and(|censor| censor(self.now, to, &datagram));
+                if self.houses[to].peer.is_some() && !is_lost {
                     let from =
                         *self.addresses.iter().find(|(_, index)| **index == from).expect("known").0;
                     self.with(to, |peer, now| peer.handle_datagram(now, from, &datagram));
@@ -235,7 +292,7 @@ impl Village {
                         .handle_snapshot_read(self.now, ticket, bytes);
                 }
                 Output::Snapshot(found) => house.fetched.push(found),
-                Output::Left => (house.peer, house.left) = (None, true),
+                Output::Left { .. } => (house.peer, house.left) = (None, true),
             }
         }
     }
@@ -252,11 +309,10 @@ impl House {
                     .filter(|r| matches!(r, Record::Block(b) if rounds.contains(&b.round())))
                     .collect()
             }
-            Read::Checkpoint { at_most } => {
-                let early = records
-                    .clone()
-                    .rfind(|r| matches!(r, Record::Checkpoint(c) if c.position() <= at_most));
-                early.or(records.find(|r| matches!(r, Record::Checkpoint(_)))).into_iter().collect()
+            Read::Checkpoint(round) => {
+                let found =
+                    records.rfind(|r| matches!(r, Record::Checkpoint(c) if c.round() == round));
+                found.filter(|_| round + 1 >= self.retains_from).into_iter().collect()
             }
         }
     }

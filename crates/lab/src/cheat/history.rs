@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_core::wire::Message;
-use murmuration_core::{Bearings, Block, Manifest, PeerId, Position, Record, Snapshot, Time};
+use murmuration_core::{
+    Bearings, Block, CheckpointId, Manifest, Peer, PeerId, Position, Record, Snapshot, Time,
+};
 
 use super::Cheater;
 use crate::scenario::Cheat;
@@ -18,7 +20,7 @@ impl Cheater {
     /// since its own head. Empty rounds need no publisher's signature.
     pub(super) fn fork_for(&mut self, now: Time, from: PeerId, message: &Message) {
         if self.does(Cheat::LyingContact)
-            && *message == Message::AskDirections
+            && matches!(message, Message::AskBootstrap(_))
             && self.peer.slot_of(from).is_some()
             && !self.plot.members.contains(&from)
             && !std::mem::replace(&mut self.forked, true)
@@ -29,7 +31,7 @@ impl Cheater {
 
     /// What the peer inside is told that its log holds, when another asks for it.
     pub(super) fn falsify(&mut self, records: Vec<Record>) -> Vec<Record> {
-        if !self.does(Cheat::FalseHistory) {
+        if !self.does(Cheat::FalseHistory) && !self.forked {
             return records;
         }
         let rewrite = |record| match record {
@@ -44,21 +46,24 @@ impl Cheater {
         records.into_iter().map(rewrite).collect()
     }
 
+    fn false_checkpoint(&self) -> Option<CheckpointId> {
+        let Record::Checkpoint(checkpoint) = self.plot.false_log.get()?.first()? else {
+            return None;
+        };
+        Peer::name_of(checkpoint)
+    }
+
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
-            // Half of them say that the fork began before the asker's own head.
-            Message::ChainHash(_, hash)
-                if self.forked && self.identity.id().0[0].is_multiple_of(2) =>
-            {
-                *hash = [0xbd; 16];
-            }
-            Message::Directions(directions) if self.forked => {
-                directions.advisers.clear();
+            // It names nobody who could contradict it, and offers a world of cheaters to start from.
+            Message::Bootstrap(info) if self.forked => {
+                info.peers.clear();
+                info.start = self.false_checkpoint().unwrap_or(info.start);
                 self.count(Cheat::LyingContact);
             }
-            Message::ChainHash(_, mark) if self.does(Cheat::FalseHistory) => {
-                *mark = [0xbd; 16];
-                self.count(Cheat::FalseHistory);
+            Message::Checkpoint(_, hash) if self.forked || self.does(Cheat::FalseHistory) => {
+                *hash = self.false_checkpoint().map(|it| it.hash);
+                self.count(if self.forked { Cheat::LyingContact } else { Cheat::FalseHistory });
             }
             Message::Chunk(_) | Message::Snapshots(_) if self.does(Cheat::FalseHistory) => {
                 self.count(Cheat::FalseHistory);

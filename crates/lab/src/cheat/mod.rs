@@ -6,6 +6,7 @@
 //! tell the same lie in the same round. They behave until they see the first event, so that the
 //! start of the attack falls within the measured load.
 
+mod heartbeat;
 mod history;
 mod pen;
 mod rejoin;
@@ -19,10 +20,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::wire::{Frame, Heartbeat};
 use murmuration_core::{
     Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
-    Record, RecoverError, Refused, Round, Status, Ticket, Time, World,
+    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, World,
 };
 
 use crate::report::Report;
@@ -47,6 +49,7 @@ struct Plot {
     victim: PeerId,
     /// A cheater that starts after this time sets to work at once.
     load_begins: Micros,
+    scheme: Scheme,
     snapshot_every: u64,
     /// The log of a world that has none but cheaters in it.
     false_log: OnceLock<Vec<Record>>,
@@ -71,6 +74,7 @@ impl Gang {
             victim: those(false).next().unwrap_or(ids[0]),
             ways,
             load_begins: micros(options.warm_up_s) + schedule.load.start,
+            scheme: options.scheme(),
             snapshot_every: options.snapshot_every,
             false_log: OnceLock::new(),
         };
@@ -82,9 +86,14 @@ impl Gang {
 }
 
 impl Protocol for Gang {
-    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let mut cheaters = members.to_vec();
-        cheaters.retain(|member| self.plot.members.contains(&member.id));
+        cheaters.retain(|member| self.plot.members.contains(&member.0.id));
         if !cheaters.is_empty() {
             self.plot.false_log.get_or_init(|| Peer::genesis(world, &cheaters, seed).remove(0));
         }
@@ -98,12 +107,12 @@ impl Protocol for Gang {
         if self.plot.twins.contains(&boot.config.identity.id()) {
             return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
         }
-        let Boot { config, recovered, seed, now, at, .. } = boot;
+        let Boot { ref config, seed, now, at, .. } = boot;
         Ok(Box::new(Cheater {
             plot: self.plot.clone(),
             identity: config.identity.clone(),
             world: config.world.id(),
-            peer: Peer::new(config, recovered, seed, now)?,
+            peer: boot.into_peer()?,
             rng: fastrand::Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
             now,
             at_work: self.plot.load_begins < at,
@@ -211,7 +220,9 @@ impl Cheater {
         let mut frames = Vec::new();
         for mut frame in Frame::parse(&datagram).flatten() {
             match &mut frame {
-                Frame::Heartbeat(pulse) => self.lie_in_pulse(to, pulse),
+                Frame::Heartbeat(pulse) => {
+                    self.lie_in_heartbeat(pulse, self.pulses.get(&to).cloned())
+                }
                 Frame::Message(message) => self.lie_in_message(message),
                 _ => {}
             }
@@ -249,7 +260,10 @@ impl Node for Cheater {
                 Frame::Heartbeat(pulse) => _ = self.pulses.insert(from, pulse),
                 Frame::Ball(pen::ERRAND, parcel) => self.run_errand(parcel),
                 Frame::Ball(_, parcel) => self.overhear(from, parcel),
-                Frame::Message(message) => self.fork_for(now, from, &message),
+                Frame::Message(message) => {
+                    self.fork_for(now, from, &message);
+                    self.overhear_votes(from, &message);
+                }
                 _ => {}
             }
         }

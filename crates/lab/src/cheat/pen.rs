@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use murmuration_core::params::balls;
-use murmuration_core::vote::JURY;
+use murmuration_core::params::{NEIGHBOURS, balls};
 use murmuration_core::wire::{
     Change, Frame, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
 };
@@ -43,7 +42,7 @@ pub const ERRAND: u32 = FAR - 1;
 pub struct Pen {
     /// The round and sequence number of each parcel that is not sealed yet.
     flights: VecDeque<(Round, u16)>,
-    /// The last round in which the peer inside said what it holds, and its clock then.
+    /// The last round in which it has seen a prevote, and its clock then.
     pub closed: (Round, Round),
     /// The backdated bids that were delivered, by payload.
     pub backdated: BTreeMap<String, u64>,
@@ -52,7 +51,7 @@ pub struct Pen {
 impl Pen {
     fn header(&mut self, bearings: Bearings, slot: Slot, round: Round) -> Header {
         self.flights.retain(|&(stamped, _)| stamped > bearings.head);
-        let index = self.flights.iter().filter(|&&(stamped, _)| stamped == round).count() as u8;
+        let index = self.flights.iter().filter(|&&(stamped, _)| stamped == round).count() as u32;
         let in_step = self.flights.front().is_some_and(|&(_, first)| first == bearings.sequence);
         let next = self.flights.back().filter(|_| in_step).map(|(_, last)| last.wrapping_add(1));
         let sequence = next.unwrap_or(bearings.sequence);
@@ -180,8 +179,9 @@ impl Cheater {
     fn publish(&mut self, way: Cheat, header: Header, items: &[Item], victims: &[PeerId]) {
         let parcel = self.sign(header, items);
         // But for a flood, it asks no more of its links than an honest publisher does.
-        let voters = self.peer.bearings(self.now).map_or(1, |bearings| bearings.voters);
-        let reach = if way == Cheat::FloodEvents { FAR } else { (balls(voters) / JURY) as u32 };
+        let members = self.peer.bearings(self.now).map_or(1, |bearings| bearings.members);
+        let reach =
+            if way == Cheat::FloodEvents { FAR } else { (balls(members) / NEIGHBOURS) as u32 };
         self.attack(way, victims, &[Frame::Ball(reach, &parcel.bytes)]);
     }
 }

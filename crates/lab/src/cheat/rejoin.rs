@@ -1,4 +1,4 @@
-//! Choosing one's seat by leaving and joining again. It takes no forgery and no spare key.
+//! Leaving and joining again, to get a seat or to force a draw. It takes no forgery and no spare key.
 
 use murmuration_core::Bearings;
 use murmuration_core::wire::Change;
@@ -10,14 +10,18 @@ use crate::scenario::Cheat;
 const PAUSE_ROUNDS: u64 = 8;
 
 impl Cheater {
-    /// Leaves, unless its seat lets it accuse the gang's victim. The peer inside joins again by itself.
+    /// Leaves when that serves the gang. The peer inside joins again by itself.
     pub(super) fn shop_for_seat(&mut self, bearings: Bearings) {
-        let acts = self.does(Cheat::Rejoin) && bearings.round.0.is_multiple_of(PAUSE_ROUNDS);
-        let Some(victim) = self.peer.slot_of(self.plot.victim).filter(|_| acts) else { return };
-        if let Some(seated) = self.peer.may_accuse(victim) {
-            let change = if seated { Change::Accuse(victim) } else { Change::Leave };
-            self.peer.publish_change(self.now, change);
-            self.count(Cheat::Rejoin);
-        }
+        let acts = bearings.round.0.is_multiple_of(PAUSE_ROUNDS);
+        let Some(way) = self.pick(&[Cheat::Rejoin, Cheat::Resign]).filter(|_| acts) else { return };
+        let Some(victim) = self.peer.slot_of(self.plot.victim) else { return };
+        let change = match (way, self.peer.may_accuse(victim)) {
+            (Cheat::Rejoin, Some(true)) => Change::Accuse(victim),
+            (Cheat::Rejoin, Some(false)) => Change::Leave,
+            (_, Some(_)) if self.peer.status(self.now).council.seated => Change::Leave,
+            _ => return,
+        };
+        self.peer.publish_change(self.now, change);
+        self.count(way);
     }
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Item, Message, Object, Parcel, ParcelId};
-use murmuration_core::{Bearings, PeerId, Position, Round};
+use murmuration_core::wire::{Frame, Header, Item, Message, Object, Parcel, ParcelId, Statement};
+use murmuration_core::{Bearings, PeerId, Round};
 
 use super::Cheater;
 use crate::scenario::Cheat;
@@ -23,6 +23,8 @@ pub struct Loot {
     /// A sample of parcels, from the last round back to many seconds ago.
     parcels: Vec<Bytes>,
     names: VecDeque<(Round, ParcelId)>,
+    /// The last few sets that were sealed.
+    sealed: VecDeque<(Round, Digest)>,
 }
 
 impl Cheater {
@@ -31,7 +33,7 @@ impl Cheater {
         let has_event = |parcel: Parcel| parcel.items().any(|item| matches!(item, Item::Event(..)));
         self.at_work =
             self.at_work || Parcel::parse(from, Bytes::copy_from_slice(bytes)).is_ok_and(has_event);
-        let Loot { parcels, names } = &mut self.loot;
+        let Loot { parcels, names, .. } = &mut self.loot;
         names.push_front((round, name));
         names.truncate(KEPT);
         if self.rng.u8(..8) == 0 {
@@ -39,6 +41,13 @@ impl Cheater {
             if parcels.len() > KEPT {
                 parcels.swap_remove(self.rng.usize(..KEPT));
             }
+        }
+    }
+
+    pub(super) fn note_sealed(&mut self, Statement { round, digest, .. }: Statement) {
+        if !self.loot.sealed.contains(&(round, digest)) {
+            self.loot.sealed.push_front((round, digest));
+            self.loot.sealed.truncate(8);
         }
     }
 
@@ -61,6 +70,7 @@ impl Cheater {
             }
             Frame::Have(..) => &[Cheat::RelayNothing, Cheat::WithholdBodies],
             Frame::Message(Message::List(_)) => &[Cheat::RelayNothing, Cheat::LieVotes],
+            Frame::Message(message) => return self.abuse_seat(message).map(Frame::Message),
             _ => return Some(frame),
         };
         match (self.pick(ways), frame) {
@@ -118,16 +128,15 @@ impl Cheater {
         let names = self.recent_names(WANTS, |heard| heard == round);
         let mut names = Vec::from_iter(names.into_iter().cycle().take(WANTS));
         names.sort_unstable();
-        let votes = self.pulses.values().flat_map(|pulse| &pulse.votes);
-        let held = votes.filter_map(|vote| Some((vote.round, vote.ballot.hold?)));
-        let spelt_out = |&(_, digest): &(Round, Digest)| digest.0[2..15] != [0; 13];
         let lists =
-            held.filter(spelt_out).take(8).map(|(r, digest)| Message::AskList(r, digest, 0));
+            self.loot.sealed.iter().map(|&(round, digest)| Message::AskList(round, digest, 0));
+        let checkpoint = self.peer.status(self.now).checkpoint.unwrap_or_default().round;
         let others = [
             Message::Fetch(Object::Sets(bearings.head - self.rng.u64(..200), 1024), 0, u128::MAX),
-            Message::Fetch(Object::Checkpoint(Position(self.rng.u64(..)), 0), 0, u128::MAX),
-            Message::AskChainHash(bearings.head - 40),
-            Message::AskDirections,
+            Message::Fetch(Object::Checkpoint(checkpoint, 0), 0, u128::MAX),
+            Message::AskProofs(bearings.head - 16, u16::MAX),
+            Message::AskCheckpoint(checkpoint),
+            Message::AskBootstrap(Round(0)),
             Message::AskSnapshots,
         ];
         lists.chain(others).map(Frame::Message).chain([Frame::Want(round, names)]).collect()

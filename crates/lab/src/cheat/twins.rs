@@ -49,9 +49,9 @@ pub struct Twins {
 
 impl Twins {
     pub fn new(plot: Arc<Plot>, boot: Boot) -> Result<Self, RecoverError> {
-        let Boot { config, recovered, seed, now, at, .. } = boot;
-        let second = Peer::new(config.clone(), recovered.clone(), seed.map(|byte| !byte), now)?;
-        let twins = [Peer::new(config, recovered, seed, now)?, second];
+        let Boot { seed, now, at, .. } = boot;
+        let second = Boot { seed: seed.map(|byte| !byte), ..boot.clone() };
+        let twins = [boot.into_peer()?, second.into_peer()?];
         Ok(Self { plot, twins, appended: LogIndex(0), started: (now, at), now, deeds: 0 })
     }
 

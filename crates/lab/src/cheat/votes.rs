@@ -1,20 +1,22 @@
-//! What a cheater says in its pulses and its suggestions.
+//! What a cheater does with its seat: as a voter, as a collector and as a suggester.
 
-use murmuration_core::vote::{Ballot, Digest, Stance};
-use murmuration_core::wire::{Frame, Header, Heartbeat, Parcel, SUGGESTION_INDEX, Vote};
-use murmuration_core::{PeerId, Round};
+use std::sync::Arc;
+
+use murmuration_core::PeerId;
+use murmuration_core::vote::{Digest, Memory, Step};
+use murmuration_core::wire::{
+    Frame, Header, Message, Parcel, SUGGESTION_INDEX, Signer, Signers, Statement, Sum,
+};
 
 use super::Cheater;
+use super::heartbeat::AMPLE_UPLINK;
 use crate::scenario::Cheat;
 
-/// How many of a listener's open rounds it lies about. Most have not even ended.
-const ROUNDS_AHEAD: u64 = 20;
-/// How far it lets itself fall behind a listener.
-const MOST_LAG_ROUNDS: u64 = 4;
 /// The digest of the empty set, which any peer can deliver without fetching anything.
-const EMPTY: Digest = Digest([0; 16]);
-/// 100 Mbit/s, as a pulse writes it.
-const AMPLE_UPLINK: u8 = 189;
+const EMPTY: Digest = Digest([0; 32]);
+/// It forges a proof after one certificate in this many. A peer ignores it after the first, so the
+/// attempts are spread out, and each peer meets another kind.
+const FORGE_ONE_IN: u32 = 8;
 
 impl Cheater {
     /// Replaces a parcel of the peer's own suggestion, if that is what `frame` is. Each link gets a
@@ -40,66 +42,116 @@ impl Cheater {
         true
     }
 
-    pub(super) fn lie_in_pulse(&mut self, to: PeerId, pulse: &mut Heartbeat) {
-        let held = pulse.votes.iter().map(|vote| vote.round).max();
-        if let Some(round) = held.filter(|&round| round > self.pen.closed.0) {
-            self.pen.closed = (round, self.acted);
+    /// Takes what an honest peer says about a vote.
+    pub(super) fn overhear_votes(&mut self, from: PeerId, message: &Message) {
+        let (sum, is_certificate) = match message {
+            Message::Vote { vote: sum, .. } | Message::Sum(sum) => (sum, false),
+            Message::Certificate(sum) | Message::Proof(sum) => (sum, true),
+            _ => return,
+        };
+        if sum.statement.round > self.pen.closed.0 && sum.statement.step == Step::Prevote {
+            self.pen.closed = (sum.statement.round, self.acted);
         }
-        // To be trusted with relaying, it claims to have room for all.
-        if self.does(Cheat::RelayNothing) || self.does(Cheat::WithholdBodies) {
-            (pulse.uplink, pulse.flags.full) = (AMPLE_UPLINK, false);
-            pulse.flags.announcing = true;
+        if let Message::Proof(proof) = message {
+            self.note_sealed(proof.statement);
         }
-        if self.does(Cheat::LieClock) {
-            // For a while the gang is three seconds ahead, and then as far behind as it can be.
-            let ahead = (pulse.head.0 / 64).is_multiple_of(2);
-            pulse.clock = if ahead { pulse.clock.saturating_add(30 * 256) } else { 0 };
-            // Its timer runs at twice the pace, and its echoes make the listener's line look full.
-            pulse.sent = pulse.sent.wrapping_mul(2);
-            pulse.echo = pulse.echo.map(|echo| echo.wrapping_sub(self.rng.u16(..2000)));
-            self.count(Cheat::LieClock);
-        }
-        // It owns up to being behind, or it would never be told enough to go on cheating.
-        if self.pulses.get(&to).is_some_and(|theirs| theirs.head > pulse.head + MOST_LAG_ROUNDS) {
+        if self.plot.members.contains(&from) {
             return;
         }
-        if self.does(Cheat::FalseHistory) && (pulse.head.0 / 32).is_multiple_of(2) {
-            // It claims a history that is longer than the listener's, or another.
-            pulse.chain_hash = [0xba, 0xd0];
-            pulse.head = pulse.head + if pulse.head.0 % 32 < 16 { 0 } else { 1000 };
-            pulse.votes.retain(|vote| vote.round + 64 > pulse.head);
-            self.count(Cheat::FalseHistory);
-        } else if self.does(Cheat::LieVotes)
-            && let Some(theirs) = self.pulses.get(&to)
+        if self.does(Cheat::LieVotes) && !matches!(message, Message::Proof(_)) {
+            self.flatter(from, sum.statement);
+        }
+        if self.does(Cheat::ForgeProofs)
+            && (is_certificate || self.peer.collectors(sum.statement.round).contains(&from))
+            && self.rng.u32(..FORGE_ONE_IN) == 0
+            && let Some(proof) = self.forge_proof(sum)
         {
-            // It seems to be wherever the listener is, on either side of a cut.
-            let clock =
-                (pulse.head.0 * 256 + u64::from(pulse.clock)).saturating_sub(theirs.head.0 * 256);
-            (pulse.head, pulse.chain_hash) = (theirs.head, theirs.chain_hash);
-            pulse.clock = clock.try_into().unwrap_or(u16::MAX);
-            let rounds = (1..=ROUNDS_AHEAD).map(|ahead| theirs.head + ahead);
-            pulse.votes = rounds.filter_map(|round| lie(round, to, theirs)).collect();
-            self.count(Cheat::LieVotes);
+            let message = [Message::Proof, Message::Certificate][self.rng.usize(..2)](proof.into());
+            let victims = self.victims();
+            self.attack(
+                Cheat::ForgeProofs,
+                &victims[..victims.len().min(1)],
+                &[Frame::Message(message)],
+            );
         }
     }
-}
 
-/// What the whole gang tells a listener about a round. It changes its lie every two seconds.
-fn lie(round: Round, listener: PeerId, theirs: &Heartbeat) -> Option<Vote> {
-    let own = theirs.votes.iter().rfind(|vote| vote.round == round);
-    let sealed = |set| Vote { round, attempt: 0, sealed: true, ballot: Ballot::sealed(set) };
-    match round.0 / 20 % 4 {
-        // That it has sealed whatever the listener holds.
-        0 => own?.ballot.hold.map(sealed),
-        // That it holds a set which nobody has, and is unsure, in whichever attempt.
-        1 => {
-            let (hold, unsure) = (Some(Digest([0xbd; 16])), Some(Stance::Unsure));
-            let ballot = Ballot { hold, ready: unsure, sure: false, commit: unsure };
-            Some(Vote { round, attempt: own.map_or(0, |vote| vote.attempt), sealed: false, ballot })
+    /// Tells a seat that it is right: votes for its set in both steps, whatever the cheater has
+    /// told others or is locked on, and says at once that the attempt has taken too long.
+    fn flatter(&mut self, to: PeerId, theirs: Statement) {
+        let collects = self.peer.collectors(theirs.round).contains(&self.identity.id());
+        let timeout = Statement { step: Step::Timeout, digest: EMPTY, ..theirs };
+        let votes = [Step::Prevote, Step::Precommit].map(|step| Statement { step, ..theirs });
+        let votes = votes.into_iter().filter(|_| theirs.step != Step::Timeout).chain([timeout]);
+        let signed = votes.filter_map(|it| self.peer.sign_vote(it, Memory::Sure).map(Arc::new));
+        let wrap =
+            |vote| if collects { Message::Sum(vote) } else { Message::Vote { vote, again: false } };
+        let frames = Vec::from_iter(signed.map(wrap).map(Frame::Message));
+        self.attack(Cheat::LieVotes, &[to], &frames);
+    }
+
+    /// Something like a proof, made of a true sum or of the cheater's own votes. Each kind would
+    /// pass if one check were left out.
+    fn forge_proof(&mut self, true_sum: &Sum) -> Option<Sum> {
+        let seen = true_sum.statement;
+        let nothing = Statement { step: Step::Precommit, digest: EMPTY, ..seen };
+        let seats = self.peer.status(self.now).council.seats;
+        let own = |memory| self.peer.sign_vote(nothing, memory);
+        let relabel = |statement| Some(Sum { statement, ..true_sum.clone() });
+        match self.rng.u8(..7) {
+            // Too few signers, or signers that did not sign.
+            0 => own(Memory::Sure),
+            1 => {
+                let everyone =
+                    (0..seats as u16).map(|seat| Signer { memory: Memory::Sure, times: 1, seat });
+                Some(Sum { signers: Signers::pack(everyone)?, ..own(Memory::Sure)? })
+            }
+            // One seat, many times over and under every memory.
+            2 => {
+                let memories = [Memory::Sure, Memory::Restarted, Memory::Blank].into_iter();
+                let votes: Vec<_> =
+                    memories.cycle().take(3 * seats.min(255)).map(own).collect::<Option<_>>()?;
+                let signers =
+                    votes.iter().flat_map(|it| it.signers.unpack(seats).unwrap_or_default());
+                let signature = self.plot.scheme.add(votes.iter().map(|vote| vote.signature))?;
+                Some(Sum { statement: nothing, signers: Signers::pack(signers)?, signature })
+            }
+            // True signatures, for another step, set or round.
+            3 => relabel(seen),
+            4 => relabel(Statement { step: Step::Precommit, ..seen }),
+            5 => relabel(nothing),
+            _ => relabel(Statement { round: seen.round + 1, ..seen }),
         }
-        // To half the world that nothing happened, and to the rest that they are right.
-        2 if listener.0[0].is_multiple_of(2) => Some(sealed(EMPTY)),
-        2 => own?.ballot.hold.map(sealed),
-        _ => None,
+    }
+
+    /// What is left of a message about votes that the peer inside would send.
+    pub(super) fn abuse_seat(&mut self, mut message: Message) -> Option<Message> {
+        let ways: &[Cheat] = match message {
+            Message::Vote { .. } => &[Cheat::LieVotes, Cheat::SpoilSums, Cheat::Desert],
+            Message::Sum(_) => &[Cheat::SwallowVotes, Cheat::SpoilSums, Cheat::Desert],
+            Message::Certificate(_) | Message::Pong(_) => &[Cheat::SwallowVotes],
+            _ => return Some(message),
+        };
+        let Some(way) = self.pick(ways) else { return Some(message) };
+        match (way, &mut message) {
+            // It seems the best collector there is, and then passes nothing on.
+            (_, Message::Pong(pong)) => (pong.uplink, pong.clients) = (AMPLE_UPLINK, 0),
+            (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum(sum)) => {
+                // A well-formed signature, so that only checking the whole sum shows it up.
+                let other = Statement { digest: Digest([0xbd; 32]), ..sum.statement };
+                Arc::make_mut(sum).signature = self.peer.sign_vote(other, Memory::Sure)?.signature;
+            }
+            (Cheat::LieVotes, Message::Vote { vote, .. }) => {
+                let other = Statement { digest: EMPTY, ..vote.statement };
+                *vote = self.peer.sign_vote(other, Memory::Sure)?.into();
+            }
+            (Cheat::Desert, _) if !self.peer.is_handing_over() => return Some(message),
+            _ => {
+                self.count(way);
+                return None;
+            }
+        }
+        self.count(way);
+        Some(message)
     }
 }

@@ -1,7 +1,7 @@
 //! Random scenarios with an adversary: a network that reads votes, cheaters, or both.
 
 use clap::ValueEnum;
-use murmuration_core::vote::liars_borne;
+use murmuration_core::CouncilSettings;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -12,7 +12,7 @@ use crate::scenario::{
 
 /// Ranges of sizes, and how often each is drawn. A seed's cost grows faster than its size.
 const SIZES: [((f64, f64), u32); 4] =
-    [((3.0, 10.0), 90), ((10.0, 25.0), 100), ((25.0, 80.0), 9), ((150.0, 251.0), 1)];
+    [((3.0, 10.0), 600), ((10.0, 25.0), 380), ((25.0, 80.0), 19), ((80.0, 251.0), 1)];
 
 /// Sets an adversary on a medley of faults, or on an ambush, in a world of any size.
 pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
@@ -22,20 +22,37 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     // An adversary often does best in a world with nothing else wrong.
     let kept = dice.one_of([0.0, 0.5, 1.0, 1.0]);
     scenario.faults.retain(|_| dice.odds(kept));
-    let liars = liars_borne(scenario.peers as usize);
+    let liars_percent = dice.one_of([0, 10, 10, 25, 25]);
+    let liars = scenario.peers * u32::from(liars_percent) / 100;
+    scenario.world.council = CouncilSettings::bearing(liars_percent);
+    if dice.odds(0.6) {
+        shrink_council(&mut scenario, liars, dice);
+    }
     if liars > 0 && dice.odds(0.7) {
-        let share = liars as f64 / f64::from(scenario.peers);
+        let share = f64::from(liars) / f64::from(scenario.peers);
         scenario.cheaters = Cheaters { share, behaviours: ways(dice) };
         // Whoever founds a world decides all of it.
         scenario.grow_s = None;
     }
     for nth in 0..dice.0.random_range(u32::from(scenario.cheaters.share == 0.0)..=2) {
         let latest_s = if is_ambush { 1.5 } else { scenario.seconds - 1.0 };
-        let fault = interception(nth, latest_s, scenario.peers, dice);
+        let fault = interception(nth, latest_s, dice);
         scenario.seconds = scenario.seconds.max((fault.at_s + fault.for_s.unwrap_or(0.0)).ceil());
         scenario.faults.push(fault);
     }
     scenario
+}
+
+/// Seats only some of the members, and draws them as often as can be. Every liar may be drawn, so
+/// there are seats enough for a quorum without them.
+fn shrink_council(scenario: &mut Scenario, liars: u32, dice: &mut Dice) {
+    let least = (3 * liars + 1).max(3);
+    let council = &mut scenario.world.council;
+    council.seats = dice.scale(least.into(), scenario.peers.max(least).into()) as u16;
+    council.epoch_rounds = dice.one_of([32, 32, 32, 128]);
+    // The first handover then falls among an ambush's faults.
+    let rounds = dice.0.random_range(20..50);
+    scenario.settle_s = f64::from(rounds * scenario.world.round_ms()) / 1e3;
 }
 
 /// One way or a few, since many of them spoil each other.
@@ -55,17 +72,15 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     ways.choose_multiple(&mut dice.0, count).copied().collect()
 }
 
-fn interception(nth: u32, latest_s: f64, peers: u32, dice: &mut Dice) -> Fault {
+fn interception(nth: u32, latest_s: f64, dice: &mut Dice) -> Fault {
     let (on, for_s, tactic) = if dice.odds(0.6) {
-        let few = peers < 25;
         let split = Split {
-            early: if few { dice.scale(0.1, 0.7) } else { dice.scale(0.1, 0.25) },
-            favoured: few.then(|| dice.one_of([0.3, 0.5, 0.7, 0.9])),
-            attempts: if few { dice.one_of([1, 1, 2, 3]) } else { 1 },
-            pause_ms: if few { dice.scale(20.0, 200.0) } else { 100.0 },
+            locking: dice.one_of([0.5, 0.7, 0.8, 0.9]),
+            sealing: dice.scale(0.05, 0.4),
+            attempts: dice.one_of([1, 1, 2, 3]),
+            delay_ms: dice.scale(1000.0, 8000.0),
         };
-        let for_s = (f64::from(split.attempts) * split.pause_ms * 0.15 + 1.0).round().min(20.0);
-        (Target::All, for_s, Tactic::Split(split))
+        (Target::All, dice.scale(2.0, 10.0), Tactic::Split(split))
     } else {
         let scramble = Scramble {
             share: dice.scale(0.02, 0.6),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use murmuration_core::{Phase, Round};
+use murmuration_core::{Peer, Phase, Round};
 
 use crate::council::{Council, OPEN_ROUNDS};
 use crate::schedule::{Action, Disk, InForce, Micros, PeerIx, SECOND, Schedule};
@@ -57,6 +57,8 @@ pub struct Terms {
     /// The peers that have yet to recover from a restart: the worst that befell each, and the last
     /// round that it could have voted in.
     restarted: BTreeMap<PeerIx, (Seat, Round)>,
+    /// The fewest members that the world was seen to have.
+    fewest_members: usize,
     exceeded: Option<Excuse>,
     /// When each peer last started, and whom it was told to join through.
     starts: Vec<(Micros, Vec<PeerIx>)>,
@@ -74,6 +76,7 @@ impl Terms {
             next_watch: 0,
             head: Round(0),
             restarted: BTreeMap::new(),
+            fewest_members: usize::MAX,
             exceeded: None,
             starts: vec![(0, Vec::new()); peers],
             moved: vec![0; peers],
@@ -94,6 +97,8 @@ impl Terms {
         self.next_watch = simulation.now() + WATCH_EVERY_US;
         let Some((furthest, head)) = simulation.furthest() else { return };
         self.head = self.head.max(head);
+        let members = simulation.peer(furthest).map(Peer::members).filter(|&members| members > 0);
+        self.fewest_members = self.fewest_members.min(members.unwrap_or(usize::MAX));
         self.restarted.retain(|&peer, (seat, last_vote)| {
             let Some(status) = simulation.status(peer) else { return true };
             if status.members == 0 {
@@ -153,7 +158,15 @@ impl Terms {
         let old = self.restarted.keys().copied().filter(|&peer| seat(peer) == Seat::RolledBack);
         let views = old.chain(Some(furthest).filter(|&peer| seat(peer) != Seat::Blank));
         let side = |peer| schedule.side(peer, &self.in_force);
-        views.flat_map(|peer| simulation.councils(peer)).find_map(|it| excess(&it, seat, side))
+        // A council must bear whoever its draw seats, while no more of the members lie than the
+        // world is set to bear.
+        let cheaters = self.ran.iter().filter(|&&peer| seat(peer) == Seat::Liar).count();
+        let percent = usize::from(schedule.scenario.world.council.liars_percent);
+        let are_few = 100 * cheaters <= self.fewest_members.saturating_mul(percent);
+        let bearing =
+            |it: Council| Council { liars: it.liars.max(if are_few { cheaters } else { 0 }), ..it };
+        let councils = views.flat_map(|peer| simulation.councils(peer));
+        councils.map(bearing).find_map(|it| excess(&it, seat, side))
     }
 
     /// The bound on wrong answers that the run has gone beyond, if any.

@@ -114,7 +114,7 @@ pub enum FaultKind {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Tactic {
-    /// It lets one peer seal one round unseen, and steers the rest toward another set.
+    /// It lets a few peers seal each round unseen, and steers the rest toward another set.
     Split(Split),
     /// It picks kinds of vote at random in every round, and keeps each from some peers.
     Scramble(Scramble),
@@ -124,14 +124,14 @@ pub enum Tactic {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Split {
-    /// The share of the peers that get the round's parcels before they vote.
-    pub early: f64,
-    /// The share that hear every vote of an attempt's first step. Without it, the victim's links do.
-    pub favoured: Option<f64>,
-    /// How many attempts it attacks.
+    /// The share of the peers that hear of a quorum of prevotes in time.
+    pub locking: f64,
+    /// The share that hear of a quorum of precommits in time.
+    pub sealing: f64,
+    /// The most attempts at one round that it attacks.
     pub attempts: u32,
-    /// The time between two votes for a peer that is stuck.
-    pub pause_ms: f64,
+    /// The longest that it holds back votes.
+    pub delay_ms: f64,
 }
 
 /// The settings of [`Tactic::Scramble`].
@@ -265,8 +265,18 @@ pub enum Cheat {
     FloodRequests,
     /// Accuse honest peers of silence and of flooding.
     Accuse,
-    /// Lie in votes, and in the sets that break their ties.
+    /// Vote for whatever each listener holds, and suggest different sets to different peers.
     LieVotes,
+    /// Send votes and sums with false signatures, which spoil any sum that they are added to.
+    SpoilSums,
+    /// Attract seats as a collector, and then pass nothing on.
+    SwallowVotes,
+    /// Make up proofs.
+    ForgeProofs,
+    /// Stop voting whenever one council is handing over to the next.
+    Desert,
+    /// Leave whenever seated, which wears the council out and forces a new draw.
+    Resign,
     /// Serve false history and snapshots.
     FalseHistory,
     /// Be the only contact of peers that restart, and lead them onto a fork.

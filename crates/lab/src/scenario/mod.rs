@@ -7,7 +7,7 @@ mod fault;
 mod pass;
 mod validate;
 
-use murmuration_core::{PeerId, World};
+use murmuration_core::{CouncilSettings, PeerId, World};
 use serde::{Deserialize, Serialize};
 
 pub use fault::{
@@ -66,6 +66,8 @@ pub struct WorldSettings {
     pub publisher_bytes_per_s: Option<u32>,
     /// The most that all peers together may publish.
     pub capacity_bytes_per_s: Option<u32>,
+    /// How the council is drawn.
+    pub council: CouncilSettings,
 }
 
 /// Open-loop load: calls are made on time, whatever became of earlier ones.
@@ -294,7 +296,7 @@ impl WorldSettings {
             self.publisher_bytes_per_s.unwrap_or(world.publisher_bytes_per_s);
         world.capacity_bytes_per_s =
             self.capacity_bytes_per_s.unwrap_or(world.capacity_bytes_per_s);
-        world
+        World { council: self.council, ..world }
     }
 
     /// The length of a round in that world.

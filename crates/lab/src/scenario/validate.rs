@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use murmuration_core::MAX_PAYLOAD_BYTES;
+use murmuration_core::{CouncilSettings, MAX_PAYLOAD_BYTES};
 use toml::de::{DeTable, DeValue};
 
 use super::{Amount, Fault, FaultKind, Jump, Scenario, Scope, Tactic, Target};
@@ -62,6 +62,13 @@ impl Scenario {
         within("calm_s", self.calm_s, 0.0..=HUGE)?;
         within("grow_s", self.grow_s.unwrap_or(0.0), 0.0..=self.seconds)?;
         within("world.round_ms", self.world.round_ms().into(), 1.0..=60_000.0)?;
+        let council = self.world.council;
+        within(
+            "world.council.seats",
+            council.seats.into(),
+            1.0..=CouncilSettings::MAX_SEATS.into(),
+        )?;
+        within("world.council.liars_percent", council.liars_percent.into(), 0.0..=25.0)?;
         within("machines.timer_drift_ppm", self.machines.timer_drift_ppm, 0.0..=500_000.0)?;
         within("machines.wall_clock_error_s", self.machines.wall_clock_error_s, 0.0..=1e9)?;
         within("machines.sync_ms", self.machines.sync_ms, 0.0..=HUGE)?;
@@ -190,9 +197,9 @@ impl Scenario {
                 share("do.link.loss", link.loss)
             }
             FaultKind::Intercept(Tactic::Split(split)) => {
-                share("do.intercept.split.early", split.early)?;
-                share("do.intercept.split.favoured", split.favoured.unwrap_or(0.0))?;
-                within("do.intercept.split.pause_ms", split.pause_ms, 1.0..=HUGE)
+                share("do.intercept.split.locking", split.locking)?;
+                share("do.intercept.split.sealing", split.sealing)?;
+                within("do.intercept.split.delay_ms", split.delay_ms, 0.0..=HUGE)
             }
             FaultKind::Intercept(Tactic::Scramble(scramble)) => {
                 share("do.intercept.scramble.share", scramble.share)?;

@@ -130,10 +130,9 @@ impl Disk {
                     .map(|(_, block)| block.clone())
                     .collect()
             }
-            Read::Checkpoint { at_most } => {
-                let fits = |record: &&Record| matches!(record, Record::Checkpoint(it) if it.position() <= at_most);
-                let oldest = || self.records().find(|record| is_checkpoint(record));
-                self.records().rfind(fits).or_else(oldest).into_iter().cloned().collect()
+            Read::Checkpoint(round) => {
+                let fits = |record: &&Record| matches!(record, Record::Checkpoint(it) if it.round() == round);
+                self.records().rfind(fits).into_iter().cloned().collect()
             }
         }
     }

@@ -1,15 +1,13 @@
 //! Takes all machines through time, one window after another.
 
 use std::iter::Peekable;
-use std::sync::Arc;
 
-use murmuration_core::{Bearings, Peer, PeerId, Round, Shared, Status};
+use murmuration_core::{Identity, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::host::{Host, Order};
-use super::intercept::Strike;
 use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
@@ -18,7 +16,7 @@ use super::transport::first_contact;
 use crate::council::{Council, Size};
 use crate::history::{Observation, What};
 use crate::schedule::Micros;
-use crate::schedule::{Action, Call, Disk, Effect, PeerIx, SECOND, Schedule, Step};
+use crate::schedule::{Action, Call, Disk, PeerIx, SECOND, Schedule, Step};
 
 /// A thread that finishes early takes another's shard, which matters on a busy machine.
 const SHARDS_PER_THREAD: usize = 4;
@@ -63,7 +61,7 @@ impl<'a> Simulation<'a> {
         for (peer, host) in hosts(&stage).enumerate() {
             dealt[peer % count].push(host);
         }
-        let shared = Shared::new();
+        let shared = Shared::new().with_scheme(options.scheme());
         let shard = |hosts| Shard::new(&stage, hosts, count, shared.for_thread());
         let calls: Box<dyn Iterator<Item = Call>> = Box::new(schedule.calls());
         Self {
@@ -143,8 +141,8 @@ impl<'a> Simulation<'a> {
     /// The councils that a running peer knows of.
     pub fn councils(&self, peer: PeerIx) -> Vec<Council> {
         let index = |id: &PeerId| self.indexes.get(id).copied();
-        let running = self.peer(peer).zip(self.status(peer));
-        running.map_or(Vec::new(), |(peer, status)| Council::known_to(peer, status.round, index))
+        let settings = self.stage.world.council;
+        self.peer(peer).map_or(Vec::new(), |peer| Council::known_to(peer, settings, index))
     }
 
     /// Makes a call that is not in the schedule, once that has run out.
@@ -160,16 +158,6 @@ impl<'a> Simulation<'a> {
     /// A running peer, unless it runs another protocol than the shipped one.
     pub fn peer(&self, peer: PeerIx) -> Option<&Peer> {
         self.host(peer)?.node()?.peer()
-    }
-
-    /// Where a running peer stands, once it is on the roster.
-    pub fn bearings(&self, peer: PeerIx) -> Option<Bearings> {
-        self.host(peer)?.bearings(self.now)
-    }
-
-    /// A peer's public key.
-    pub fn id(&self, peer: PeerIx) -> PeerId {
-        self.stage.ids[peer as usize]
     }
 
     fn host(&self, peer: PeerIx) -> Option<&Host> {
@@ -230,14 +218,6 @@ impl<'a> Simulation<'a> {
             }
             // The core has no input for the wall clock, so there is nothing to jump.
             Action::JumpWallClock { .. } => {}
-            Action::Begin(condition) if let Effect::Intercept(tactic) = condition.effect => {
-                let strike = Arc::new(Strike::aim(condition, tactic, self));
-                // The network is in league with the cheaters, and spares them.
-                let plans = &self.stage.schedule.peers;
-                for &peer in condition.peers.iter().filter(|&&it| !plans[it as usize].cheater) {
-                    self.order(peer, at, Order::Intercept(strike.clone()));
-                }
-            }
             Action::Begin(condition) | Action::End(condition) => {
                 for &peer in &condition.peers {
                     self.order(peer, at, Order::Condition(action.clone()));
@@ -255,7 +235,12 @@ impl<'a> Simulation<'a> {
 /// Every machine. Those of the first world have their logs, and orders to start.
 fn hosts<'a>(stage: &'a Stage) -> impl Iterator<Item = Host> + 'a {
     let schedule = stage.schedule;
-    let members: Vec<_> = (0..schedule.initial).map(|peer| first_contact(stage, peer)).collect();
+    let member = |peer: PeerIx| {
+        let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
+        let secret = identity.vote_secret().expect("it follows from the secret");
+        (first_contact(stage, peer), stage.options.scheme().key(secret))
+    };
+    let members: Vec<_> = (0..schedule.initial).map(member).collect();
     let mut logs = match members.len() {
         1 => Vec::new(),
         _ => stage.protocol.genesis(&stage.world, &members, entropy(schedule, "genesis", 0)),

@@ -2,19 +2,18 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_core::{
-    Bearings, ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Status,
-    Ticket, Time,
+    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Status, Ticket, Time,
+    Trust,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::disk::Disk;
 use super::game::Game;
-use super::intercept::{Interceptor, Strike};
+use super::intercept::{Interceptor, Plan};
 use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
 use super::processor::Processor;
@@ -47,7 +46,6 @@ pub enum Order {
     JumpClock(ClockJump),
     /// A condition on this machine begins or ends.
     Condition(Action),
-    Intercept(Arc<Strike>),
     Call(Call),
 }
 
@@ -123,10 +121,6 @@ impl Host {
         Some(self.process.as_ref()?.node.status(self.timer.read(now)))
     }
 
-    pub fn bearings(&self, now: Micros) -> Option<Bearings> {
-        self.node()?.peer()?.bearings(self.timer.read(now))
-    }
-
     pub fn node(&self) -> Option<&dyn Node> {
         Some(&*self.process.as_ref()?.node)
     }
@@ -134,7 +128,7 @@ impl Host {
     /// Adds what all its runs have counted.
     pub fn count(&self, now: Micros, totals: &mut Totals) {
         totals.add(&self.transport.wire().traffic);
-        totals.add(&self.interceptor.counts);
+        *totals.0.entry("frames_intercepted".into()).or_default() += self.interceptor.intercepted;
         totals.add(&self.totals.0);
         totals.add(&self.node().map(Node::deeds));
         totals.add(&self.status(now).map(|status| status.counters));
@@ -223,8 +217,7 @@ impl Host {
             process.node.handle_synced(local, through);
         } else if let Some((_, ticket, read)) = process.reads.pop_front_if(|read| read.0 <= now) {
             process.node.handle_read(local, ticket, self.disk.read(read));
-        } else if self.interceptor.due() <= now {
-            let Some((from, frame)) = self.interceptor.work(now) else { return };
+        } else if let Some((from, frame)) = self.interceptor.take_due(now) {
             process.node.handle_datagram(local, outside.stage.ids[from as usize], &frame);
         } else if process.wakes <= now {
             process.node.handle_timeout(local);
@@ -252,7 +245,6 @@ impl Host {
                 return;
             };
             match output {
-                Output::Send { datagram, .. } if !self.interceptor.lets_out(now, &datagram) => {}
                 Output::Send { to, route, datagram } => {
                     self.transport.send(now, to, route, datagram, outside)
                 }
@@ -285,7 +277,7 @@ impl Host {
                         outside.observe(now, self.peer, What::Failed(fault));
                     }
                 }
-                Output::Left => self.stop(now, Exit::Leave, outside),
+                Output::Left { .. } => self.stop(now, Exit::Leave, outside),
             }
         }
     }
@@ -361,11 +353,7 @@ impl Host {
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
             }
-            Order::Intercept(strike) => self.interceptor.begin(now, self.peer, strike),
             Order::Condition(change) => {
-                if let Action::End(condition) = &change {
-                    self.interceptor.end(now, condition.id);
-                }
                 self.conditions.apply(&change);
                 self.adjust(now, outside);
             }
@@ -427,6 +415,7 @@ impl Host {
             relay,
             found: peer == 0 && self.stopped_at == 0,
             contacts,
+            trust: Trust::default(),
             shared: outside.shared.clone(),
         };
         self.interceptor.defer(now);
@@ -439,6 +428,9 @@ impl Host {
             seed,
             now: self.timer.read(now),
             at: now,
+            is_first_run: self.stopped_at == 0
+                && peer < stage.schedule.initial
+                && stage.schedule.initial > 1,
         }) {
             Ok(mut node) => {
                 if let Some(core) = node.peer_mut() {
@@ -512,6 +504,15 @@ impl Host {
         }
         self.timer.set_speed(now, speed);
         self.disk.sync_us = sync_ms * 1e3;
+        // The network is in league with the cheaters, and spares them.
+        let conditions = self.conditions.conditions(self.peer);
+        let plans = conditions.filter_map(|condition| match condition.effect {
+            Effect::Intercept(tactic) if !schedule.peers[self.peer as usize].cheater => {
+                Some(Plan(tactic, schedule.scenario.seed << 16 ^ u64::from(condition.id)))
+            }
+            _ => None,
+        });
+        self.interceptor.plans = plans.collect();
         self.paused = self.under(Effect::Pause);
         let line = schedule.line(self.peer, &self.conditions);
         self.transport.wire_mut().link.set_line(now, line);

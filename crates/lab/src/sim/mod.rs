@@ -27,7 +27,7 @@ mod transport;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use murmuration_core::MAX_SNAPSHOT_BYTES;
+use murmuration_core::{MAX_SNAPSHOT_BYTES, Scheme};
 
 pub use engine::Simulation;
 pub use node::{Boot, Node, Protocol, Shipped};
@@ -84,6 +84,16 @@ pub struct Options {
     #[arg(long, value_name = "KIB", default_value_t = Options::default().snapshot_kib)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=(MAX_SNAPSHOT_BYTES >> 10) as i64))]
     pub snapshot_kib: u32,
+    /// Sign votes with BLS. Otherwise signatures are faked, at their true size and time.
+    #[arg(long)]
+    pub real_signatures: bool,
+}
+
+impl Options {
+    /// How votes are signed.
+    pub fn scheme(&self) -> Scheme {
+        if self.real_signatures { Scheme::Bls } else { Scheme::Insecure }
+    }
 }
 
 impl Default for Options {
@@ -95,6 +105,7 @@ impl Default for Options {
             retained_blocks: 35_000,
             snapshot_every: 0,
             snapshot_kib: 1024,
+            real_signatures: false,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Config, Contact, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
     Status, Ticket, Time, World,
@@ -14,13 +15,19 @@ use crate::schedule::{Micros, PeerIx};
 /// Makes the nodes of one simulation.
 pub trait Protocol: Sync {
     /// The logs of a world that already has these members.
-    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>>;
+    fn genesis(
+        &self,
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>>;
 
     /// Starts a node, as [`Peer::new`] does.
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError>;
 }
 
 /// What a node starts from.
+#[derive(Clone)]
 pub struct Boot {
     /// Its index in the schedule.
     pub peer: PeerIx,
@@ -34,6 +41,19 @@ pub struct Boot {
     pub now: Time,
     /// The simulation's time, which only a cheater may use.
     pub at: Micros,
+    /// Whether its log is the world's genesis, and it has never run before.
+    pub is_first_run: bool,
+}
+
+impl Boot {
+    /// Starts the shipped peer.
+    pub fn into_peer(self) -> Result<Peer, RecoverError> {
+        let mut peer = Peer::new(self.config, self.recovered, self.seed, self.now)?;
+        if self.is_first_run {
+            peer.assume_first_run();
+        }
+        Ok(peer)
+    }
 }
 
 /// One running peer. Each method means what it means on [`Peer`].
@@ -134,11 +154,16 @@ forward_node!(
 pub struct Shipped;
 
 impl Protocol for Shipped {
-    fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        world: &World,
+        members: &[(Contact, VoteKey)],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         Peer::genesis(world, members, seed)
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
-        Ok(Box::new(Peer::new(boot.config, boot.recovered, boot.seed, boot.now)?))
+        Ok(Box::new(boot.into_peer()?))
     }
 }

@@ -8,9 +8,8 @@ use murmuration_core::Peer;
 use crate::schedule::Micros;
 
 /// The work that a peer has reported since it started. It is read twice in every step.
-pub fn reported_work_us(_peer: &Peer) -> Micros {
-    // The core fakes no work, so it has none to report.
-    0
+pub fn reported_work_us(peer: &Peer) -> Micros {
+    peer.signature_us()
 }
 
 /// The one core that a peer runs on.
@@ -40,6 +39,7 @@ mod tests {
     use std::collections::VecDeque;
 
     use bytes::Bytes;
+    use murmuration_core::wire::VoteKey;
     use murmuration_core::{
         ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status,
         Ticket, Time, World,
@@ -64,8 +64,14 @@ mod tests {
     struct Echoes(std::sync::OnceLock<Vec<Contact>>);
 
     impl Protocol for Echoes {
-        fn genesis(&self, world: &World, members: &[Contact], seed: [u8; 32]) -> Vec<Vec<Record>> {
-            Shipped.genesis(world, self.0.get_or_init(|| members.to_vec()), seed)
+        fn genesis(
+            &self,
+            world: &World,
+            members: &[(Contact, VoteKey)],
+            seed: [u8; 32],
+        ) -> Vec<Vec<Record>> {
+            self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
+            Shipped.genesis(world, members, seed)
         }
 
         fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {

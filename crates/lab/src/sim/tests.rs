@@ -48,7 +48,7 @@ fn a_seed_gives_one_run_on_any_number_of_threads() {
 }
 
 #[test]
-fn a_hostile_network_hides_a_seal_and_is_the_same_on_any_number_of_threads() {
+fn a_hostile_network_forces_new_attempts_and_is_the_same_on_any_number_of_threads() {
     let text = r#"
         peers = 32
         seconds = 6
@@ -59,7 +59,7 @@ fn a_hostile_network_hides_a_seal_and_is_the_same_on_any_number_of_threads() {
         name = "split"
         at_s = 0.5
         for_s = 3
-        do.intercept.split = { early = 0.1, favoured = 0.9, attempts = 1, pause_ms = 50 }
+        do.intercept.split = { locking = 0.8, sealing = 0.2, attempts = 2, delay_ms = 2000 }
         [[fault]]
         name = "scramble"
         at_s = 4
@@ -69,7 +69,7 @@ fn a_hostile_network_hides_a_seal_and_is_the_same_on_any_number_of_threads() {
     let alone = simulate(&scenario, 1);
     assert!(alone == simulate(&scenario, 2));
     let (history, Totals(totals)) = alone;
-    assert!(totals["frames_intercepted"] > 1000 && totals["seals_hidden"] == 1, "{totals:?}");
+    assert!(totals["frames_intercepted"] > 1000 && totals["contested_rounds"] > 300, "{totals:?}");
     assert_eq!(judge(&history, &Scope::default()).figures.violations, 0);
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use murmuration::WorldFile;
 use murmuration::lab::{seed_identity, seed_log};
-use murmuration_core::{Peer, Position};
+use murmuration_core::{Identity, Peer, Position, Scheme};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -66,7 +66,12 @@ impl Conductor {
     pub fn write_genesis(&self) -> anyhow::Result<()> {
         let Stage { schedule, folders, .. } = &*self.stage;
         let world = WorldFile::load(&folders.world())?;
-        let members: Vec<_> = (0..schedule.initial).map(|peer| self.layout.contact(peer)).collect();
+        let member = |peer: PeerIx| {
+            let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
+            let secret = identity.vote_secret().expect("it follows from the secret");
+            (self.layout.contact(peer), Scheme::Bls.key(secret))
+        };
+        let members: Vec<_> = (0..schedule.initial).map(member).collect();
         let logs = Peer::genesis(&world.world, &members, world.world.id());
         for peer in self.initial_peers().into_iter().filter(|&peer| !folders.peer(peer).exists()) {
             seed_identity(&folders.peer(peer), schedule.peers[peer as usize].secret)?;

@@ -26,6 +26,7 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, OnceLock};
 
 use fastrand::Rng;
+use murmuration_core::wire::VoteKey;
 use murmuration_core::{Contact, PeerId, Record, RecoverError, World};
 
 use crate::sim::{Boot, Node, Protocol};
@@ -50,8 +51,9 @@ impl Textbook {
 }
 
 impl Protocol for Textbook {
-    fn genesis(&self, _: &World, members: &[Contact], _: [u8; 32]) -> Vec<Vec<Record>> {
-        self.first_members.get_or_init(|| members.to_vec());
+    fn genesis(&self, _: &World, members: &[(Contact, VoteKey)], _: [u8; 32]) -> Vec<Vec<Record>> {
+        let members = Vec::from_iter(members.iter().map(|member| member.0));
+        self.first_members.get_or_init(|| members.clone());
         self.unstarted().extend(members.iter().map(|member| member.id));
         vec![Vec::new(); members.len()]
     }

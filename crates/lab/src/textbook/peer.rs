@@ -212,6 +212,8 @@ impl Node for Peer {
             reason: reason.into(),
             contact: self.contact(),
             members: self.population,
+            council: Default::default(),
+            checkpoint: None,
             position: self.delivered.1,
             round: self.delivered.0,
             rounds_behind: 0,
@@ -324,7 +326,7 @@ impl Peer {
 
     fn finish_leaving(&mut self) {
         self.stage = Stage::Left;
-        self.outputs.push_back(Output::Left);
+        self.outputs.push_back(Output::Left { off_roster: true });
     }
 
     fn report(&mut self, gap: Gap) {

@@ -29,7 +29,7 @@ pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 /// Earlier formats have the same frames, but checkpoints that this version cannot read.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const ABRIDGED: u8 = 4;
 
 pub fn header(salt: u32) -> Vec<u8> {

@@ -245,10 +245,10 @@ impl Log {
     pub fn read(&mut self, read: Read) -> Result<Vec<Record>, LogError> {
         match read {
             Read::Blocks { from, count } => self.blocks(from..from + u64::from(count)),
-            Read::Checkpoint { at_most } => {
+            Read::Checkpoint(round) => {
                 let all = self.segments.iter();
                 let mut all = all.flat_map(|s| s.checkpoints.iter().map(move |at| (s, at)));
-                match all.clone().rfind(|(_, at)| at.position <= at_most).or_else(|| all.next()) {
+                match all.rfind(|(_, at)| at.round == round) {
                     Some((segment, at)) => {
                         segment.read(&mut *self.disk, at.bytes.clone(), &|_| true)
                     }

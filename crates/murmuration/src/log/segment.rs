@@ -53,6 +53,7 @@ pub struct Span {
 /// A record that a restart or a newcomer can start from.
 pub struct CheckpointAt {
     pub bytes: Range<u64>,
+    pub round: Round,
     pub position: Position,
 }
 
@@ -118,8 +119,8 @@ impl Segment {
         self.bytes = bytes.end;
         match label.kind {
             Kind::Checkpoint => {
-                let position = label.through;
-                self.checkpoints.push(CheckpointAt { bytes: bytes.clone(), position });
+                let (round, position) = (label.round, label.through);
+                self.checkpoints.push(CheckpointAt { bytes: bytes.clone(), round, position });
             }
             Kind::Block => {
                 self.first_block.get_or_insert(label);

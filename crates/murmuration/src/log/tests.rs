@@ -97,6 +97,7 @@ fn checkpoint() -> Record {
         relay: None,
         contacts: Vec::new(),
         found: true,
+        trust: Default::default(),
         shared: Shared::new(),
     };
     let mut peer = Peer::new(config, Vec::new(), [0; 32], Time(0)).unwrap();
@@ -256,7 +257,7 @@ fn retention_drops_the_oldest_but_never_what_a_restart_needs() {
     assert!((RETENTION / 2..=RETENTION).contains(&stats.retained_bytes));
     let (mut log, recovered) = disk.open().unwrap();
     assert_eq!(recovered.len(), 2);
-    assert_eq!(log.read(Read::Checkpoint { at_most: Position(0) }).unwrap().len(), 1);
+    assert_eq!(log.read(Read::Checkpoint(Round(0))).unwrap().len(), 1);
 
     let stream = log.deliveries(Cursor::default()).unwrap();
     let lost = Gap::Lost { after: Position(0), through: stats.retained_after };

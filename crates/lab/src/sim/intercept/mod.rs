@@ -2,167 +2,119 @@
 //!
 //! Safety must hold under any timing, and random delays almost never find the worst. An interceptor
 //! stands between one machine's transport and its peer. It delays, reorders and drops whole frames,
-//! and never alters one. It acts on what passes through it and on a [`Strike`] that all share, so a
-//! seed still gives one run on any number of threads.
+//! and never alters one. A frame's fate depends only on the seed, its receiver and what it says. So
+//! all interceptors follow one plan without sharing any state, and sending a vote again is no help.
 
-mod claims;
-mod split;
+mod claim;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_core::Round;
+use murmuration_core::vote::Step;
 use murmuration_core::wire::Frame;
 use rustc_hash::FxBuildHasher;
 
-use self::claims::{Claim, claims};
-use self::split::Splitter;
-use super::Simulation;
-use crate::scenario::{Scramble, Tactic};
-use crate::schedule::{Condition, Micros, PeerIx, micros, mix};
+use self::claim::{Claim, Weight};
+use crate::scenario::{Scramble, Split, Tactic};
+use crate::schedule::{Micros, PeerIx, micros, mix};
 
-/// A split aims this far past the peers' clocks, at a round of which nothing has been said yet.
-const LEAD_ROUNDS: u64 = 2;
-
-/// One strike of an `intercept` fault: what the interceptors agree on when it begins.
-pub struct Strike {
-    id: u32,
-    tactic: Tactic,
-    seed: u64,
-    /// The round that a split attacks.
-    round: Round,
-    /// The peer that a split lets seal that round.
-    victim: PeerIx,
-    /// The victim's links.
-    circle: Vec<PeerIx>,
-}
-
-/// What the interceptors have done.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
-pub struct Intercepted {
-    /// Frames that were delayed or dropped for what they said.
-    frames_intercepted: u64,
-    /// Splits in which the victim sealed the round while the others were kept from it.
-    seals_hidden: u64,
-}
+/// A split makes this share of a round's parcels late, and only for this share of the peers.
+const LATE_PARCELS: f64 = 0.3;
+const LATE_PEERS: f64 = 0.85;
+/// A parcel should come between the first attempt and the second. When that is depends on the
+/// network, so its delay is drawn from this range, with a uniform logarithm.
+const LATE_MS: [f64; 2] = [40.0, 1500.0];
 
 /// One machine's interceptor. What it holds outlasts a restart, as old votes in flight would.
 #[derive(Default)]
 pub struct Interceptor {
-    /// The strike under way. A later one takes its place.
-    strike: Option<Arc<Strike>>,
-    splitter: Option<Splitter>,
+    /// The tactics in force against this machine.
+    pub plans: Vec<Plan>,
     /// Frames and their senders, by when they arrive.
     queue: BTreeMap<(Micros, u64), (PeerIx, Bytes)>,
     queued: u64,
     not_before: Micros,
-    pub counts: Intercepted,
+    /// How many frames it has delayed or dropped.
+    pub intercepted: u64,
 }
 
-impl Strike {
-    /// Aims a condition's strike at the world as it stands.
-    pub fn aim(condition: &Condition, tactic: Tactic, simulation: &Simulation) -> Self {
-        let schedule = simulation.schedule();
-        let seed = mix(mix(schedule.scenario.seed) ^ u64::from(condition.id));
-        let honest = condition.peers.iter().filter(|&&it| !schedule.peers[it as usize].cheater);
-        let mut clocks: Vec<_> =
-            honest.filter_map(|&peer| Some((simulation.bearings(peer)?.round, peer))).collect();
-        clocks.sort_unstable();
-        let round = clocks.get(clocks.len() / 2).map_or(Round(0), |it| it.0) + LEAD_ROUNDS;
-        let peers = clocks.iter().map(|&(_, peer)| peer);
-        let victim = peers.clone().min_by_key(|&peer| mix(seed ^ u64::from(peer))).unwrap_or(0);
-        let links = simulation.peer(victim).map_or(Vec::new(), |peer| peer.view());
-        let circle = peers.filter(|&peer| links.contains(&simulation.id(peer))).collect();
-        Self { id: condition.id, tactic, seed, round, victim, circle }
-    }
+/// A tactic, and the seed that all who follow it share.
+pub struct Plan(pub Tactic, pub u64);
 
+impl Plan {
     /// A number from 0 to 1 that every interceptor draws alike for the same subject.
     fn draw(&self, subject: impl Hash) -> f64 {
-        mix(FxBuildHasher.hash_one((self.seed, subject))) as f64 / u64::MAX as f64
+        mix(FxBuildHasher.hash_one((mix(self.1), subject))) as f64 / u64::MAX as f64
     }
 
-    /// How long a scramble delays a frame, or `None` if it drops it. A peer repeats its votes, so
-    /// each copy must meet the same fate.
-    fn scramble(&self, scramble: Scramble, to: PeerIx, claims: &[Claim]) -> Option<Micros> {
-        claims.iter().try_fold(0, |longest, claim| {
-            let draw = |purpose: u8| self.draw((purpose, to, claim));
-            if draw(0) >= scramble.share {
-                return Some(longest);
+    /// How many milliseconds a frame is delayed, or `None` if it is dropped.
+    fn delay_ms(&self, to: PeerIx, claim: Claim) -> Option<f64> {
+        match self.0 {
+            Tactic::Split(split) => Some(self.split(split, to, claim)),
+            Tactic::Scramble(scramble) => self.scramble(scramble, to, claim),
+        }
+    }
+
+    /// The schedule that a vote fears most. Some seats lock on a set and a few peers seal it, all
+    /// unseen by the rest, who time out and are then offered a set with more parcels in it.
+    fn split(&self, split: Split, to: PeerIx, claim: Claim) -> f64 {
+        let Claim { round, attempt, step, value, weight } = claim;
+        let is_attacked =
+            f64::from(attempt) < self.draw(("attempts", round)) * f64::from(split.attempts);
+        let is_one_of = |group, share| self.draw((group, round, attempt, to)) < share;
+        match step {
+            None if self.draw(("late", round, value)) < LATE_PARCELS
+                && is_one_of(0, LATE_PEERS) =>
+            {
+                LATE_MS[0] * (LATE_MS[1] / LATE_MS[0]).powf(self.draw(("by", round, value)))
             }
-            let delay = micros(draw(1) * scramble.delay_ms / 1e3);
-            (draw(2) >= scramble.dropped).then_some(longest.max(delay))
-        })
+            // A collector seldom has a quorum of clients, and needs their votes to make its sum.
+            _ if !is_attacked || weight == Weight::FirstVote => 0.0,
+            // In some attempts nobody locks, and the certificate turns up during a later one.
+            Some(Step::Prevote)
+                if self.draw(("nobody", round, attempt)) < 0.2 || !is_one_of(1, split.locking) =>
+            {
+                split.delay_ms * self.draw(("stale", round, attempt)).sqrt()
+            }
+            Some(Step::Precommit) if !is_one_of(2, split.sealing) => split.delay_ms,
+            _ => 0.0,
+        }
+    }
+
+    fn scramble(&self, scramble: Scramble, to: PeerIx, claim: Claim) -> Option<f64> {
+        let draw = |purpose: u8| self.draw((purpose, to, claim));
+        if draw(0) >= scramble.share {
+            return Some(0.0);
+        }
+        (draw(1) >= scramble.dropped).then(|| draw(2) * scramble.delay_ms)
     }
 }
 
 impl Interceptor {
-    pub fn begin(&mut self, now: Micros, me: PeerIx, strike: Arc<Strike>) {
-        self.release(now);
-        if let Tactic::Split(split) = strike.tactic {
-            self.splitter = Some(Splitter::new(strike.clone(), split, me));
-        }
-        self.strike = Some(strike);
-    }
-
-    /// Follows the end of a condition.
-    pub fn end(&mut self, now: Micros, id: u32) {
-        if self.strike.take_if(|strike| strike.id == id).is_some() {
-            self.release(now);
-        }
-    }
-
-    fn release(&mut self, now: Micros) {
-        for (from, frame) in self.splitter.take().into_iter().flat_map(Splitter::into_held) {
-            self.enqueue(now, from, frame);
-        }
-    }
-
-    fn enqueue(&mut self, at: Micros, from: PeerIx, frame: Bytes) {
-        self.queued += 1;
-        self.queue.insert((at, self.queued), (from, frame));
-    }
-
-    /// Takes a datagram, to hand over its frames one by one. Returns false if no strike is on.
+    /// Takes a datagram, to hand over its frames one by one. Returns false if no tactic is in force.
     pub fn takes(&mut self, now: Micros, (from, to): (PeerIx, PeerIx), datagram: &[u8]) -> bool {
-        let Some(strike) = self.strike.clone() else { return false };
+        if self.plans.is_empty() {
+            return false;
+        }
         for frame in Frame::parse(datagram).flatten() {
-            let (claims, mut bytes) = (claims(&frame), Vec::new());
-            frame.write(&mut bytes);
-            let bytes = Bytes::from(bytes);
-            let delay = match (strike.tactic, &mut self.splitter) {
-                (Tactic::Scramble(scramble), _) => strike.scramble(scramble, to, &claims),
-                (_, splitter) => {
-                    let held =
-                        splitter.as_mut().is_some_and(|it| it.holds(now, from, &claims, &bytes));
-                    (!held).then_some(0)
-                }
-            };
-            self.counts.frames_intercepted += u64::from(delay != Some(0));
-            if let Some(delay) = delay {
-                self.enqueue(now + delay, from, bytes);
+            let delays = |claim| self.plans.iter().map(|plan| plan.delay_ms(to, claim)).sum();
+            let delay_ms: Option<f64> = Claim::of(&frame).map_or(Some(0.0), delays);
+            self.intercepted += u64::from(delay_ms != Some(0.0));
+            if let Some(delay_ms) = delay_ms {
+                let mut bytes = Vec::new();
+                frame.write(&mut bytes);
+                self.queued += 1;
+                self.queue
+                    .insert((now + micros(delay_ms / 1e3), self.queued), (from, bytes.into()));
             }
         }
         true
     }
 
-    /// Reads what its own peer sends. Returns whether that may leave.
-    pub fn lets_out(&mut self, now: Micros, datagram: &[u8]) -> bool {
-        let Some(splitter) = &mut self.splitter else { return true };
-        let was_gagged = splitter.is_gagged();
-        let said = Frame::parse(datagram).flatten().flat_map(|frame| claims(&frame));
-        let freed = splitter.follow(now, said);
-        let is_gagged = splitter.is_gagged();
-        self.counts.seals_hidden += u64::from(is_gagged && !was_gagged);
-        freed.into_iter().for_each(|(from, frame)| self.enqueue(now, from, frame));
-        !is_gagged
-    }
-
-    /// When [`Self::work`] has something to do.
+    /// When the next frame arrives.
     pub fn due(&self) -> Micros {
-        let next = self.queue.first_key_value().map_or(Micros::MAX, |(&(at, _), _)| at);
-        next.min(self.splitter.as_ref().map_or(Micros::MAX, Splitter::due)).max(self.not_before)
+        self.queue.first_key_value().map_or(Micros::MAX, |(&(at, _), _)| at.max(self.not_before))
     }
 
     /// Holds back what fell due while the peer was paused or stopped.
@@ -170,11 +122,8 @@ impl Interceptor {
         self.not_before = now;
     }
 
-    /// A frame that arrives now, and its sender.
-    pub fn work(&mut self, now: Micros) -> Option<(PeerIx, Bytes)> {
-        match self.queue.first_entry().filter(|first| first.key().0 <= now) {
-            Some(first) => Some(first.remove()),
-            None => self.splitter.as_mut()?.trickle(now),
-        }
+    /// A frame that has arrived, and its sender.
+    pub fn take_due(&mut self, now: Micros) -> Option<(PeerIx, Bytes)> {
+        (self.due() <= now).then(|| self.queue.pop_first()).flatten().map(|(_, frame)| frame)
     }
 }

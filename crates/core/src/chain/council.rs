@@ -1,0 +1,208 @@
+//! The council: the committee whose votes seal a round, and the check of what it has signed.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::change::Slot;
+use crate::chain::roster::Roster;
+use crate::chain::sum::{Signer, Signers, Statement, Sum};
+use crate::params::{self, MAX_SEATS};
+use crate::types::bls::Cosigners;
+use crate::types::codec::prefix;
+use crate::types::{ChainHash, Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
+use crate::vote::{Memory, Step, Thresholds};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Council {
+    /// The lot that ranked its members.
+    pub seed: Hash,
+    /// Its members, in the order of their keys. A place in this list is a *seat*.
+    slots: Vec<Slot>,
+    liars: usize,
+    rollbacks: u8,
+    #[serde(skip)]
+    members: Vec<(PeerId, VoteKey)>,
+    /// The seats that add up the others' votes: the first by rank.
+    #[serde(skip)]
+    collectors: Vec<u16>,
+}
+
+/// A member's place in a lot. The lowest come first.
+pub(crate) fn rank(seed: &Hash, member: PeerId) -> u128 {
+    u128::from_le_bytes(prefix(blake3::keyed_hash(seed, &member.0).as_bytes()))
+}
+
+impl Council {
+    /// A council of these members, who must all have vote keys.
+    pub fn new(
+        roster: &Roster,
+        seed: Hash,
+        mut slots: Vec<Slot>,
+        liars: usize,
+        rollbacks: u8,
+    ) -> Self {
+        slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
+        let liars = liars.min(slots.len().saturating_sub(1));
+        let mut council =
+            Self { seed, slots, liars, rollbacks, members: Vec::new(), collectors: Vec::new() };
+        council.index(roster).expect("a council has members, who have vote keys");
+        council
+    }
+
+    /// Works out the fields that are not stored.
+    pub fn index(&mut self, roster: &Roster) -> Result<(), Malformed> {
+        let member = |&slot: &Slot| {
+            let member = roster.member(slot)?;
+            Some((member.contact.id, member.vote_key.clone()?))
+        };
+        self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
+        let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
+        if !is_sorted || self.len() > MAX_SEATS || self.liars >= self.len() {
+            return Err(Malformed);
+        }
+        let mut seats = Vec::from_iter(0..self.len() as u16);
+        seats.sort_by_cached_key(|&seat| rank(&self.seed, self.id(seat)));
+        self.collectors = seats[..params::collectors(self.len())].to_vec();
+        Ok(())
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds { seats: self.len(), liars: self.liars, rollbacks: self.rollbacks.into() }
+    }
+
+    pub fn slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    pub fn collectors(&self) -> &[u16] {
+        &self.collectors
+    }
+
+    pub fn seat_of(&self, member: PeerId) -> Option<u16> {
+        self.members.binary_search_by_key(&member, |&(id, _)| id).ok().map(|seat| seat as u16)
+    }
+
+    pub fn id(&self, seat: u16) -> PeerId {
+        self.members[usize::from(seat)].0
+    }
+
+    pub fn key(&self, seat: u16) -> &VoteKey {
+        &self.members[usize::from(seat)].1
+    }
+
+    /// Whether these signers are a quorum. A seat counts once, with the best memory that it signed.
+    pub fn is_quorum<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> bool {
+        let mut best = vec![None; self.len()];
+        for signer in signers {
+            let known = &mut best[usize::from(signer.seat)];
+            *known = Some(known.map_or(signer.memory, |it: Memory| it.min(signer.memory)));
+        }
+        self.thresholds().is_quorum(best.into_iter().flatten())
+    }
+}
+
+/// A run of [`WINDOW`](params::WINDOW) rounds with one council.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Term {
+    /// The chain when the council was fixed, a whole term before this one begins.
+    pub anchor: ChainHash,
+    pub council: Arc<Council>,
+}
+
+/// What a sum shows about a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// A quorum signed it.
+    Certificate,
+    /// A quorum signed it in another history, so the council has broken its word.
+    OtherHistory,
+    False,
+}
+
+/// Signs and checks one world's votes, and counts the processor time that this takes.
+#[derive(Clone)]
+pub(crate) struct Notary {
+    world: Hash,
+    pub scheme: Scheme,
+    /// An estimate, from the measurements in [`params`].
+    pub spent_us: u64,
+}
+
+impl Notary {
+    pub fn new(world: Hash, scheme: Scheme) -> Self {
+        Self { world, scheme, spent_us: 0 }
+    }
+
+    /// One seat's vote.
+    pub fn sign(&mut self, secret: &VoteSecret, statement: Statement, signer: Signer) -> Sum {
+        self.spent_us += params::SIGN_US;
+        let signature = self.scheme.sign(secret, &statement.message(&self.world, signer.memory));
+        let signers = Signers::pack([signer].into_iter()).expect("one signer fits");
+        Sum { statement, signers, signature }
+    }
+
+    /// The sum of some sums for one statement, unless one is malformed or the whole is too long.
+    pub fn add<'a>(
+        &mut self,
+        parts: impl Iterator<Item = (&'a Sum, &'a [Signer])> + Clone,
+    ) -> Option<Sum> {
+        self.spent_us += params::ADD_US * parts.clone().count() as u64;
+        Some(Sum {
+            statement: parts.clone().next()?.0.statement,
+            signers: Signers::pack(parts.clone().flat_map(|(_, signers)| signers).copied())?,
+            signature: self.scheme.add(parts.map(|(sum, _)| sum.signature))?,
+        })
+    }
+
+    /// Whether the signers that a sum lists did sign it.
+    pub fn is_authentic(&mut self, council: &Council, sum: &Sum) -> bool {
+        sum.signers.unpack(council.len()).is_ok_and(|signers| self.verify(council, sum, &signers))
+    }
+
+    fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
+        self.spent_us += params::check_us(signers.len());
+        let messages = [Memory::Sure, Memory::Restarted, Memory::Blank]
+            .map(|memory| sum.statement.message(&self.world, memory));
+        let groups = signers.chunk_by(Signer::is_like).map(|group| Cosigners {
+            message: &messages[group[0].memory as usize],
+            keys: group.iter().map(|signer| council.key(signer.seat)).collect(),
+            times: group[0].times,
+        });
+        self.scheme.verify(&sum.signature, &Vec::from_iter(groups))
+    }
+
+    /// Whether a sum is a certificate of a term's council.
+    pub fn judge(&mut self, term: &Term, sum: &Sum) -> Verdict {
+        let council = &term.council;
+        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
+            council.is_quorum(signers.iter()) && self.verify(council, sum, &signers)
+        });
+        match (is_signed && sum.statement.is_sound(), sum.statement.anchor == term.anchor) {
+            (true, true) => Verdict::Certificate,
+            (true, false) => Verdict::OtherHistory,
+            (false, _) => Verdict::False,
+        }
+    }
+}
+
+/// Whether a sum would seal `round`, if it is a certificate.
+pub(crate) fn would_seal(sum: &Sum, round: Round) -> bool {
+    sum.statement.step == Step::Precommit && sum.statement.rounds().any(|its| its == round)
+}
+
+/// The members that signed both of two conflicting certificates, if those are for the same step of
+/// the same attempt. Each lied, or forgot its first vote.
+pub(crate) fn equivocators(council: &Council, [a, b]: [&Sum; 2]) -> Vec<PeerId> {
+    let seats = |sum: &Sum| {
+        let signers = sum.signers.unpack(council.len()).unwrap_or_default();
+        std::collections::BTreeSet::from_iter(signers.into_iter().map(|signer| signer.seat))
+    };
+    let same_step =
+        (a.statement.attempt, a.statement.step) == (b.statement.attempt, b.statement.step);
+    seats(a).intersection(&seats(b)).filter(|_| same_step).map(|&seat| council.id(seat)).collect()
+}

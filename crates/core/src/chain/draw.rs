@@ -1,0 +1,99 @@
+//! Who sits on the council: the draw by lot, and the handover from one council to the next.
+//!
+//! In a world no larger than the council, every member with a vote key sits. In a larger one the
+//! seats are drawn afresh for each *epoch*, with the chain's hash as the seed. Liars can grind that
+//! hash, so the council is sized for it: each seed that they try is one more draw, and they may try
+//! 2⁸⁰ a year. Withholding, rejoining and forcing a handover are only ways to try another seed.
+//!
+//! A seat whose member has gone is removed and never refilled, or liars, who stay, would pile up.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::change::Slot;
+use crate::chain::council::{Council, rank};
+use crate::chain::roster::Roster;
+use crate::params::{self, WINDOW};
+use crate::types::{CouncilSettings, Hash, Malformed, Round};
+
+/// A council is known this long before it is handed its first term, to find its collectors. A guess.
+const WARM_UP_ROUNDS: u64 = 2 * WINDOW;
+/// Successors are drawn early once one seat in this many has gone. A council that has lost a
+/// twentieth still outlives an outage of 35% in all but one case in a million.
+const WORN_AT_ONE_IN: usize = 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Succession {
+    settings: CouncilSettings,
+    /// The round whose chain seeded the last draw.
+    drawn: Round,
+    /// The next council, from its draw to its handover.
+    pub successors: Option<Arc<Council>>,
+}
+
+impl Succession {
+    pub fn new(settings: CouncilSettings) -> Self {
+        Self { settings, drawn: Round(0), successors: None }
+    }
+
+    pub fn settings(&self) -> CouncilSettings {
+        self.settings
+    }
+
+    /// Checks what was decoded, and works out the fields that are not stored.
+    pub fn index(&mut self, roster: &Roster) -> Result<(), Malformed> {
+        self.settings.check().map_err(|_| Malformed)?;
+        self.successors.as_mut().map_or(Ok(()), |council| Arc::make_mut(council).index(roster))
+    }
+
+    /// Draws a council from the members that will be there.
+    pub fn draw(&self, roster: &Roster, seed: Hash) -> Arc<Council> {
+        let mut ranked = Vec::from_iter(roster.candidates());
+        let (candidates, seats) = (ranked.len(), ranked.len().min(self.settings.seats.into()));
+        ranked.sort_by_cached_key(|&(_, member)| rank(&seed, member.contact.id));
+        let slots = ranked[..seats].iter().map(|&(slot, _)| slot).collect();
+        let liars = params::liars_borne(candidates, seats, self.settings.liars_percent);
+        Arc::new(Council::new(roster, seed, slots, liars, self.settings.rollbacks))
+    }
+
+    /// The council of the term after `last`'s. Call this when `round` ends a term, with its `chain`.
+    pub fn next(
+        &mut self,
+        roster: &Roster,
+        last: &Arc<Council>,
+        round: Round,
+        chain: &Hash,
+    ) -> Arc<Council> {
+        let seats = usize::from(self.settings.seats);
+        let is_due = round.since(self.drawn) >= self.settings.epoch_rounds.into();
+        if roster.candidates().nth(seats).is_none() {
+            // Everyone sits, and the lot only picks the collectors.
+            self.successors = None;
+            self.drawn = if is_due { round } else { self.drawn };
+            return self.draw(roster, if is_due { *chain } else { last.seed });
+        }
+        let sitting = self.remainder(roster, last);
+        self.successors = self.successors.take().and_then(|it| self.remainder(roster, &it));
+        let is_worn = |council: &Council| council.len() < seats - seats / WORN_AT_ONE_IN;
+        if self.successors.is_none() && (is_due || sitting.as_deref().is_none_or(is_worn)) {
+            (self.successors, self.drawn) = (Some(self.draw(roster, *chain)), round);
+        }
+        let is_warm = round.since(self.drawn) >= WARM_UP_ROUNDS;
+        let successors = self.successors.take_if(|_| is_warm || sitting.is_none());
+        successors.or(sitting).expect("successors are drawn when no council remains")
+    }
+
+    /// A council without those who have gone, unless under half of a full one is left. It bears as
+    /// many liars as before, since the network may have chosen who went.
+    fn remainder(&self, roster: &Roster, council: &Arc<Council>) -> Option<Arc<Council>> {
+        let stays = |slot: &Slot| roster.member(*slot).is_some_and(|member| member.until.is_none());
+        let slots = Vec::from_iter(council.slots().iter().copied().filter(stays));
+        let (liars, rollbacks) = (council.thresholds().liars, self.settings.rollbacks);
+        if slots.len() == council.len() && 2 * slots.len() > self.settings.seats.into() {
+            return Some(council.clone());
+        }
+        let is_fit = 2 * slots.len() > self.settings.seats.into() && slots.len() > liars;
+        is_fit.then(|| Arc::new(Council::new(roster, council.seed, slots, liars, rollbacks)))
+    }
+}

@@ -1,0 +1,220 @@
+//! Choosing the collectors to send votes to: near ones, with uplink to spare, that answer.
+//!
+//! The roster does not say where members are, so a seat pings collectors in random order until it
+//! has found two that are good enough. It begins when its council is drawn, terms before it sits.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::chain::council::Council;
+use crate::chain::ledger::Ledger;
+use crate::net::Net;
+use crate::net::uplink::unpack_rate;
+use crate::params::LEAST_COLLECTORS;
+use crate::types::{PeerId, Time};
+use crate::wire::{Message, Pong};
+
+/// How many collectors a seat begins to try in a round. Each costs a handshake.
+const TRIES_PER_ROUND: usize = 2;
+/// A ping is given up after twice the known round trip and this, or after a handshake's time.
+const PING_SLACK: Duration = Duration::from_millis(60);
+const FIRST_PING_TIME: Duration = Duration::from_millis(1000);
+/// Collectors in use are pinged this often, which also keeps their connections open.
+const REFRESH: Duration = Duration::from_secs(5);
+/// So many pings in a row without an answer, and a collector is taken for dead.
+const MISSED_PINGS: u8 = 2;
+/// What a collector costs, on top of its round trip, if its work would take all of its uplink.
+const FULL_LOAD_COST: Duration = Duration::from_millis(300);
+/// A collector without clients is sent no sums if they would take this share of its uplink to answer.
+const WEAK_LOAD: f64 = 0.25;
+/// A collector is shunned after this many rounds that were sealed with no certificate from it.
+const UNSERVED_ROUNDS: u16 = 24;
+/// About how many sums a collector sends to each other one for a step, and their size on the wire.
+const SUMS_PER_STEP: f64 = 2.0;
+const PACKET_BYTES: f64 = 190.0;
+
+#[derive(Default)]
+pub(super) struct Collectors {
+    known: BTreeMap<PeerId, Collector>,
+    /// This peer's own figures, as it would answer a ping.
+    own: Option<Pong>,
+}
+
+#[derive(Default)]
+struct Collector {
+    /// The least that a ping has taken.
+    round_trip: Option<Duration>,
+    pong: Option<Pong>,
+    /// The last ping, and its nonce while it is unanswered.
+    pinged: Time,
+    awaited: Option<u16>,
+    missed: u8,
+    heard: Time,
+    in_use: bool,
+    /// A random addition to its cost, so that seats spread over collectors that are alike.
+    dislike: Duration,
+    /// How many rounds were sealed since its last certificate, while this seat used it.
+    unserved: u16,
+}
+
+/// The share of its uplink that a collector's work takes.
+fn load(net: &Net, council: &Council, pong: Pong) -> f64 {
+    let certificate = PACKET_BYTES + council.len() as f64 / 8.0;
+    let step = SUMS_PER_STEP * PACKET_BYTES * council.collectors().len() as f64
+        + certificate * f64::from(pong.clients);
+    2.0 * step / net.round.as_secs_f64() / unpack_rate(pong.uplink).max(1.0)
+}
+
+impl Collectors {
+    /// What a collector costs in time, if it is known to answer.
+    fn cost(&self, net: &Net, council: &Council, me: PeerId, id: PeerId) -> Option<Duration> {
+        let known = self.known.get(&id);
+        let (round_trip, pong) = if id == me {
+            // Collecting for itself alone would cost as many sums as collecting for dozens.
+            (net.nearby, self.own?)
+        } else {
+            known.filter(|it| it.missed < MISSED_PINGS).and_then(|it| it.round_trip.zip(it.pong))?
+        };
+        let cost = round_trip + FULL_LOAD_COST.mul_f64(load(net, council, pong).min(10.0).powi(2));
+        Some(match known {
+            Some(known) if known.unserved >= UNSERVED_ROUNDS => cost + FIRST_PING_TIME,
+            // A change of collector may lose a certificate, so a new one must be clearly better.
+            Some(known) if known.in_use => (cost + known.dislike) * 3 / 4,
+            Some(known) => cost + known.dislike,
+            None => cost,
+        })
+    }
+
+    /// The collectors that answer, the best first.
+    fn ranked(&self, net: &Net, council: &Council, me: PeerId) -> Vec<(Duration, PeerId)> {
+        let ids = council.collectors().iter().map(|&seat| council.id(seat));
+        let mut ranked =
+            Vec::from_iter(ids.filter_map(|id| Some((self.cost(net, council, me, id)?, id))));
+        ranked.sort_unstable();
+        ranked
+    }
+
+    /// The collector for a seat's votes, and the one that also gets those that it sends again.
+    pub fn choose(&self, net: &Net, council: &Council, seat: u16) -> [PeerId; 2] {
+        let (me, all) = (council.id(seat), council.collectors());
+        if council.len() <= LEAST_COLLECTORS {
+            return [me; 2];
+        }
+        let ranked = self.ranked(net, council, me);
+        [0, 1].map(|place| {
+            let untried = || council.id(all[(usize::from(seat) + place) % all.len()]);
+            ranked.get(place).map_or_else(untried, |&(_, id)| id)
+        })
+    }
+
+    /// Whether a collector is too weak to be chosen, so that sums would be wasted on it.
+    pub fn is_idle(&self, net: &Net, council: &Council, id: PeerId) -> bool {
+        let pong = self.known.get(&id).and_then(|known| known.pong);
+        pong.is_some_and(|pong| pong.clients == 0 && load(net, council, pong) > WEAK_LOAD)
+    }
+
+    pub fn on_pong(&mut self, now: Time, from: PeerId, pong: Pong) {
+        if let Some(known) = self.known.get_mut(&from)
+            && known.awaited.take_if(|nonce| *nonce == pong.nonce).is_some()
+        {
+            let took = now.since(known.pinged);
+            // The first ping waited for a handshake, so a second follows at once.
+            known.pinged = if known.round_trip.is_none() { Time(0) } else { known.pinged };
+            known.round_trip = Some(known.round_trip.map_or(took, |least| least.min(took)));
+            (known.pong, known.heard, known.missed) = (Some(pong), now, 0);
+        }
+    }
+
+    pub fn on_sum(&mut self, from: PeerId) {
+        if let Some(pong) = self.known.get_mut(&from).and_then(|known| known.pong.as_mut()) {
+            pong.clients = pong.clients.max(1);
+        }
+    }
+
+    pub fn on_certificate(&mut self, now: Time, from: PeerId) {
+        if let Some(known) = self.known.get_mut(&from) {
+            (known.heard, known.unserved) = (now, 0);
+        }
+    }
+
+    /// A round was sealed in which this seat had sent a vote to that collector.
+    pub fn on_sealed(&mut self, collector: PeerId) {
+        self.known
+            .entry(collector)
+            .and_modify(|known| known.unserved = known.unserved.saturating_add(1));
+    }
+
+    /// Pings those that are due. Call this once a round. A `busy` seat expects certificates.
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, own: Pong, busy: bool) {
+        self.own = Some(own);
+        let mut councils = Vec::from_iter(ledger.councils());
+        councils
+            .retain(|council| council.len() > LEAST_COLLECTORS && council.seat_of(me).is_some());
+        councils.dedup_by_key(|council| council.seed);
+        let collectors =
+            councils.iter().flat_map(|it| it.collectors().iter().map(|&seat| it.id(seat)));
+        let collectors = Vec::from_iter(collectors);
+        self.known.retain(|id, _| collectors.contains(id));
+        for known in self.known.values_mut() {
+            let wait = known.round_trip.map_or(FIRST_PING_TIME, |it| it * 2 + PING_SLACK);
+            if known.awaited.take_if(|_| net.now.since(known.pinged) > wait).is_some() {
+                known.missed = known.missed.saturating_add(1);
+            }
+        }
+        let (mut used, mut due) = (Vec::new(), Vec::new());
+        for (place, council) in councils.into_iter().enumerate() {
+            let ranked = self.ranked(net, council, me);
+            used.extend(ranked.first().map(|&(_, id)| id));
+            due.extend(self.due(net, council, me, &ranked, busy && place == 0));
+        }
+        self.known.iter_mut().for_each(|(id, known)| known.in_use = used.contains(id));
+        for id in due {
+            let dislike = net.round.mul_f64(net.rng.f64() / 10.0);
+            let known =
+                self.known.entry(id).or_insert(Collector { dislike, ..Collector::default() });
+            if let Some((_, member)) = ledger.roster.find(id).filter(|_| known.awaited.is_none()) {
+                known.pinged = net.now;
+                let nonce = *known.awaited.insert(net.rng.u16(..));
+                net.ask(member.contact, Message::Ping(nonce));
+            }
+        }
+    }
+
+    /// Which of a council's collectors to ping now.
+    fn due(
+        &self,
+        net: &mut Net,
+        council: &Council,
+        me: PeerId,
+        ranked: &[(Duration, PeerId)],
+        busy: bool,
+    ) -> Vec<PeerId> {
+        let others =
+            council.collectors().iter().map(|&seat| council.id(seat)).filter(|&id| id != me);
+        let is_collector = others.clone().count() < council.collectors().len();
+        let is_good = |&(cost, _): &(Duration, PeerId)| cost <= net.nearby * 5 / 4 + net.round / 5;
+        let searches = !ranked.get(1).is_some_and(is_good);
+        let (mut due, mut untried) = (Vec::new(), Vec::new());
+        for id in others {
+            let Some(known) = self.known.get(&id) else {
+                untried.push(id);
+                continue;
+            };
+            let place = ranked.iter().position(|&(_, other)| other == id);
+            let is_silent =
+                busy && place == Some(0) && net.now.since(known.heard) > net.patience(3, 20);
+            let is_kept = is_collector || place.is_some_and(|place| place < 2);
+            // The dead are tried again while there are too few others, ever more rarely.
+            let is_stale =
+                net.now.since(known.pinged) > REFRESH * u32::from(known.missed.clamp(1, 8));
+            let is_unsure = known.pinged == Time(0) || (1..MISSED_PINGS).contains(&known.missed);
+            if is_silent || is_unsure || (is_stale && (is_kept || (searches && place.is_none()))) {
+                due.push(id);
+            }
+        }
+        if searches || is_collector {
+            due.extend(net.rng.choose_multiple(untried, TRIES_PER_ROUND));
+        }
+        due
+    }
+}

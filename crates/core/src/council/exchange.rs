@@ -1,0 +1,319 @@
+//! The council's traffic at one peer: its own votes going out, and its work as a collector.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::chain::council::{Council, Notary};
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::{Statement, Sum};
+use crate::council::collectors::Collectors;
+use crate::council::tally::{Part, Tally};
+use crate::net::Net;
+use crate::net::uplink::pack_rate;
+use crate::params::QUIET_BATCH;
+use crate::types::{PeerId, Round, Time};
+use crate::vote::{Attempt, Digest};
+use crate::wire::{Message, Pong};
+
+/// A collector waits this share of a round for more votes before it sends their sum.
+const GATHER_PARTS: u32 = 5;
+/// A seat gets a collector's certificates for this many rounds after its last vote.
+const CLIENT_ROUNDS: u32 = QUIET_BATCH as u32 + 4;
+/// A collector passes on the votes for a set only if one in this many of its clients' are.
+const MINORITY_ONE_IN: usize = 4;
+/// How many sets' sums it keeps from one other collector, for one step: no honest one sends more.
+const SUMS_PER_COLLECTOR: usize = 2 * MINORITY_ONE_IN;
+/// From this resend on, a vote also goes to each seat in turn. Some honest seat thus ends up with all
+/// the votes, whatever the collectors do.
+const RESENDS_BEFORE_ROTATING: u32 = 4;
+/// How long a forger is ignored, and how many are remembered.
+const BAN: Duration = Duration::from_secs(300);
+const MAX_BANNED: usize = 4096;
+
+pub(crate) struct Exchange {
+    me: PeerId,
+    collectors: Collectors,
+    counts: BTreeMap<Statement, Count>,
+    /// The seats that send this peer their votes, and when each last did.
+    clients: BTreeMap<PeerId, Time>,
+    banned: BTreeMap<PeerId, Time>,
+    /// What goes out with the next [`Exchange::flush`], so that it shares datagrams.
+    mail: Vec<(PeerId, Message)>,
+    /// The collector that was last sent a vote, and the latest round of one.
+    last_vote: Option<(PeerId, Round)>,
+}
+
+/// A tally, and what is to be done about it.
+#[derive(Default)]
+struct Count {
+    tally: Tally,
+    /// It has new parts, and whether it has made a certificate.
+    changed: bool,
+    certified: bool,
+    /// When its votes are to go to the other collectors, and when they last did.
+    send_at: Option<Time>,
+    sent_at: Time,
+    /// This peer itself voted for it.
+    is_own: bool,
+}
+
+impl Exchange {
+    pub fn new(me: PeerId) -> Self {
+        Self {
+            me,
+            collectors: Collectors::default(),
+            counts: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            banned: BTreeMap::new(),
+            mail: Vec::new(),
+            last_vote: None,
+        }
+    }
+
+    pub fn is_banned(&self, peer: PeerId) -> bool {
+        self.banned.contains_key(&peer)
+    }
+
+    /// Ignores a peer that has sent a false signature, since each costs milliseconds to check.
+    pub fn ban(&mut self, net: &mut Net, peer: PeerId) {
+        net.counters.dropped_forged += 1;
+        if self.banned.len() < MAX_BANNED {
+            self.banned.insert(peer, net.now);
+        }
+    }
+
+    /// Where a seat's messages go when it has sent them again this often.
+    fn targets(&self, net: &Net, council: &Council, seat: u16, resends: u32) -> Vec<PeerId> {
+        let chosen = self.collectors.choose(net, council, seat);
+        let mut targets = chosen[..if resends == 0 { 1 } else { 2 }].to_vec();
+        if let Some(turn) = resends.checked_sub(RESENDS_BEFORE_ROTATING) {
+            // Each has two turns running, since the first may be lost to a handshake.
+            targets.push(council.id((turn as usize / 2 % council.len()) as u16));
+        }
+        targets.sort_unstable();
+        targets.dedup();
+        targets
+    }
+
+    /// Sends this peer's own vote, which it has already sent `resends` times.
+    pub fn send_vote(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        seat: u16,
+        vote: Sum,
+        resends: u32,
+    ) {
+        let (round, attempt) = (vote.statement.round, vote.statement.attempt);
+        let (vote, again) = (Arc::new(vote), resends > 0);
+        for to in self.targets(net, &ledger.term(round).council, seat, resends) {
+            if to == self.me {
+                self.on_vote(net, ledger, (to, attempt), vote.clone(), again);
+            } else {
+                self.mail.push((to, Message::Vote { vote: vote.clone(), again }));
+            }
+            if !again {
+                self.last_vote = Some((to, round));
+            }
+        }
+        self.counts.entry(vote.statement).and_modify(|count| count.is_own = true);
+    }
+
+    /// Shows the collectors a certificate for an open round, which they may lack.
+    pub fn send_up(
+        &mut self,
+        net: &Net,
+        council: &Council,
+        seat: u16,
+        sum: &Arc<Sum>,
+        resends: u32,
+    ) {
+        let mut targets = self.targets(net, council, seat, resends);
+        if targets.contains(&self.me) && council.collectors().contains(&seat) {
+            targets.extend(council.collectors().iter().map(|&seat| council.id(seat)));
+        }
+        targets.sort_unstable();
+        targets.dedup();
+        targets.into_iter().for_each(|to| self.send_certificate(to, sum));
+    }
+
+    /// Passes a certificate that is new here to the seats that use this collector.
+    pub fn send_down(&mut self, council: &Council, sum: &Arc<Sum>) {
+        let clients =
+            self.clients.keys().filter(|&&id| id != self.me && council.seat_of(id).is_some());
+        self.mail.extend(clients.map(|&to| (to, Message::Certificate(sum.clone()))));
+        self.counts.entry(sum.statement).and_modify(|count| count.certified = true);
+    }
+
+    pub fn send_certificate(&mut self, to: PeerId, sum: &Arc<Sum>) {
+        if to != self.me {
+            self.mail.push((to, Message::Certificate(sum.clone())));
+        }
+    }
+
+    /// A vote or a sum as a part of a tally, if it can be one. This peer is in `attempt` of its round.
+    fn part(
+        &self,
+        ledger: &Ledger,
+        (from, attempt): (PeerId, Attempt),
+        sum: Arc<Sum>,
+    ) -> Option<Part> {
+        let statement = sum.statement;
+        let term = ledger.term(statement.round);
+        let fits = statement.is_sound()
+            && statement.anchor == term.anchor
+            && statement.attempt.abs_diff(attempt) <= 1
+            && !self.is_banned(from);
+        Part::new(&term.council, term.council.seat_of(from).filter(|_| fits)?, sum, from == self.me)
+    }
+
+    /// The counts for the same step as a statement, whatever their sets.
+    fn rivals(&self, statement: Statement) -> impl Iterator<Item = &Count> {
+        let [first, last] = [ParcelSet::EMPTY, Digest([0xff; 32])];
+        let sets =
+            Statement { digest: first, ..statement }..=Statement { digest: last, ..statement };
+        self.counts.range(sets).map(|(_, count)| count)
+    }
+
+    /// Takes a seat's vote in an open round. Returns whether the seat is new to this collector.
+    pub fn on_vote(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        (from, attempt): (PeerId, Attempt),
+        vote: Arc<Sum>,
+        again: bool,
+    ) -> bool {
+        let statement = vote.statement;
+        let Some(part) = self.part(ledger, (from, attempt), vote).filter(Part::is_vote) else {
+            return false;
+        };
+        let is_new = self.clients.insert(from, net.now).is_none();
+        let voters = || self.rivals(statement).flat_map(|count| &count.tally.votes);
+        let (has_voted, all_are_in) =
+            (voters().any(|it| it.from == part.from), voters().count() + 1 >= self.clients.len());
+        // Idle seats wake only once a round, and nobody waits for a quiet batch.
+        let gather =
+            if statement.whole_batch { net.round * 3 / 2 } else { net.round / GATHER_PARTS };
+        let gathered = if all_are_in { net.now } else { net.now + gather };
+        if !has_voted {
+            let count = self.counts.entry(statement).or_default();
+            count.tally.votes.push(part);
+            count.changed = true;
+            count.send_at = Some(count.send_at.map_or(gathered, |at| at.min(gathered)));
+        } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again) {
+            // The sum may be what was lost. Many seats will say so at about the same time.
+            count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 10)));
+        }
+        is_new
+    }
+
+    /// Takes another collector's sum for an open round.
+    pub fn on_sum(&mut self, ledger: &Ledger, (from, attempt): (PeerId, Attempt), sum: Arc<Sum>) {
+        let (statement, council) = (sum.statement, &ledger.term(sum.statement.round).council);
+        let Some(part) = self.part(ledger, (from, attempt), sum) else { return };
+        let its_own = |count: &&Count| count.tally.sums.iter().any(|it| it.from == part.from);
+        if council.collectors().contains(&part.from)
+            && self.rivals(statement).filter(its_own).count() <= SUMS_PER_COLLECTOR
+        {
+            self.collectors.on_sum(from);
+            let count = self.counts.entry(statement).or_default();
+            count.tally.add_sum(part);
+            count.changed = true;
+        }
+    }
+
+    /// Sends the sums that are due, and returns the certificates that can now be made.
+    pub fn collect(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        notary: &mut Notary,
+    ) -> Vec<Arc<Sum>> {
+        let is_due = |count: &Count| count.changed || count.send_at.is_some_and(|at| at <= net.now);
+        let due = self.counts.iter().filter(|(it, count)| it.round > ledger.head && is_due(count));
+        let mut certificates = Vec::new();
+        for statement in Vec::from_iter(due.map(|(&statement, _)| statement)) {
+            let council = &ledger.term(statement.round).council;
+            let all_votes: usize =
+                self.rivals(statement).map(|count| count.tally.votes.len()).sum();
+            let count = self.counts.get_mut(&statement).expect("it is due");
+            if std::mem::take(&mut count.changed) && !count.certified {
+                certificates.extend(count.tally.certificate(council, notary).map(Arc::new));
+            }
+            let ids = council.collectors().iter().map(|&seat| council.id(seat));
+            if count.send_at.take_if(|at| *at <= net.now).is_some()
+                && (count.is_own || MINORITY_ONE_IN * count.tally.votes.len() >= all_votes)
+                && ids.clone().any(|id| id == self.me)
+                && let Some(sum) = count.tally.own_sum(council, notary).map(Arc::new)
+            {
+                count.sent_at = net.now;
+                let others =
+                    ids.filter(|&id| id != self.me && !self.collectors.is_idle(net, council, id));
+                self.mail.extend(others.map(|to| (to, Message::Sum(sum.clone()))));
+            }
+            for forger in std::mem::take(&mut count.tally.forgers) {
+                self.ban(net, council.id(forger));
+            }
+        }
+        certificates
+    }
+
+    /// When [`Exchange::collect`] next has a sum to send.
+    pub fn next_due(&self, head: Round) -> Option<Time> {
+        self.counts.iter().filter(|(it, _)| it.round > head).filter_map(|(_, it)| it.send_at).min()
+    }
+
+    /// Sends what waits, in as few datagrams as it fits.
+    pub fn flush(&mut self, net: &mut Net, ledger: &Ledger) {
+        // A seat waits for each certificate, where a sum is one of many.
+        self.mail.sort_by_key(|(to, message)| (matches!(message, Message::Sum(_)), *to));
+        self.mail.dedup();
+        for batch in self.mail.chunk_by(|a, b| a.0 == b.0) {
+            let to = batch[0].0;
+            let route = ledger.roster.find(to).map(|(_, member)| member.contact);
+            let route = net.find(to).and_then(|id| net[id].route).or(route);
+            net.send_messages(to, route, batch.iter().map(|(_, message)| message.clone()));
+        }
+        self.mail.clear();
+    }
+
+    pub fn pong(&self, net: &Net, nonce: u16) -> Pong {
+        let clients = self.clients.len().try_into().unwrap_or(u16::MAX);
+        Pong { nonce, uplink: pack_rate(net.uplink.bytes_per_s()), clients }
+    }
+
+    pub fn on_pong(&mut self, net: &Net, from: PeerId, pong: Pong) {
+        self.collectors.on_pong(net.now, from, pong);
+    }
+
+    /// Notes that a peer has sent a certificate, as a working collector does.
+    pub fn on_certificate(&mut self, net: &Net, from: PeerId) {
+        self.collectors.on_certificate(net.now, from);
+    }
+
+    /// Notes that a round has been delivered.
+    pub fn on_sealed(&mut self, round: Round) {
+        if let Some((collector, _)) = self.last_vote.filter(|&(_, voted)| round <= voted) {
+            self.collectors.on_sealed(collector);
+        }
+    }
+
+    /// Forgets what has run out, and looks for collectors. Call this once a round. `attempt_in` gives
+    /// this peer's attempt in a round that is open and has no proof.
+    pub fn review(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        busy: bool,
+        attempt_in: impl Fn(Round) -> Option<Attempt>,
+    ) {
+        let (now, client_time) = (net.now, net.patience(CLIENT_ROUNDS, 20));
+        self.counts.retain(|it, _| attempt_in(it.round).is_some_and(|own| it.attempt + 1 >= own));
+        self.clients.retain(|_, voted| now.since(*voted) < client_time);
+        self.banned.retain(|_, since| now.since(*since) < BAN);
+        self.collectors.review(net, ledger, self.me, self.pong(net, 0), busy);
+    }
+}

@@ -1,0 +1,17 @@
+//! A seat's part in sealing rounds: casting the votes of [`crate::vote`], and adding them up.
+//!
+//! A seat sends each vote to one near *collector*. Collectors swap the sums of what they got, and
+//! whichever has a quorum sends the certificate back to its seats. That is Gosig's aggregation (Li
+//! and others, SoCC 2020) on two levels. Collectors affect speed alone: a vote that brings no answer
+//! goes to a second collector, and then to each seat in turn.
+//!
+//! - [`seat`] has one round's timers, and says what to sync and what to send.
+//! - [`tally`] adds up votes, and [`collectors`] chooses whom to send them to.
+//! - [`exchange`] joins those two to the network.
+//! - [`fence`] says how well a restarted seat remembers each round.
+
+mod collectors;
+pub(crate) mod exchange;
+pub(crate) mod fence;
+pub(crate) mod seat;
+mod tally;

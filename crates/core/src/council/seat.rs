@@ -1,0 +1,194 @@
+//! One seat in one round: its [`Voter`], what of that is on disk and sent, and its timers.
+//!
+//! A vote is sent only once the log has synced it. Nothing is acknowledged: a seat that hears
+//! nothing sends its votes again, with the certificates that others may lack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::Sum;
+use crate::store::record::Ballots;
+use crate::types::{Round, Time};
+use crate::vote::{Attempt, Digest, Step, Voter};
+
+/// The pause before votes are sent again grows to this many times the first attempt's patience.
+const LONGEST_PAUSE: u32 = 4;
+
+/// A vote that is due, and is yet to be signed.
+pub(crate) type Cast = (Attempt, Step, Digest);
+
+pub(crate) struct Seat {
+    /// Its place in the round's council.
+    pub number: u16,
+    /// Its promises: as they stand, as last given to the log, and as the log has synced them.
+    voter: Voter,
+    noted: Voter,
+    synced: Voter,
+    /// The sets that it has prevoted, and how many of them the log has been given.
+    sets: Vec<Arc<ParcelSet>>,
+    noted_sets: usize,
+    /// The latest certificates of prevotes and of timeouts that it knows.
+    prevotes: Option<Arc<Sum>>,
+    timeouts: Option<Arc<Sum>>,
+    /// When it began to wait in its attempt.
+    began: Option<Time>,
+    /// For each step, the last attempt in which it has sent a vote.
+    sent: [Option<Attempt>; 3],
+    sent_at: Time,
+    /// How often it has sent the same votes again.
+    resends: u32,
+}
+
+impl Seat {
+    pub fn new(number: u16, now: Time) -> Self {
+        let voter = Voter::default();
+        Self {
+            number,
+            voter,
+            noted: voter,
+            synced: voter,
+            sets: Vec::new(),
+            noted_sets: 0,
+            prevotes: None,
+            timeouts: None,
+            began: None,
+            sent: [None; 3],
+            sent_at: now,
+            resends: 0,
+        }
+    }
+
+    pub fn voter(&self) -> &Voter {
+        &self.voter
+    }
+
+    /// The latest certificate of prevotes that it knows.
+    pub fn prevotes(&self) -> Option<&Arc<Sum>> {
+        self.prevotes.as_ref()
+    }
+
+    pub fn certificates(&self) -> impl Iterator<Item = &Arc<Sum>> {
+        self.prevotes.iter().chain(&self.timeouts)
+    }
+
+    /// Whether it has done anything in the round.
+    pub fn has_begun(&self) -> bool {
+        self.voter != Voter::default()
+    }
+
+    /// Whether a certificate of prevotes or of timeouts is later than any that it knows.
+    pub fn lacks(&self, certificate: &Sum) -> bool {
+        let statement = &certificate.statement;
+        let known = if statement.step == Step::Prevote { &self.prevotes } else { &self.timeouts };
+        known.as_ref().is_none_or(|known| known.statement.attempt < statement.attempt)
+    }
+
+    /// Takes a certificate of prevotes or of timeouts, which has been checked.
+    pub fn on_certificate(&mut self, certificate: &Arc<Sum>) {
+        if !self.lacks(certificate) {
+            return;
+        }
+        let (before, statement) = (self.voter.attempt(), &certificate.statement);
+        if statement.step == Step::Prevote {
+            self.voter.on_prevotes(statement.certified());
+            self.prevotes = Some(certificate.clone());
+        } else {
+            self.voter.on_timeouts(statement.attempt);
+            self.timeouts = Some(certificate.clone());
+        }
+        self.began.take_if(|_| self.voter.attempt() > before);
+    }
+
+    /// Prevotes a set that it has, if its lock allows. The set is synced with the vote.
+    pub fn prevote_set(&mut self, set: Arc<ParcelSet>) {
+        self.voter.prevote(set.digest(), None);
+        if !set.parcels().is_empty() && self.sets.iter().all(|it| it.hash() != set.hash()) {
+            self.sets.push(set);
+        }
+    }
+
+    /// Prevotes the set of a checked certificate of prevotes. A quorum has that on disk already.
+    pub fn prevote_certified(&mut self, certificate: &Sum) {
+        self.voter.prevote(certificate.statement.digest, Some(certificate.statement.attempt));
+    }
+
+    /// What the log lacks.
+    pub fn note(&mut self, round: Round) -> Option<Ballots> {
+        (std::mem::replace(&mut self.noted, self.voter) != self.voter).then(|| {
+            let first_set = std::mem::replace(&mut self.noted_sets, self.sets.len());
+            self.note_from(round, first_set)
+        })
+    }
+
+    /// All that the log has been given, for a checkpoint.
+    pub fn whole_note(&self, round: Round) -> Option<Ballots> {
+        (self.noted != Voter::default()).then(|| self.note_from(round, 0))
+    }
+
+    fn note_from(&self, round: Round, first_set: usize) -> Ballots {
+        let (sets, certificates) = (self.sets[first_set..].to_vec(), self.certificates().cloned());
+        Ballots { round, voter: self.noted, sets, certificates: certificates.collect() }
+    }
+
+    pub fn on_synced(&mut self, note: &Ballots) {
+        self.synced = note.voter;
+    }
+
+    /// Takes back what an earlier run wrote.
+    pub fn recover(&mut self, note: &Ballots) {
+        (self.voter, self.noted, self.synced) = (note.voter, note.voter, note.voter);
+        self.sets.extend_from_slice(&note.sets);
+        self.noted_sets = self.sets.len();
+        note.certificates.iter().for_each(|certificate| self.on_certificate(certificate));
+    }
+
+    /// Its promises, if it has voted for nothing but the empty set, and whether they are synced.
+    pub fn quiet_votes(&self) -> Option<(Voter, bool)> {
+        let is_quiet = self.has_begun()
+            && self.voter.attempt() == 0
+            && self.voter.votes().all(|(.., digest)| digest == ParcelSet::EMPTY);
+        is_quiet.then_some((self.voter, self.voter == self.synced))
+    }
+
+    /// How long it has waited in its attempt. The first attempt begins with its vote.
+    pub fn waited(&mut self, now: Time) -> Duration {
+        if self.has_begun() { now.since(*self.began.get_or_insert(now)) } else { Duration::ZERO }
+    }
+
+    /// Whether its attempt has taken too long, if a healthy first attempt takes under `patience`.
+    /// Later ones wait for a suggestion too, and ever longer, so that they outlast any delay.
+    pub fn is_overdue(&mut self, now: Time, patience: Duration) -> bool {
+        let attempt = self.voter.attempt();
+        let times = if attempt == 0 { 1 } else { attempt.saturating_add(3) };
+        let times = times.saturating_add(self.voter.has_precommitted().into());
+        self.waited(now) >= patience.saturating_mul(times)
+    }
+
+    /// The votes that may be sent.
+    fn votes(&mut self, now: Time, patience: Duration) -> impl Iterator<Item = Cast> + use<> {
+        let timeout = (self.voter.attempt(), Step::Timeout, ParcelSet::EMPTY);
+        self.synced.votes().chain(self.is_overdue(now, patience).then_some(timeout))
+    }
+
+    /// The votes that have yet to be sent. The caller sends them.
+    pub fn new_votes(&mut self, now: Time, patience: Duration) -> Vec<Cast> {
+        let mut votes = Vec::from_iter(self.votes(now, patience));
+        votes.retain(|&(attempt, step, _)| {
+            self.sent[step as usize].replace(attempt) != Some(attempt)
+        });
+        if !votes.is_empty() {
+            (self.sent_at, self.resends) = (now, 0);
+        }
+        votes
+    }
+
+    /// If it is time to send all its votes again: those, and how often that has now been done.
+    pub fn resend(&mut self, now: Time, patience: Duration) -> Option<(Vec<Cast>, u32)> {
+        let pause = patience * self.resends.clamp(1, LONGEST_PAUSE);
+        (self.has_begun() && now.since(self.sent_at) >= pause).then(|| {
+            (self.sent_at, self.resends) = (now, self.resends.saturating_add(1));
+            (self.votes(now, patience).collect(), self.resends)
+        })
+    }
+}

@@ -1,0 +1,285 @@
+//! Which set to prevote in a later attempt: Tendermint's proposal.
+//!
+//! An attempt succeeds only if a quorum picks the same set, and seats cannot settle each disputed
+//! parcel among themselves: cheaters can make a hundred a round. So a lot ranks a few seats for each
+//! attempt, and each *suggests* a set: the latest with a certificate of prevotes, or else the one
+//! that it has. A suggestion spreads like any parcel. A seat takes the first by rank, unless that
+//! does not come in time, goes against its lock, or leaves out a parcel that was plainly punctual.
+//!
+//! Safety does not rest on suggesters. A silent or lying one costs a wait or one more attempt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::change::Slot;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::{
+    Header, ITEM_ROOM, Item, Parcel, ParcelId, ParcelSet, SUGGESTION_INDEX,
+};
+use crate::chain::sum::Sum;
+use crate::gossip::pool::Pool;
+use crate::net::Net;
+use crate::types::codec::{pack, prefix, unpack};
+use crate::types::{Identity, Round, Time};
+use crate::vote::{Attempt, Digest, Voter};
+
+/// The most parcels in one suggestion, and the bytes of it that each carries.
+const MAX_PARTS: u32 = 32;
+const PART_BYTES: usize = ITEM_ROOM - 8;
+/// As many entries as always fit those.
+const MAX_ENTRIES: usize = MAX_PARTS as usize * PART_BYTES / 6 - 8;
+/// With a fifth of the seats hostile, dead or behind, none is any good in one attempt of 600.
+const SUGGESTERS: usize = 4;
+/// From this attempt on a seat takes a suggestion whatever it leaves out. Such a parcel has been in
+/// dispute twice, or else three liars were drawn in a row.
+const UNCRITICAL_ATTEMPT: Attempt = 3;
+/// From this attempt on the empty set is suggested, which nobody has to fetch. Publishers then stamp
+/// the round's events again.
+const EMPTY_ATTEMPT: Attempt = 5;
+/// The share of the punctual publishers that a suggestion may leave out while bars are spreading.
+const EXCUSED_SHARE: f64 = 1.0 / 3.0;
+/// How many parcels a peer asks for at a time on the word of one suggestion. A liar's may not exist.
+const MAX_FETCHED: usize = 32;
+/// How often it asks for parcels in vain before it gives that suggestion up.
+const MAX_FRUITLESS: u8 = 3;
+
+/// What a suggestion's parcels say.
+#[derive(Serialize, Deserialize)]
+enum Content {
+    Certified(Arc<Sum>),
+    /// Each parcel's name, and a byte of its hash that is salted with the digest.
+    Listed(Digest, Vec<(ParcelId, u8)>),
+}
+
+/// A set to prevote.
+#[derive(Clone)]
+pub(crate) enum Choice {
+    /// The one that this certificate of prevotes is for.
+    Certified(Arc<Sum>),
+    Set(Arc<ParcelSet>),
+}
+
+enum State {
+    /// Some of its parts have yet to come.
+    Partial,
+    /// Some parcels that it lists have. It holds how many at the last request, and how many requests
+    /// brought none.
+    Fetching(Digest, Vec<(ParcelId, u8)>, usize, u8),
+    Whole(Choice),
+    False,
+}
+
+struct Suggestion {
+    attempt: Attempt,
+    author: Slot,
+    state: State,
+}
+
+/// The suggestions that a peer has heard for one round.
+#[derive(Default)]
+pub(crate) struct Suggestions {
+    heard: Vec<Suggestion>,
+    /// The attempt that this peer is choosing for, and since when it has had a whole suggestion.
+    first_whole: Option<(Attempt, Time)>,
+    /// The size of the pool at the last look, and whether it was waiting for parcels.
+    looked_at: (usize, bool),
+}
+
+/// The attempt that a parcel is a suggestion for, if it is one.
+pub(crate) fn attempt_of(name: ParcelId) -> Option<Attempt> {
+    Some(name.index.checked_sub(SUGGESTION_INDEX)? / MAX_PARTS + 1)
+}
+
+fn name_of(slot: Slot, attempt: Attempt, part: u32) -> ParcelId {
+    let first = (attempt - 1).saturating_mul(MAX_PARTS).saturating_add(SUGGESTION_INDEX);
+    ParcelId { slot, index: first.saturating_add(part) }
+}
+
+/// Who may suggest a set for an attempt at an open round, by rank.
+pub(crate) fn suggesters(ledger: &Ledger, round: Round, attempt: Attempt) -> Vec<Slot> {
+    let term = ledger.term(round);
+    let mut lot =
+        blake3::Hasher::new().update(&pack(&(term.anchor, round, attempt))).finalize_xof();
+    let (slots, mut drawn) = (term.council.slots(), Vec::new());
+    while drawn.len() < SUGGESTERS.min(slots.len()) {
+        let mut number = [0; 4];
+        lot.fill(&mut number);
+        let slot = slots[u32::from_le_bytes(number) as usize % slots.len()];
+        drawn.extend((!drawn.contains(&slot)).then_some(slot));
+    }
+    drawn
+}
+
+fn version_salt(digest: Digest) -> u32 {
+    u32::from_le_bytes(prefix(&digest.0))
+}
+
+/// Signs the parcels that suggest `choice`.
+pub(crate) fn sign(
+    ledger: &Ledger,
+    identity: &Identity,
+    (round, attempt, slot): (Round, Attempt, Slot),
+    choice: &Choice,
+) -> Vec<Arc<Parcel>> {
+    let bytes = pack(&match choice {
+        Choice::Certified(certificate) => Content::Certified(certificate.clone()),
+        Choice::Set(set) => Content::Listed(set.digest(), set.entries(version_salt(set.digest()))),
+    });
+    let parts = bytes.len().div_ceil(PART_BYTES) as u8;
+    let sign = |(piece, part): (&[u8], u32)| {
+        let mut items = Vec::new();
+        Item::Piece(&[&[parts], piece].concat()).write(&mut items);
+        let header = Header { round, name: name_of(slot, attempt, part), sequence: 0, fraction: 0 };
+        Arc::new(Parcel::sign(&ledger.world, identity, header, &items))
+    };
+    bytes.chunks(PART_BYTES).zip(0..MAX_PARTS).map(sign).collect()
+}
+
+/// What a suggestion says: nothing while a part is lacking, and `Some(None)` if it is malformed.
+fn read(pool: &Pool, author: Slot, attempt: Attempt) -> Option<Option<Content>> {
+    let part = |index| {
+        let parcel = pool.versions(name_of(author, attempt, index)).next()?;
+        let Item::Piece(bytes) = parcel.items().next()? else { return None };
+        bytes.split_first()
+    };
+    let parts = (0..u32::from(*part(0)?.0).min(MAX_PARTS)).map(|index| Some(part(index)?.1));
+    Some(unpack(&parts.collect::<Option<Vec<_>>>()?.concat()).ok())
+}
+
+impl Suggestions {
+    /// The latest attempt that it has heard a suggestion for.
+    pub fn latest(&self) -> Attempt {
+        self.heard.iter().map(|suggestion| suggestion.attempt).max().unwrap_or(0)
+    }
+
+    /// Notes a parcel that is new in the pool.
+    pub fn on_parcel(&mut self, name: ParcelId) {
+        if let Some(attempt) = attempt_of(name).filter(|&it| self.state(it, name.slot).is_none()) {
+            self.heard.push(Suggestion { attempt, author: name.slot, state: State::Partial });
+        }
+    }
+
+    fn state(&self, attempt: Attempt, author: Slot) -> Option<&State> {
+        let found = self.heard.iter().find(|it| (it.attempt, it.author) == (attempt, author));
+        found.map(|suggestion| &suggestion.state)
+    }
+
+    /// Reads the suggestions that have come, and fetches what they list. Every peer does, so that
+    /// those parcels follow the suggestion on its way. Returns the suggestions that are now whole.
+    pub fn look(
+        &mut self,
+        net: &mut Net,
+        pool: &mut Pool,
+        mut is_certificate: impl FnMut(&Sum) -> bool,
+    ) -> Vec<Choice> {
+        let (mut whole, now) = (Vec::new(), (pool.count(), pool.is_waiting()));
+        if std::mem::replace(&mut self.looked_at, now) == now {
+            return whole;
+        }
+        for Suggestion { attempt, author, state } in &mut self.heard {
+            if let State::Partial = state {
+                *state = match read(pool, *author, *attempt) {
+                    None => continue,
+                    Some(Some(Content::Certified(it))) if is_certificate(&it) => {
+                        whole.push(Choice::Certified(it.clone()));
+                        State::Whole(Choice::Certified(it))
+                    }
+                    Some(Some(Content::Listed(digest, entries)))
+                        if entries.iter().all(|(name, _)| !name.is_suggestion()) =>
+                    {
+                        State::Fetching(digest, entries, usize::MAX, 0)
+                    }
+                    Some(_) => State::False,
+                };
+            }
+            let State::Fetching(digest, entries, lacked, fruitless) = state else { continue };
+            let salt = version_salt(*digest);
+            if let Some(set) = pool.gather(entries, salt) {
+                let choice = (set.digest() == *digest).then(|| Choice::Set(Arc::new(set)));
+                whole.extend(choice.clone());
+                *state = choice.map_or(State::False, State::Whole);
+            } else if (*lacked == usize::MAX || !now.1) && *fruitless < MAX_FRUITLESS {
+                let lacking = Vec::from_iter(pool.lacking(entries, salt));
+                *fruitless += u8::from(std::mem::replace(lacked, lacking.len()) == lacking.len());
+                let mut holders = pool.holders(name_of(*author, *attempt, 0)).to_vec();
+                holders.retain(|&id| net.get(id).is_some());
+                for &name in lacking.iter().take(MAX_FETCHED).filter(|_| !holders.is_empty()) {
+                    pool.need(net, name, &holders);
+                }
+            }
+        }
+        self.looked_at.1 = pool.is_waiting();
+        whole
+    }
+
+    /// What a suggester that knows no certificate should suggest. One that is late seconds another,
+    /// or seats would differ on whether its own came in time.
+    pub fn worth_suggesting(
+        &self,
+        attempt: Attempt,
+        pool: &Pool,
+        unsettled: bool,
+    ) -> Arc<ParcelSet> {
+        let mut heard = self.heard.iter().filter(|it| it.attempt == attempt);
+        let seconded = heard.find_map(|it| match &it.state {
+            State::Whole(Choice::Set(set)) if is_fair(attempt, set, pool, unsettled) => Some(set),
+            _ => None,
+        });
+        let most = if attempt < EMPTY_ATTEMPT { MAX_ENTRIES } else { 0 };
+        let own = || Vec::from_iter(pool.snapshot().parcels().iter().take(most).cloned()).into();
+        seconded.filter(|_| most > 0).cloned().unwrap_or_else(|| Arc::new(own()))
+    }
+
+    /// The suggestion to prevote: `None` to wait, and `Some(None)` if none will do. The seat has
+    /// `waited` this long in its attempt, and a suggestion takes about `spread` to reach everyone.
+    pub fn choose(
+        &mut self,
+        (voter, ranked): (&Voter, &[Slot]),
+        (now, waited, spread): (Time, Duration, Duration),
+        pool: &Pool,
+        unsettled: bool,
+    ) -> Option<Option<Choice>> {
+        let attempt = voter.attempt();
+        let is_whole =
+            |it: &Suggestion| it.attempt == attempt && matches!(it.state, State::Whole(_));
+        self.first_whole.take_if(|(of, _)| *of != attempt);
+        if self.heard.iter().any(is_whole) {
+            self.first_whole.get_or_insert((attempt, now));
+        }
+        let overdue = self.first_whole.is_some_and(|(_, first)| now.since(first) >= spread);
+        let given_up = waited >= spread.saturating_mul(attempt.saturating_add(2));
+        let mut unfair = Vec::new();
+        for &author in ranked {
+            match self.state(attempt, author) {
+                Some(State::Whole(choice @ Choice::Certified(it))) => {
+                    if voter.accepts(it.statement.digest, Some(it.statement.attempt)) {
+                        return Some(Some(choice.clone()));
+                    }
+                }
+                Some(State::Whole(choice @ Choice::Set(set)))
+                    if voter.accepts(set.digest(), None) =>
+                {
+                    if is_fair(attempt, set, pool, unsettled) {
+                        return Some(Some(choice.clone()));
+                    }
+                    unfair.push(choice);
+                }
+                Some(State::Fetching(.., fruitless)) if !given_up && *fruitless < MAX_FRUITLESS => {
+                    return None;
+                }
+                Some(State::Partial) | None if !given_up && !overdue => return None,
+                _ => {}
+            }
+        }
+        // If two slight someone, it is more likely this peer that is mistaken.
+        Some((unfair.len() > 1).then(|| unfair[0].clone()))
+    }
+}
+
+/// Peers are `unsettled` while they may differ on who is barred.
+fn is_fair(attempt: Attempt, set: &ParcelSet, pool: &Pool, unsettled: bool) -> bool {
+    let excused = if unsettled { EXCUSED_SHARE } else { 0.0 };
+    attempt >= UNCRITICAL_ATTEMPT || pool.slighted_share(set) <= excused
+}

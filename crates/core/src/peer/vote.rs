@@ -1,0 +1,252 @@
+//! Moving the open rounds along: this peer's own votes, and the certificates that it hears.
+
+use std::sync::Arc;
+
+use super::{End, Peer, Replica};
+use crate::chain::council::{Verdict, equivocators};
+use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::{Signer, Statement, Sum};
+use crate::council::seat::Cast;
+use crate::order::window::Window;
+use crate::params::{FOLLOW_ROUNDS, QUIET_BATCH};
+use crate::store::record::{Ballots, NoteKind};
+use crate::types::{PeerId, Round, Time};
+use crate::vote::Step;
+
+/// A vote to sign and send.
+#[derive(Clone, Copy)]
+struct Due {
+    round: Round,
+    whole_batch: bool,
+    seat: u16,
+    cast: Cast,
+    resends: u32,
+}
+
+/// Whether a round's votes should wait for the others of its quiet batch to be synced.
+fn awaits_its_batch(window: &Window, round: Round) -> bool {
+    let Some(batch) = window.batch(round) else { return false };
+    let mut votes = batch.map(|open| open.seat.as_ref()?.quiet_votes());
+    let first = votes.clone().next().flatten().map(|(voter, _)| voter);
+    votes.clone().all(|it| it.is_some_and(|(voter, _)| Some(voter) == first))
+        && votes.any(|it| it.is_some_and(|(_, is_synced)| !is_synced))
+}
+
+/// Makes one vote of those that say of every round in a batch that it is empty.
+fn join_batches(mut votes: Vec<Due>) -> Vec<Due> {
+    let kind = |due: &Due| ((due.round.0 - 1) / QUIET_BATCH, due.cast, due.resends);
+    votes.sort_by_key(kind);
+    let runs = votes.chunk_by(|a, b| kind(a) == kind(b)).map(|run| match run[0] {
+        first @ Due { cast: (0, _, ParcelSet::EMPTY), resends: 0, .. }
+            if run.len() as u64 == QUIET_BATCH =>
+        {
+            vec![Due { whole_batch: true, ..first }]
+        }
+        _ => run.to_vec(),
+    });
+    runs.flatten().collect()
+}
+
+impl Peer {
+    /// Takes every step that is due in the open rounds.
+    pub(super) fn vote(&mut self) {
+        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
+        let Replica { ledger, window, clock, head_elsewhere } = replica;
+        let (current, timing) = (clock.read(net.now).0, self.times.timing);
+        self.flood_guard.watch(net, window, ledger, current);
+        let unsettled = self.flood_guard.is_unsettled(ledger);
+        for open in window.rounds_mut().filter(|open| open.round < current && open.ended.is_none())
+        {
+            // A clock that jumped says nothing of how long the round has been over.
+            let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
+            open.ended = Some(clock.end_of(open.round).max(earliest));
+        }
+        if window.is_postponed(ledger.head + 1, net.now, timing.stable_age) {
+            self.times.progress = net.now;
+        }
+        let is_moving = !self.times.is_stalled(net);
+        for round in (ledger.head.0 + 1..=window.last().0).map(Round) {
+            let is_wanted =
+                window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
+                    && self.fence.may_vote(round)
+                    && !(is_moving && round <= *head_elsewhere)
+                    && !window.is_postponed(round, net.now, timing.stable_age);
+            let open = window.open_mut(round).expect("the round is in the window");
+            open.gather(net, ledger, &mut self.notary, timing);
+            if open.proof.is_some() {
+                if round <= ledger.head + FOLLOW_ROUNDS || !self.catchup.is_busy() {
+                    open.obtain(net, ledger.members());
+                }
+            } else if is_wanted {
+                open.prevote(net, ledger, timing, unsettled);
+                for parcel in open.suggest(net, (ledger, &self.identity), timing, unsettled) {
+                    self.gossip.push(net, &parcel, ledger.members());
+                }
+            }
+            let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
+            if let Some(note) = unsealed.and_then(|seat| seat.note(round)) {
+                self.log.append(net, NoteKind::Ballots(note).into());
+            }
+            if open.has_substance() {
+                self.times.note_traffic(net);
+            }
+        }
+        self.send_votes();
+    }
+
+    /// These votes are now durable, and may be sent.
+    pub(super) fn on_ballots_synced(&mut self, note: &Ballots) {
+        let open = self.replica.as_mut().and_then(|replica| replica.window.open_mut(note.round));
+        if let Some(seat) = open.and_then(|open| open.seat.as_mut()) {
+            seat.on_synced(note);
+        }
+    }
+
+    /// Sends the votes that are new, and again those that have brought nothing.
+    pub(super) fn send_votes(&mut self) {
+        let (Some(Replica { ledger, window, .. }), net) = (&mut self.replica, &mut self.net) else {
+            return;
+        };
+        let secret = self.identity.vote_secret().filter(|_| self.end.is_none());
+        let (mut votes, patience) = (Vec::new(), self.times.timing.patience);
+        for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
+            let is_held = !self.fence.may_vote(round) || awaits_its_batch(window, round);
+            let open = window.open_mut(round).expect("the round is in the window");
+            let is_sealed = open.proof.is_some();
+            let Some(seat) = open.seat.as_mut().filter(|_| !is_held) else { continue };
+            let due = |cast, resends, seat| Due { round, whole_batch: false, seat, cast, resends };
+            let (number, new) = (seat.number, seat.new_votes(net.now, patience));
+            votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
+            let Some((casts, resends)) = seat.resend(net.now, patience) else { continue };
+            votes.extend(
+                casts.into_iter().filter(|_| !is_sealed).map(|it| due(it, resends, number)),
+            );
+            // A seat that has the proof and not the set shows the proof to those that have the set.
+            for certificate in open.certificates().filter(|_| open.outcome().is_none()) {
+                self.exchange.send_up(
+                    net,
+                    &ledger.term(round).council,
+                    number,
+                    certificate,
+                    resends,
+                );
+            }
+        }
+        for Due { round, whole_batch, seat, cast: (attempt, step, digest), resends } in
+            join_batches(votes)
+        {
+            let Some(secret) = secret.filter(|_| self.membership.has_its_key(ledger)) else {
+                break;
+            };
+            let anchor = ledger.term(round).anchor;
+            let statement = Statement { round, whole_batch, attempt, step, digest, anchor };
+            // Memory only improves from one round to the next, so a batch's first round speaks for all.
+            let signer = Signer { memory: self.fence.memory(round), times: 1, seat };
+            let vote = self.notary.sign(secret, statement, signer);
+            self.exchange.send_vote(net, ledger, seat, vote, resends);
+        }
+        self.collect();
+    }
+
+    /// Does what is due as a collector, and sends the council's messages.
+    pub(super) fn collect(&mut self) {
+        let Some(ledger) = self.replica.as_ref().map(|replica| replica.ledger.clone()) else {
+            return;
+        };
+        for certificate in self.exchange.collect(&mut self.net, &ledger, &mut self.notary) {
+            self.learn(&certificate);
+        }
+        self.exchange.flush(&mut self.net, &ledger);
+        if let Some(due) = self.exchange.next_due(ledger.head) {
+            self.times.next_tick = self.times.next_tick.min(due);
+        }
+    }
+
+    /// Takes a seat's vote. One that is new here, or stuck, is sent what it has missed.
+    pub(super) fn on_vote(&mut self, from: PeerId, vote: Arc<Sum>, again: bool) {
+        let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
+        let (statement, window) = (vote.statement, &replica.window);
+        if let Some(open) = window.open(statement.round).filter(|open| open.seat.is_some()) {
+            let is_new =
+                self.exchange.on_vote(net, &replica.ledger, (from, open.attempt()), vote, again);
+            let helps = |it: &&Arc<Sum>| {
+                it.statement.step == Step::Precommit
+                    || (it.statement.attempt, it.statement.step)
+                        >= (statement.attempt, statement.step)
+            };
+            for certificate in open.certificates().filter(helps).filter(|_| is_new || again) {
+                if self.rate_limits.requests.grant(net, from, size_of::<Sum>()) {
+                    self.exchange.send_certificate(from, certificate);
+                }
+            }
+        } else if let Some(proof) = window.proof(statement.round).filter(|_| again)
+            && self.rate_limits.requests.grant(net, from, size_of::<Sum>())
+        {
+            self.exchange.send_certificate(from, proof);
+        }
+    }
+
+    /// Takes another collector's sum.
+    pub(super) fn on_sum(&mut self, from: PeerId, sum: Arc<Sum>) {
+        let Some(Replica { ledger, window, .. }) = &self.replica else { return };
+        let open = window.open(sum.statement.round);
+        if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
+            self.exchange.on_sum(ledger, (from, open.attempt()), sum);
+        }
+    }
+
+    /// Checks what a peer says is a certificate, if it would be news.
+    pub(super) fn on_certificate(&mut self, from: PeerId, sum: &Arc<Sum>) {
+        let (Some(Replica { ledger, window, .. }), net) = (&self.replica, &mut self.net) else {
+            return;
+        };
+        self.exchange.on_certificate(net, from);
+        let statement = sum.statement;
+        let rival = statement.rounds().find_map(|round| {
+            let differs = |own: &&Arc<Sum>| {
+                (own.statement.digest, own.statement.anchor) != (statement.digest, statement.anchor)
+            };
+            Some((
+                round,
+                window
+                    .proof(round)
+                    .filter(differs)
+                    .filter(|_| statement.step == Step::Precommit)?,
+            ))
+        });
+        let lacking =
+            statement.rounds().find(|&round| window.open(round).is_some_and(|it| it.lacks(sum)));
+        let Some(round) = rival.map(|(round, _)| round).or(lacking) else { return };
+        let is_known = net.find(from).is_some() || ledger.roster.find(from).is_some();
+        if !is_known || self.exchange.is_banned(from) {
+            net.counters.dropped_over_limit += 1;
+            return;
+        }
+        let term = window.recent(round).map_or_else(|| ledger.term(round), |recent| &recent.term);
+        match (self.notary.judge(term, sum), rival) {
+            (Verdict::False, _) => self.exchange.ban(net, from),
+            (Verdict::Certificate, None) => self.learn(sum),
+            (Verdict::Certificate, Some((_, own))) => {
+                self.equivocators = equivocators(&term.council, [own, sum]);
+                self.stop(End::Diverged);
+            }
+            (Verdict::OtherHistory, _) => self.stop(End::Diverged),
+        }
+    }
+
+    /// Acts on a certificate that has been checked.
+    fn learn(&mut self, certificate: &Arc<Sum>) {
+        let Some(Replica { ledger, window, .. }) = &mut self.replica else { return };
+        let mut news = None;
+        for round in certificate.statement.rounds() {
+            if let Some(open) = window.open_mut(round).filter(|open| open.lacks(certificate)) {
+                open.on_certificate(certificate);
+                news = Some(round);
+            }
+        }
+        if let Some(round) = news {
+            self.exchange.send_down(&ledger.term(round).council, certificate);
+            self.times.next_tick = self.net.now;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Fetching one object from one server, by asking for the chunks that have not come.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::net::Net;
+use crate::types::codec::prefix;
+use crate::types::{Contact, PeerId, Time};
+use crate::wire::{Chunk, Message, Object};
+
+pub(super) const CHUNK_BYTES: usize = 1100;
+/// Bounds what a server can make a receiver hold: several times the fullest round.
+const MAX_CHUNKS: u32 = (32 << 20) / CHUNK_BYTES as u32;
+/// The least and the most that a receiver waits before it asks again.
+const WAIT: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(400));
+/// Long enough for a handshake and a disk read.
+const FIRST_WAIT: Duration = Duration::from_millis(700);
+/// A server that has sent nothing for this long has failed.
+const MAX_SILENCE: Duration = Duration::from_millis(2100);
+
+pub(crate) struct Download {
+    pub server: Contact,
+    pub object: Object,
+    pub started: Time,
+    version: [u8; 4],
+    chunks: Vec<Option<Bytes>>,
+    lacking: usize,
+    /// The chunk that ends the present order.
+    last_asked: u32,
+    asked_at: Time,
+    /// When the last new chunk came.
+    heard_at: Time,
+    /// How long the server takes to start on an order, and then between chunks.
+    delay: Duration,
+    gap: Duration,
+    ask_at: Time,
+    max_silence: Duration,
+    state: Fate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Pending,
+    Done(Bytes),
+    /// The server says that it does not have the object.
+    Missing,
+    /// The server is silent, or contradicts itself.
+    Failed,
+}
+
+impl Download {
+    pub fn start(net: &mut Net, server: Contact, object: Object) -> Self {
+        let mut download = Self {
+            server,
+            object,
+            started: net.now,
+            version: [0; 4],
+            chunks: Vec::new(),
+            lacking: 0,
+            last_asked: 0,
+            asked_at: net.now,
+            heard_at: net.now,
+            delay: WAIT.1,
+            gap: WAIT.1 / 4,
+            ask_at: net.now,
+            max_silence: MAX_SILENCE,
+            state: Fate::Pending,
+        };
+        download.order(net);
+        download
+    }
+
+    /// Waits longer for the server after each of several `failures`: all servers may be crowded.
+    pub fn after_failures(self, failures: u8) -> Self {
+        Self { max_silence: MAX_SILENCE * (1 << failures), ..self }
+    }
+
+    fn order(&mut self, net: &mut Net) {
+        let first = self.chunks.iter().position(Option::is_none).unwrap_or(0);
+        let lacks = |bit: &usize| {
+            self.chunks.get(first + bit).map_or(self.chunks.is_empty(), Option::is_none)
+        };
+        let mask = (0..128).filter(lacks).fold(0u128, |mask, bit| mask | 1 << bit);
+        self.last_asked = first as u32 + mask.ilog2();
+        let wait = (self.delay * 5 / 4 + WAIT.0).max(net.now.since(self.heard_at));
+        (self.asked_at, self.ask_at) = (net.now, net.now + wait.min(WAIT.1));
+        net.ask(self.server, Message::Fetch(self.object, first as u32, mask));
+    }
+
+    /// Takes a message from any peer, and ignores it unless it belongs here.
+    pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
+        if from != self.server.id || self.state != Fate::Pending {
+            return;
+        }
+        match message {
+            Message::Missing(object) if *object == self.object => self.state = Fate::Missing,
+            Message::Chunk(chunk) if chunk.object == self.object => self.take(net, chunk),
+            _ => {}
+        }
+    }
+
+    fn take(&mut self, net: &mut Net, chunk: &Chunk) {
+        if self.chunks.is_empty() && chunk.count <= MAX_CHUNKS {
+            (self.version, self.lacking) = (chunk.version, chunk.count as usize);
+            self.chunks = vec![None; self.lacking];
+        }
+        let place =
+            self.chunks.get_mut(chunk.index as usize).filter(|_| chunk.version == self.version);
+        let Some(place) = place else {
+            self.state = Fate::Failed;
+            return;
+        };
+        if place.is_some() {
+            return;
+        }
+        *place = Some(chunk.bytes.clone());
+        self.lacking -= 1;
+        if self.lacking == 0 {
+            let whole = self.chunks.drain(..).flatten().collect::<Vec<_>>().concat();
+            self.state = if version(&whole) == self.version {
+                Fate::Done(whole.into())
+            } else {
+                Fate::Failed
+            };
+        } else {
+            let is_last = chunk.index >= self.last_asked.min(chunk.count.saturating_sub(1));
+            self.pace(net.now, is_last);
+        }
+    }
+
+    /// Sets when to ask again: once the order's chunks have stopped, or its last has overtaken a few.
+    fn pace(&mut self, now: Time, is_last: bool) {
+        if self.heard_at <= self.asked_at {
+            self.delay = now.since(self.asked_at);
+        } else {
+            self.gap = (self.gap * 7 + now.since(self.heard_at)) / 8;
+        }
+        let wait = if is_last { WAIT.0 } else { WAIT.0 * 2 + self.gap * 4 };
+        (self.heard_at, self.ask_at) = (now, now + wait.min(WAIT.1));
+    }
+
+    /// Whether the server has let the first wait pass without a word. It may be out of reach.
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.state == Fate::Pending
+            && self.chunks.is_empty()
+            && now.since(self.started) > FIRST_WAIT
+    }
+
+    /// Asks again if that is due, and says how it stands.
+    pub fn poll(&mut self, net: &mut Net) -> Fate {
+        if self.state == Fate::Pending && net.now >= self.ask_at {
+            if net.now.since(self.heard_at) >= self.max_silence {
+                self.state = Fate::Failed;
+            } else {
+                self.order(net);
+            }
+        }
+        self.state.clone()
+    }
+}
+
+pub(super) fn version(bytes: &[u8]) -> [u8; 4] {
+    prefix(blake3::hash(bytes).as_bytes())
+}

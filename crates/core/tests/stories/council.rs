@@ -1,0 +1,146 @@
+//! The council: one history under any timing, handovers, and outages.
+
+use std::collections::BTreeSet;
+
+use murmuration_core::vote::Step;
+use murmuration_core::wire::{Frame, Header, Message, Statement};
+use murmuration_core::{CouncilSettings, PeerId, Phase};
+
+use crate::village::{Village, identity};
+
+/// What the votes, sums and certificates in a datagram say.
+fn statements(datagram: &[u8]) -> impl Iterator<Item = Statement> {
+    Frame::parse(datagram).filter_map(|frame| match frame.ok()? {
+        Frame::Message(
+            Message::Vote { vote: sum, .. }
+            | Message::Sum(sum)
+            | Message::Certificate(sum)
+            | Message::Proof(sum),
+        ) => Some(sum.statement),
+        _ => None,
+    })
+}
+
+/// Whether a datagram could help to seal an event.
+pub fn carries_precommits(datagram: &[u8]) -> bool {
+    statements(datagram).any(|it| it.step == Step::Precommit && it.digest.0 != [0; 32])
+}
+
+/// A world whose council is a sample, and is drawn anew every few seconds.
+fn sampled(size: usize, seats: u16) -> Village {
+    let council =
+        CouncilSettings { seats, liars_percent: 0, epoch_rounds: 64, ..Default::default() };
+    Village::with_settings(size, |village| village.world.council = council)
+}
+
+fn sitting(village: &mut Village, at: usize) -> Vec<PeerId> {
+    village.with(at, |peer, _| peer.councils().swap_remove(0).1)
+}
+
+/// The network hides each event from some peers for a while, and each step of each attempt from others.
+/// Some thus seal a set while the rest go on to later attempts, and are offered another.
+#[test]
+fn delays_alone_never_split_the_vote() {
+    let mut contested = 0;
+    for (seed, (size, seats)) in (0..).zip([(4, 4), (7, 7), (20, 20), (30, 9), (60, 24)].repeat(3))
+    {
+        let mut village = sampled(size, seats);
+        let hides = move |what: &[u64], percent| {
+            let bytes = Vec::from_iter(what.iter().chain([&seed]).flat_map(|it| it.to_le_bytes()));
+            blake3::hash(&bytes).as_bytes()[0] < (percent * 256 / 100) as u8
+        };
+        village.censor = Some(Box::new(move |now, to, datagram| {
+            let (to, spell) = (to as u64, now.0 / 3_000_000);
+            let hides_parcel = Frame::parse(datagram).any(|frame| {
+                let Ok(Frame::Ball(_, parcel)) = frame else { return false };
+                let header = Header::peek(parcel).unwrap();
+                header.name.is_ordinary() && hides(&[to, header.round.0, spell], 40)
+            });
+            hides_parcel
+                || statements(datagram).any(|it| {
+                    let percent = [30, 70, 0][it.step as usize] / (1 + it.attempt / 2);
+                    hides(&[to, it.round.0, it.attempt.into(), it.step as u64, spell], percent)
+                })
+        }));
+        for turn in 0..40 {
+            _ = village.publish(turn % size, format!("{turn}"));
+            village.run(0.35);
+        }
+        village.censor = None;
+        village.settle();
+        village.assert_one_world(0..size);
+        contested += village.with(0, |peer, now| peer.status(now).counters.contested_rounds);
+    }
+    assert!(contested > 100, "only {contested} rounds were contested");
+}
+
+#[test]
+fn councils_hand_over_and_a_peer_that_was_away_follows_the_handovers() {
+    let mut village = sampled(20, 5);
+    let (mut seen, mut story) = (BTreeSet::new(), Vec::new());
+    village.cut_power(19);
+    for _ in 0..120 {
+        assert!(village.accepts(0, "tick"));
+        story.push("tick");
+        village.run(0.3);
+        seen.extend(sitting(&mut village, 0));
+    }
+    assert!(seen.len() > 15, "only {} members ever sat", seen.len());
+    village.start(19, 19);
+    village.settle();
+    assert_eq!(village.story(19), story);
+}
+
+#[test]
+fn a_world_outlives_a_third_of_its_peers_twice() {
+    let mut village = Village::of(60);
+    for gone in [39..60, 26..39] {
+        gone.clone().for_each(|index| village.cut_power(index));
+        assert!(village.accepts(0, "at once"));
+        village.run(40.0);
+        let status = village.with(0, |peer, now| peer.status(now));
+        assert_eq!((status.phase, status.members), (Phase::Live, gone.start));
+        assert!(status.council.possible_liars_percent >= 15, "the owner is warned");
+    }
+}
+
+#[test]
+fn a_world_goes_on_when_every_collector_is_dead() {
+    let mut village = Village::of(48);
+    let is_collector =
+        |village: &mut Village, index| village.with(index, |peer, _| peer.collects());
+    let (dead, rest): (Vec<_>, Vec<_>) = (0..48).partition(|&it| is_collector(&mut village, it));
+    assert_eq!(dead.len(), 16);
+    dead.into_iter().for_each(|index| village.cut_power(index));
+    village.publish(rest[0], "through").unwrap();
+    village.run(60.0);
+    assert!(rest.iter().all(|&index| village.story(index) == ["through"]));
+}
+
+#[test]
+fn a_peer_without_a_vote_key_publishes_and_follows_and_never_sits() {
+    let mut village = Village::of(3);
+    village.followers.insert(3);
+    let follower = village.add(0);
+    village.settle();
+    village.run(7.0);
+    assert!(village.accepts(follower, "from the gallery"));
+    assert!(!sitting(&mut village, 0).contains(&identity(follower).id()));
+    assert_eq!(sitting(&mut village, 0).len(), 3);
+}
+
+#[test]
+fn a_member_with_a_new_vote_key_leaves_and_joins_again_to_sit() {
+    let mut village = Village::of(4);
+    village.cut_power(3);
+    village.counterfeit = true;
+    village.start(3, 0);
+    village.run(25.0);
+    village.cut_power(2);
+    village.cut_power(1);
+    village.counterfeit = false;
+    village.run(0.1);
+    village.start(1, 0);
+    village.settle();
+    assert!(village.accepts(3, "three of four"));
+}

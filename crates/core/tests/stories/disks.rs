@@ -1,0 +1,120 @@
+//! Old and empty disks cost time, and never a right answer.
+
+use murmuration_core::Phase;
+
+use crate::village::Village;
+
+#[test]
+fn one_of_three_friends_restores_a_backup_and_no_accepted_event_is_lost() {
+    let mut village = Village::of(3);
+    let backup = village.houses[1].disk.clone();
+    village.cut_power(2);
+    village.run(1.0);
+    assert!(village.accepts(0, "accepted"));
+    village.isolate(&[0]);
+    village.swap_disk(1, backup);
+    village.start(1, 2);
+    village.start(2, 1);
+    village.run(60.0);
+    assert!(!village.accepts(2, "other"), "two that restarted are too few to bear a rollback");
+    village.cut.clear();
+    village.settle();
+    village.assert_one_world(0..3);
+    assert_eq!(village.story(2), ["accepted"]);
+}
+
+#[test]
+fn an_empty_disk_takes_no_fence_from_the_old_history_that_it_is_replaying() {
+    let mut village = Village::of(1);
+    assert!(village.accepts(0, "first"));
+    village.run(900.0);
+    (1..5).for_each(|_| _ = village.add(0));
+    village.settle();
+    village.isolate(&[0]);
+    village.run(8.0);
+    village.isolate(&[1]);
+    village.run(0.5);
+    assert!(village.accepts(3, "accepted"));
+    village.run(0.3);
+    // Only 2, 3 and 4 know of that. 2 loses its disk, and joins again through the founder.
+    village.swap_disk(2, Vec::new());
+    village.cut.clear();
+    village.isolate(&[3, 4]);
+    village.isolate(&[1]);
+    village.start(2, 0);
+    village.run(5.0);
+    village.cut.clear();
+    village.isolate(&[3, 4]);
+    village.run(30.0);
+    assert!(!village.accepts(0, "other"));
+    village.cut.clear();
+    village.settle();
+    village.assert_one_world(0..5);
+    assert_eq!(village.story(2), ["first", "accepted"]);
+}
+
+#[test]
+fn any_number_may_restore_backups_while_a_quorum_of_others_stays_up() {
+    let mut village = Village::of(9);
+    let backups = Vec::from_iter(village.houses.iter().map(|house| house.disk.clone()));
+    assert!(village.accepts(0, "before"));
+    for (index, backup) in backups.into_iter().enumerate().skip(5) {
+        village.swap_disk(index, if index == 8 { Vec::new() } else { backup });
+        village.start(index, 0);
+    }
+    assert!(village.accepts(1, "meanwhile"));
+    village.settle();
+    village.assert_one_world(0..9);
+    assert_eq!(village.story(8), ["before", "meanwhile"]);
+}
+
+#[test]
+fn a_connected_quorum_goes_on_whatever_a_dead_peer_had_claimed() {
+    for step in 0..20 {
+        let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+        village.cut_power(2);
+        village.run(3.0 + 0.025 * f64::from(step));
+        // 1 stops hearing 0 just before 0 dies, and 2 hears that 0 is ahead.
+        village.cut.insert((0, 1));
+        village.run(0.6);
+        village.start(2, 1);
+        village.run(0.07);
+        village.cut_power(0);
+        village.cut.clear();
+        village.settle();
+        assert!(village.accepts(1, "on we go"), "step {step}");
+    }
+}
+
+#[test]
+fn two_friends_go_on_after_one_has_lost_its_log() {
+    let mut village = Village::of(2);
+    assert!(village.accepts(0, "accepted"));
+    village.run(2.0);
+    village.swap_disk(1, Vec::new());
+    village.start(1, 0);
+    village.settle();
+    assert!(village.accepts(1, "again"));
+    assert_eq!(village.story(1), ["accepted", "again"]);
+}
+
+#[test]
+fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both() {
+    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+    village.cut_power(2);
+    let backup = village.houses[1].disk.clone();
+    assert!(village.accepts(0, "one way"));
+    village.run(0.2);
+    village.isolate(&[0]);
+    village.swap_disk(1, backup);
+    village.start(1, 2);
+    village.start(2, 1);
+    let head =
+        |village: &mut Village, index| village.with(index, |peer, now| peer.status(now).round);
+    while head(&mut village, 2) < head(&mut village, 0) {
+        village.run(0.1);
+    }
+    village.cut.clear();
+    village.run(20.0);
+    assert_eq!(village.phase(0), Phase::Diverged);
+}

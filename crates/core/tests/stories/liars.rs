@@ -1,0 +1,102 @@
+//! History is believed on proof, never on a contact's word.
+
+use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round, Trust};
+
+use crate::village::Village;
+
+const SIZE: usize = 12;
+const LIAR: usize = 0;
+
+/// The disk of a longer history that the liar has made up, with keys of its own for every seat.
+fn counterfeit_disk() -> Vec<Record> {
+    let mut forged = Village::with_settings(SIZE, |it| it.counterfeit = true);
+    for _ in 0..100 {
+        forged.publish(LIAR, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();
+        forged.run(0.3);
+    }
+    forged.houses[LIAR].disk.clone()
+}
+
+/// The power fails everywhere when only its publisher has sealed an event. The peers come back one by
+/// one, each with the liar for its contact. The liar serves no round before `retains_from`.
+fn return_through_a_liar(seconds_apart: f64, retains_from: Round) {
+    let (mut village, publisher) = (Village::of(SIZE), SIZE - 1);
+    village.censor = Some(Box::new(move |_, to, datagram| {
+        to != publisher && crate::council::carries_precommits(datagram)
+    }));
+    assert!(village.accepts(publisher, "accepted"));
+    village.censor = None;
+    (0..SIZE).for_each(|index| village.cut_power(index));
+    assert!(village.story(1).is_empty());
+
+    village.swap_disk(LIAR, counterfeit_disk());
+    village.houses[LIAR].retains_from = retains_from;
+    for index in 0..SIZE {
+        village.start(index, LIAR);
+        village.run(seconds_apart);
+    }
+    village.run(40.0);
+    assert!(village.accepts(1, "other"));
+    village.run(2.0);
+    village.assert_one_world(1..SIZE);
+    assert!((1..SIZE).all(|index| village.story(index) == ["accepted", "other"]));
+}
+
+#[test]
+fn a_lying_contact_cannot_erase_an_accepted_event() {
+    return_through_a_liar(2.0, Round(0));
+}
+
+#[test]
+fn a_lying_contact_cannot_stop_the_honest_as_diverged() {
+    return_through_a_liar(0.0, Round(0));
+}
+
+#[test]
+fn a_lying_contact_cannot_make_a_member_skip_to_a_checkpoint_of_its_own() {
+    return_through_a_liar(20.0, Round(300));
+}
+
+#[test]
+fn a_newcomer_that_was_given_a_checkpoint_believes_no_other_start() {
+    let mut village = Village::of(SIZE);
+    assert!(village.accepts(1, "the true world"));
+    let checkpoint = village.with(1, |peer, now| peer.status(now).checkpoint).unwrap();
+    village.swap_disk(LIAR, counterfeit_disk());
+    village.start(LIAR, LIAR);
+    village.trusts.insert(SIZE, Trust::Checkpoint(checkpoint.to_string().parse().unwrap()));
+    let newcomer = village.add(LIAR);
+    village.run(20.0);
+    assert!(village.story(newcomer).iter().all(|payload| payload == "the true world"));
+
+    village.cut_power(newcomer);
+    village.start(newcomer, 1);
+    village.run(10.0);
+    assert_eq!(village.story(newcomer), ["the true world"]);
+}
+
+#[test]
+fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
+    let mut village = Village::of(3);
+    village.cut_power(2);
+    let newcomer = village.add(0);
+    village.run(25.0);
+    (0..2).for_each(|index| village.with(index, |peer, now| peer.leave(now)));
+    for _ in 0..150 {
+        _ = village.publish(newcomer, vec![b'x'; MAX_PAYLOAD_BYTES]);
+        village.run(0.3);
+    }
+    village.houses[newcomer].retains_from = Round(300);
+    village.start(2, newcomer);
+    village.run(30.0);
+    println!("{:?}", village.with(newcomer, |peer, now| peer.status(now)));
+    let status = village.with(2, |peer, now| peer.status(now));
+    assert!(status.phase == Phase::Holding && status.reason.contains("checkpoint"), "{status:?}");
+
+    let checkpoint = village.with(newcomer, |peer, now| peer.status(now).checkpoint).unwrap();
+    village.trusts.insert(2, Trust::Checkpoint(checkpoint));
+    village.cut_power(2);
+    village.start(2, newcomer);
+    village.settle();
+    assert!(village.houses[2].gaps.iter().any(|gap| matches!(gap, Gap::Lost { .. })));
+}
