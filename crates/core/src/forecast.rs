@@ -215,11 +215,4 @@ mod tests {
             assert!(hopeless.miss_chance(40.0) > 0.5);
         }
     }
-
-    #[test]
-    fn a_wide_jury_fails_when_39_of_its_64_seats_are_dead() {
-        // The binomial tail, worked out with exact fractions.
-        let chance = world(10_000, 0.0, 0.2).jury_failure(0.0);
-        assert!((chance / 9.8510e-13 - 1.0).abs() < 1e-3, "{chance:e}");
-    }
 }

@@ -155,7 +155,7 @@ impl Notary {
         Some(Sum {
             statement: parts.clone().next()?.0.statement,
             signers: Signers::pack(parts.clone().flat_map(|(_, signers)| signers).copied())?,
-            signature: self.scheme.add(parts.map(|(sum, _)| sum.signature))?,
+            signature: self.scheme.sum(parts.map(|(sum, _)| sum.signature))?,
         })
     }
 

@@ -309,15 +309,6 @@ impl Net {
         Some(self.emit(to, route, bytes))
     }
 
-    /// Moves all that the pacer holds to the outputs, for tests that have no timer.
-    #[cfg(test)]
-    pub fn unpace(&mut self) {
-        for Datagram { to, route, bytes, .. } in std::mem::take(&mut self.pacer).queue {
-            let send = self.emit(to, route, bytes);
-            self.outputs.push_back(send);
-        }
-    }
-
     /// When the pacer has more to release.
     pub fn poll_timeout(&self) -> Option<Time> {
         let probing = self.uplink.probe.as_ref().is_some_and(|probe| probe.is_sending());

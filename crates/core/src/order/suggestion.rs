@@ -253,10 +253,10 @@ impl Suggestions {
         let mut unfair = Vec::new();
         for &author in ranked {
             match self.state(attempt, author) {
-                Some(State::Whole(choice @ Choice::Certified(it))) => {
-                    if voter.accepts(it.statement.digest, Some(it.statement.attempt)) {
-                        return Some(Some(choice.clone()));
-                    }
+                Some(State::Whole(choice @ Choice::Certified(it)))
+                    if voter.accepts(it.statement.digest, Some(it.statement.attempt)) =>
+                {
+                    return Some(Some(choice.clone()));
                 }
                 Some(State::Whole(choice @ Choice::Set(set)))
                     if voter.accepts(set.digest(), None) =>

@@ -12,7 +12,7 @@ use crate::net::Net;
 use crate::params::FOLLOW_ROUNDS;
 use crate::sync::bootstrap;
 use crate::sync::server::Server;
-use crate::types::{CheckpointId, PeerId, Round};
+use crate::types::PeerId;
 use crate::wire::{BootstrapInfo, Message, Object};
 
 /// About what one parcel takes in a list.
@@ -42,11 +42,6 @@ fn says_it_has(net: &Net, asker: PeerId, ledger: &Ledger, object: Object) -> boo
             _ => false,
         },
     )
-}
-
-/// The checkpoint that a newcomer should start from, going by the snapshots that this peer serves.
-pub(super) fn start(ledger: &Ledger, server: &Server, least: Round) -> CheckpointId {
-    bootstrap::start(ledger, server.snapshots.iter().map(|it| it.offer().position).max(), least)
 }
 
 impl Peer {
@@ -101,10 +96,11 @@ impl Peer {
             }
             Message::AskNeighbours => proximity::answer(net, to),
             Message::AskBootstrap(least) => {
+                let snapshots = self.server.snapshots.iter().map(|it| it.offer().position);
                 let peers = bootstrap::named_peers(net, to, self.gossip.relays());
                 let info = BootstrapInfo {
                     head: ledger.head,
-                    start: start(ledger, &self.server, least),
+                    start: bootstrap::start(ledger, snapshots.max(), least),
                     peers,
                 };
                 net.send_message(to, None, Message::Bootstrap(info));

@@ -1,9 +1,9 @@
 //! A peer's account of itself.
 
-use super::{End, Peer, Replica, requests};
+use super::{End, Peer, Replica};
 use crate::net::link::Link;
 use crate::params::WINDOW;
-use crate::types::{CouncilStatus, LinkStatus, Phase, Round, Status, Time};
+use crate::types::{CouncilStatus, LinkStatus, Phase, Status, Time};
 
 impl End {
     fn phase(self) -> (Phase, &'static str) {
@@ -113,7 +113,7 @@ impl Peer {
             contact: self.membership.contact,
             members: replica.map_or(0, |replica| replica.ledger.roster.staying()),
             council: replica.map(|replica| self.council_status(replica)).unwrap_or_default(),
-            checkpoint: replica.map(|it| requests::start(&it.ledger, &self.server, Round(0))),
+            checkpoint: replica.and_then(|it| it.ledger.checkpoints().next_back()),
             position,
             round,
             rounds_behind: replica

@@ -135,7 +135,7 @@ impl Scheme {
     }
 
     /// The sum of some signatures, unless there are none or one is malformed.
-    pub fn add(self, signatures: impl Iterator<Item = VoteSignature>) -> Option<VoteSignature> {
+    pub fn sum(self, signatures: impl Iterator<Item = VoteSignature>) -> Option<VoteSignature> {
         match self {
             Self::Bls => {
                 let points: Vec<_> = signatures.map(|it| it.point()).collect::<Option<_>>()?;
@@ -234,7 +234,7 @@ mod tests {
         let secrets = [1, 2, 3].map(|byte| VoteSecret([byte; 32]));
         let [a, b, c] = &secrets.map(|secret| scheme.key(&secret));
         let signed = [(0, b"x"), (1, b"x"), (1, b"x"), (2, b"y")];
-        let sum = scheme.add(signed.iter().map(|&(by, text)| scheme.sign(&secrets[by], text)));
+        let sum = scheme.sum(signed.iter().map(|&(by, text)| scheme.sign(&secrets[by], text)));
         let holds = |claims: &[(&[u8; 1], &VoteKey, u8)]| {
             let groups = claims.iter().map(|&(message, key, times)| Cosigners {
                 message,

@@ -90,7 +90,7 @@ pub struct Status {
     pub members: usize,
     /// The council, as far as it knows.
     pub council: CouncilStatus,
-    /// The checkpoint that it would have a newcomer start from.
+    /// Its latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
     /// The last position that it delivered.
     pub position: Position,

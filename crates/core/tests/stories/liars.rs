@@ -89,7 +89,6 @@ fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
     village.houses[newcomer].retains_from = Round(300);
     village.start(2, newcomer);
     village.run(30.0);
-    println!("{:?}", village.with(newcomer, |peer, now| peer.status(now)));
     let status = village.with(2, |peer, now| peer.status(now));
     assert!(status.phase == Phase::Holding && status.reason.contains("checkpoint"), "{status:?}");
 

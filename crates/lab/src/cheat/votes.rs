@@ -113,7 +113,7 @@ impl Cheater {
                     memories.cycle().take(3 * seats.min(255)).map(own).collect::<Option<_>>()?;
                 let signers =
                     votes.iter().flat_map(|it| it.signers.unpack(seats).unwrap_or_default());
-                let signature = self.plot.scheme.add(votes.iter().map(|vote| vote.signature))?;
+                let signature = self.plot.scheme.sum(votes.iter().map(|vote| vote.signature))?;
                 Some(Sum { statement: nothing, signers: Signers::pack(signers)?, signature })
             }
             // True signatures, for another step, set or round.

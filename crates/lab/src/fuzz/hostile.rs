@@ -13,12 +13,18 @@ use crate::scenario::{
 /// Ranges of sizes, and how often each is drawn. A seed's cost grows faster than its size.
 const SIZES: [((f64, f64), u32); 4] =
     [((3.0, 10.0), 600), ((10.0, 25.0), 380), ((25.0, 80.0), 19), ((80.0, 251.0), 1)];
+/// A medley is cut short after this many rounds, in which a small council hands over twice.
+const MOST_ROUNDS: f64 = 200.0;
 
 /// Sets an adversary on a medley of faults, or on an ambush, in a world of any size.
 pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     let is_ambush = dice.odds(0.6);
     let mut scenario = if is_ambush { ambush(medley, dice) } else { medley };
     scenario.peers = dice.size(&SIZES);
+    let round_s = f64::from(scenario.world.round_ms()) / 1e3;
+    if !is_ambush {
+        scenario.stretch(scenario.seconds.min((MOST_ROUNDS * round_s).max(5.0)));
+    }
     // An adversary often does best in a world with nothing else wrong.
     let kept = dice.one_of([0.0, 0.5, 1.0, 1.0]);
     scenario.faults.retain(|_| dice.odds(kept));
@@ -36,7 +42,7 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     }
     for nth in 0..dice.0.random_range(u32::from(scenario.cheaters.share == 0.0)..=2) {
         let latest_s = if is_ambush { 1.5 } else { scenario.seconds - 1.0 };
-        let fault = interception(nth, latest_s, dice);
+        let fault = interception(nth, latest_s, round_s, dice);
         scenario.seconds = scenario.seconds.max((fault.at_s + fault.for_s.unwrap_or(0.0)).ceil());
         scenario.faults.push(fault);
     }
@@ -72,28 +78,28 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     ways.choose_multiple(&mut dice.0, count).copied().collect()
 }
 
-fn interception(nth: u32, latest_s: f64, dice: &mut Dice) -> Fault {
-    let (on, for_s, tactic) = if dice.odds(0.6) {
+fn interception(nth: u32, latest_s: f64, round_s: f64, dice: &mut Dice) -> Fault {
+    let (on, rounds, tactic) = if dice.odds(0.6) {
         let split = Split {
             locking: dice.one_of([0.5, 0.7, 0.8, 0.9]),
             sealing: dice.scale(0.05, 0.4),
             attempts: dice.one_of([1, 1, 2, 3]),
-            delay_ms: dice.scale(1000.0, 8000.0),
+            delay_ms: dice.scale(10.0, 80.0) * round_s * 1e3,
         };
-        (Target::All, dice.scale(2.0, 10.0), Tactic::Split(split))
+        (Target::All, dice.scale(20.0, 100.0), Tactic::Split(split))
     } else {
         let scramble = Scramble {
             share: dice.scale(0.02, 0.6),
-            delay_ms: dice.scale(100.0, 8000.0),
+            delay_ms: dice.scale(1.0, 80.0) * round_s * 1e3,
             dropped: dice.maybe(0.5, 0.05, 1.0),
         };
         let on = if dice.odds(0.7) { Target::All } else { Target::Random(Amount::Share(0.5)) };
-        (on, dice.scale(0.5, 8.0), Tactic::Scramble(scramble))
+        (on, dice.scale(5.0, 80.0), Tactic::Scramble(scramble))
     };
     Fault {
         name: format!("interception-{nth}"),
         at_s: dice.scale(0.1, latest_s),
-        for_s: Some(for_s),
+        for_s: Some(rounds.round() * round_s),
         every_s: None,
         times: None,
         redraw: false,
