@@ -11,9 +11,9 @@ use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
 use crate::order::suggestion::{self, Choice, attempt_of};
 use crate::store::record::{Checkpoint, Record};
-use crate::types::codec::unpack;
+use crate::types::codec::{prefix, unpack};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
-use crate::vote::{Memory, Thresholds};
+use crate::vote::{Digest, Memory, Step, Thresholds};
 
 /// Where a peer stands. Whoever modifies a peer knows this much.
 #[derive(Clone, Copy, Debug)]
@@ -83,10 +83,35 @@ impl Peer {
         }
     }
 
-    /// Seals empty rounds on nobody's vote.
+    /// Seals empty rounds on its own signature, as if that were a proof.
     pub fn forge_rounds(&mut self, now: Time, rounds: u64) {
         self.wake(now);
-        (0..rounds).for_each(|_| self.deliver(Arc::default(), None));
+        for _ in 0..rounds {
+            let Some(Replica { ledger, .. }) = &self.replica else { return };
+            let (round, step, digest) = (ledger.head + 1, Step::Precommit, ParcelSet::EMPTY);
+            let anchor = ledger.term(round).anchor;
+            let statement =
+                Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+            self.deliver(Arc::default(), self.sign_vote(statement, Memory::Sure).map(Arc::new));
+        }
+    }
+
+    /// Where the vote on the next round stands here, for whoever is debugging it.
+    pub fn describe_vote(&self) -> String {
+        let Some(Replica { ledger, window, .. }) = &self.replica else { return String::new() };
+        let (open, short) = (window.next(), |digest: Digest| prefix::<2>(&digest.0));
+        let votes = open.seat.iter().flat_map(|seat| seat.voter().votes());
+        format!(
+            "{:?}, seated {}, {:?}, attempt {}, votes {:x?}, {} parcels, proof {:x?}, has its set {}",
+            ledger.term(open.round).council.thresholds(),
+            open.seat.is_some(),
+            self.memory(),
+            open.attempt(),
+            Vec::from_iter(votes.map(|(attempt, step, digest)| (attempt, step, short(digest)))),
+            open.pool.count(),
+            open.proof.as_ref().map(|proof| short(proof.statement.digest)),
+            open.outcome().is_some(),
+        )
     }
 
     /// Whether it has been live in this run, and is now being taken off the roster against its will.

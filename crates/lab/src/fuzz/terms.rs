@@ -196,11 +196,15 @@ impl Terms {
         councils.iter().flatten().map(describe).collect::<Vec<_>>().join(" then ")
     }
 
-    /// Whether a peer that is not live knows no live peer's address, from its contacts or its roster.
+    /// Whether a peer that is not live knows no honest live peer's address, from its contacts or its roster.
     pub fn is_stranded(&self, peer: PeerIx, simulation: &Simulation) -> bool {
         let (started, contacts) = &self.starts[peer as usize];
         let live = |peer| simulation.status(peer).is_some_and(|it| it.phase == Phase::Live);
-        let live_at = |other: PeerIx, then| self.moved[other as usize] <= then && live(other);
+        let live_at = |other: PeerIx, then| {
+            self.moved[other as usize] <= then
+                && live(other)
+                && self.seat(other, simulation) != Seat::Liar
+        };
         !live(peer)
             && !contacts.iter().any(|&contact| live_at(contact, *started))
             && simulation.councils(peer).iter().all(|it| it.count(|other| live_at(other, 0)) == 0)

@@ -43,6 +43,7 @@ struct Expansion<'a> {
     /// By time, then by when it was added.
     agenda: BTreeMap<(Micros, usize), Due>,
     added: usize,
+    some_moved: bool,
     /// When each peer started, if it is running and not about to be stopped.
     running_since: Vec<Option<Micros>>,
     /// Peers that are drawn but have not arrived yet, the next one last.
@@ -72,6 +73,7 @@ pub(super) fn expand(scenario: &Scenario) -> Schedule {
         now: start,
         agenda: BTreeMap::new(),
         added: 0,
+        some_moved: false,
         running_since: Vec::new(),
         waiting: Vec::new(),
         open: Vec::new(),
@@ -223,7 +225,12 @@ impl<'a> Expansion<'a> {
                 _ => None,
             }));
         }
-        if disk != Disk::Empty && self.scenario.cheaters.behaviours.contains(&Cheat::LyingContact) {
+        // Once peers have moved, only honest contacts may lead them back together.
+        self.some_moved |= new_address;
+        if disk != Disk::Empty
+            && !self.some_moved
+            && self.scenario.cheaters.behaviours.contains(&Cheat::LyingContact)
+        {
             let liars =
                 (0..).zip(&self.schedule.peers).filter(|(it, plan)| plan.cheater && *it != peer);
             let liars: Vec<_> = liars.map(|(liar, _)| liar).collect();

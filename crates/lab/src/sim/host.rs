@@ -41,6 +41,7 @@ pub enum Order {
         disk: schedule::Disk,
         port: u16,
         contacts: Vec<Contact>,
+        trust: Trust,
     },
     Stop(Exit),
     JumpClock(ClockJump),
@@ -345,10 +346,10 @@ impl Host {
 
     fn obey(&mut self, now: Micros, order: Order, outside: &mut Outside) {
         match order {
-            Order::Start { disk, port, contacts } => {
+            Order::Start { disk, port, contacts, trust } => {
                 self.stop(now, Exit::Crash, outside);
                 self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
-                self.start(now, disk, contacts, outside);
+                self.start(now, disk, (contacts, trust), outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
@@ -397,7 +398,7 @@ impl Host {
         &mut self,
         now: Micros,
         disk: schedule::Disk,
-        contacts: Vec<Contact>,
+        (contacts, trust): (Vec<Contact>, Trust),
         outside: &mut Outside,
     ) {
         let (stage, peer) = (outside.stage, self.peer);
@@ -415,7 +416,7 @@ impl Host {
             relay,
             found: peer == 0 && self.stopped_at == 0,
             contacts,
-            trust: Trust::default(),
+            trust,
             shared: outside.shared.clone(),
         };
         self.interceptor.defer(now);

@@ -56,6 +56,9 @@ impl Trace {
         for &peer in &self.watch {
             let line = simulation.status(peer).map_or("is not running".into(), |it| status(&it));
             eprintln!("{:8.3} peer {peer} {line}", seconds(now));
+            if let Some(core) = simulation.peer(peer) {
+                eprintln!("{:8.3} peer {peer} next round: {}", seconds(now), core.describe_vote());
+            }
         }
     }
 
