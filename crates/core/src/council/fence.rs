@@ -16,8 +16,13 @@ use crate::store::record::NoteKind;
 use crate::types::{PeerId, Round};
 use crate::vote::Memory;
 
+/// How many runs' nonces a log keeps until one of them is sealed.
+const MAX_NONCES: usize = 8;
+
 pub(crate) struct Fence {
     pub nonce: u64,
+    /// The nonces of the last runs that wrote to this log, this one's included.
+    nonces: Vec<u64>,
     /// The first round that no earlier run can have touched, once that is known.
     sure_from: Option<Round>,
     /// The log holds all this peer's votes from this round on, unless it is an old copy.
@@ -29,7 +34,7 @@ pub(crate) struct Fence {
 impl Fence {
     /// The fence of a peer with an empty log.
     pub fn new(nonce: u64) -> Self {
-        Self { nonce, sure_from: None, logged_from: None, needed: false }
+        Self { nonce, nonces: vec![nonce], sure_from: None, logged_from: None, needed: false }
     }
 
     /// There has been no earlier run.
@@ -37,14 +42,27 @@ impl Fence {
         (self.sure_from, self.logged_from) = (Some(Round(0)), Some(Round(0)));
     }
 
-    /// Takes back a note from the log.
-    pub fn recover(&mut self, logged_from: Round) {
-        self.logged_from = Some(logged_from);
+    /// Takes back a note from the log, if it is one of the fence's.
+    pub fn recover(&mut self, note: &NoteKind) {
+        match *note {
+            NoteKind::Memory(logged_from) => self.logged_from = Some(logged_from),
+            NoteKind::Nonce(nonce) => {
+                self.nonces.insert(1, nonce);
+                self.nonces.truncate(MAX_NONCES);
+            }
+            _ => {}
+        }
     }
 
     /// What a checkpoint must carry on.
-    pub fn note(&self) -> Option<NoteKind> {
-        self.logged_from.map(NoteKind::Memory)
+    pub fn notes(&self) -> Vec<NoteKind> {
+        let nonces = || self.nonces.iter().rev().copied().map(NoteKind::Nonce).collect();
+        self.logged_from.map_or_else(nonces, |round| vec![NoteKind::Memory(round)])
+    }
+
+    /// Whether no run with this log is known to have been a member.
+    pub fn is_new(&self) -> bool {
+        self.logged_from.is_none()
     }
 
     pub fn is_known(&self) -> bool {
@@ -76,21 +94,25 @@ impl Fence {
         }
     }
 
-    /// Looks for the nonce in a block. Returns a note to append if an empty log finds its fence.
+    /// Looks for the nonces in a block. Returns a note to append if an empty log finds its fence.
+    ///
+    /// An earlier run's nonce shows from when the log holds every vote. Otherwise newcomers that
+    /// restart just as they join would be blank in rounds that may have no quorum without them.
     pub fn on_block(&mut self, block: &Block, me: PeerId) -> Option<NoteKind> {
         if self.is_known() {
             return None;
         }
-        let mut parcels = block.set.parcels().iter();
-        parcels.find(|parcel| {
-            parcel.items().any(|item| match item {
-                Item::Change(Change::Hello(nonce)) => (parcel.author, nonce) == (me, self.nonce),
-                Item::Change(Change::Join(it)) => (it.contact.id, it.nonce) == (me, self.nonce),
-                _ => false,
+        let nonces = block.set.parcels().iter().flat_map(|parcel| {
+            parcel.items().filter_map(move |item| match item {
+                Item::Change(Change::Hello(nonce)) if parcel.author == me => Some(nonce),
+                Item::Change(Change::Join(it)) if it.contact.id == me => Some(it.nonce),
+                _ => None,
             })
-        })?;
+        });
+        let own = Vec::from_iter(nonces.filter(|nonce| self.nonces.contains(nonce)));
         let fence = block.round() + WINDOW;
-        self.sure_from = Some(fence);
-        self.logged_from.is_none().then(|| NoteKind::Memory(*self.logged_from.insert(fence)))
+        self.sure_from = own.contains(&self.nonce).then_some(fence);
+        (self.is_new() && !own.is_empty())
+            .then(|| NoteKind::Memory(*self.logged_from.insert(fence)))
     }
 }

@@ -20,7 +20,7 @@ const REPLAY_TICK_US: u64 = 20_000;
 impl Peer {
     /// Sees how far the world has got, and starts or ends a replay.
     pub(super) fn look_ahead(&mut self) {
-        let (is_new, helpers) = (self.fence.note().is_none(), self.recovery_servers());
+        let (is_new, helpers) = (self.fence.is_new(), self.recovery_servers());
         let (net, catchup) = (&mut self.net, &mut self.catchup);
         let Some(replica) = &mut self.replica else {
             catchup.look_around(net, None, &[]);

@@ -58,6 +58,7 @@ impl Peer {
         }
         let replica = self.replica.as_mut().expect("just adopted");
         let mut notes: Vec<&NoteKind> = checkpoint.notes.iter().collect();
+        notes.iter().for_each(|note| self.fence.recover(note));
         for record in rest {
             match record {
                 Record::Block(stored) => {
@@ -70,9 +71,14 @@ impl Peer {
                         return Err(RecoverError::Damaged("its blocks do not form a chain"));
                     }
                     self.publisher.sealed(&mut self.net, &mut self.log, &replica.ledger, &block);
+                    // The note that followed this block may not have been synced.
+                    self.fence.on_block(&block, self.me);
                     replica.window.slide(&mut self.net, &replica.ledger, block, term);
                 }
-                Record::Note(note) => notes.push(&note.0),
+                Record::Note(note) => {
+                    self.fence.recover(&note.0);
+                    notes.push(&note.0);
+                }
                 Record::Gap(_) => {}
                 Record::Checkpoint(_) => {
                     return Err(RecoverError::Damaged("it has a second checkpoint"));
@@ -93,11 +99,14 @@ impl Peer {
                         open.recover(&mut self.net, ballots);
                     }
                 }
-                NoteKind::Memory(round) => self.fence.recover(*round),
+                NoteKind::Memory(_) | NoteKind::Nonce(_) => {}
                 NoteKind::Key(open) => self.publisher.keys.reopen(*open),
             }
         }
         self.log.resume(&replica.ledger);
+        if self.fence.is_new() {
+            self.log.append(&mut self.net, NoteKind::Nonce(self.fence.nonce).into());
+        }
         let last = replica.window.last_voted();
         replica.clock = Clock::new(self.net.now, self.net.round, last + 1);
     }
@@ -148,7 +157,7 @@ impl Peer {
         let notes = replica.window.rounds().filter_map(|it| it.seat.as_ref()?.whole_note(it.round));
         let notes = notes.map(NoteKind::Ballots);
         let keys = self.publisher.keys.open.values().copied().map(NoteKind::Key);
-        let notes = notes.chain(self.fence.note()).chain(keys).collect();
+        let notes = notes.chain(self.fence.notes()).chain(keys).collect();
         let checkpoint = Checkpoint {
             ledger: self.shared.checkpoint(replica.ledger.clone()),
             notes,

@@ -181,7 +181,7 @@ impl Peer {
                 self.publisher.release(replica.clock.read(self.net.now), Some(open.key));
                 self.times.next_tick = self.net.now;
             }
-            (NoteKind::Memory(_) | NoteKind::Key(_), _) => {}
+            (NoteKind::Memory(_) | NoteKind::Key(_) | NoteKind::Nonce(_), _) => {}
         }
     }
 

@@ -68,6 +68,8 @@ pub(crate) enum NoteKind {
     Memory(Round),
     /// An event with this key may be on its way.
     Key(OpenKey),
+    /// A run with this nonce wrote to the log, before any was sealed.
+    Nonce(u64),
 }
 
 impl From<NoteKind> for Record {
