@@ -19,6 +19,7 @@ use crate::vote::Memory;
 /// How many runs' nonces a log keeps until one of them is sealed.
 const MAX_NONCES: usize = 8;
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, PartialOrd, Ord))]
 pub(crate) struct Fence {
     pub nonce: u64,
     /// The nonces of the last runs that wrote to this log, this one's included.

@@ -15,3 +15,5 @@ pub(crate) mod exchange;
 pub(crate) mod fence;
 pub(crate) mod seat;
 mod tally;
+#[cfg(test)]
+mod tests;

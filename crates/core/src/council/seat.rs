@@ -18,6 +18,7 @@ const LONGEST_PAUSE: u32 = 4;
 /// A vote that is due, and is yet to be signed.
 pub(crate) type Cast = (Attempt, Step, Digest);
 
+#[cfg_attr(test, derive(Clone))]
 pub(crate) struct Seat {
     /// Its place in the round's council.
     pub number: u16,
