@@ -14,7 +14,7 @@ end has waited long for an answer. Acknowledgements then ride along, and loss se
 
 ## Measured
 
-`cargo run --release -p murmuration --features lab --example links -- busy 150 0.01`: one process
+`cargo run --release -p murmuration-peer --features lab --example links -- busy 150 0.01`: one process
 with 32 links, 1,280 datagrams a second each way (4.1 Mbit/s), real packets through a proxy that
 delays and drops them. One run of 20 s each, load average 18 to 22 on 32 cores. The iroh rows are at
 8b6b901, tuned as far as it goes (acknowledgement frequency, no MTU probing, no congestion control,

@@ -1,7 +1,7 @@
 //! What the transport costs one peer with 32 links. Linux only.
 //!
 //! ```text
-//! cargo run --release -p murmuration --features lab --example links -- busy|idle ROUND_TRIP_MS LOSS
+//! cargo run --release -p murmuration-peer --features lab --example links -- busy|idle ROUND_TRIP_MS LOSS
 //! ```
 //!
 //! `busy` sends two datagrams each way on every link every 50 ms, and `idle` a small one every
