@@ -52,6 +52,14 @@ pub(crate) struct Timing {
     pub patience: Duration,
 }
 
+impl Timing {
+    /// How long into an attempt a suggester waits, to hear of any set that seats locked on at the
+    /// last moment.
+    fn suggesting_pause(self, attempt: Attempt) -> Duration {
+        self.patience * attempt.saturating_sub(1) / 2
+    }
+}
+
 impl OpenRound {
     pub fn new(net: &mut Net, round: Round, seat: Option<u16>, max_bytes: usize) -> Self {
         Self {
@@ -197,7 +205,8 @@ impl OpenRound {
             is_stable.then_some(None)
         } else {
             let ranked = suggestion::suggesters(ledger, self.round, attempt);
-            let times = (net.now, seat.waited(net.now), timing.stable_age.max(net.patience(1, 20)));
+            let waited = seat.waited(net.now).saturating_sub(timing.suggesting_pause(attempt));
+            let times = (net.now, waited, timing.stable_age.max(net.patience(1, 20)));
             self.suggestions.choose((seat.voter(), &ranked), times, &self.pool, unsettled)
         };
         let Some(suggested) = suggested else { return };
@@ -220,10 +229,9 @@ impl OpenRound {
         unsettled: bool,
     ) -> Vec<Arc<Parcel>> {
         let Some(seat) = &mut self.seat else { return Vec::new() };
-        // The first suggestion travels while the timeouts are collected. A later one waits to hear
-        // of any set that seats locked on at the last moment.
+        // The first suggestion travels while the timeouts are collected.
         let attempt = seat.voter().attempt().max(seat.is_overdue(net.now, timing.patience).into());
-        let has_waited = seat.waited(net.now) >= timing.patience * attempt.saturating_sub(1) / 2;
+        let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
         if attempt <= self.suggested || !has_waited {
             return Vec::new();
         }

@@ -233,7 +233,7 @@ impl Suggestions {
     }
 
     /// The suggestion to prevote: `None` to wait, and `Some(None)` if none will do. The seat has
-    /// `waited` this long in its attempt, and a suggestion takes about `spread` to reach everyone.
+    /// `waited` this long since suggestions were due, and one takes about `spread` to reach everyone.
     pub fn choose(
         &mut self,
         (voter, ranked): (&Voter, &[Slot]),
@@ -249,7 +249,7 @@ impl Suggestions {
             self.first_whole.get_or_insert((attempt, now));
         }
         let overdue = self.first_whole.is_some_and(|(_, first)| now.since(first) >= spread);
-        let given_up = waited >= spread.saturating_mul(attempt.saturating_add(2));
+        let given_up = waited >= spread.saturating_mul(attempt.saturating_add(5)) / 2;
         let mut unfair = Vec::new();
         for &author in ranked {
             match self.state(attempt, author) {
