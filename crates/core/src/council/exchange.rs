@@ -88,6 +88,11 @@ impl Exchange {
     fn targets(&self, net: &Net, council: &Council, seat: u16, resends: u32) -> Vec<PeerId> {
         let chosen = self.collectors.choose(net, council, seat);
         let mut targets = chosen[..if resends == 0 { 1 } else { 2 }].to_vec();
+        if resends > 1 {
+            // Both may answer pings and pass nothing on, and a stalled world never shows them up.
+            let all = council.collectors();
+            targets.push(council.id(all[(usize::from(seat) + resends as usize) % all.len()]));
+        }
         if let Some(turn) = resends.checked_sub(RESENDS_BEFORE_ROTATING) {
             // Each has two turns running, since the first may be lost to a handshake.
             targets.push(council.id((turn as usize / 2 % council.len()) as u16));

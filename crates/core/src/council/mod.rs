@@ -3,7 +3,7 @@
 //! A seat sends each vote to one near *collector*. Collectors swap the sums of what they got, and
 //! whichever has a quorum sends the certificate back to its seats. That is Gosig's aggregation (Li
 //! and others, SoCC 2020) on two levels. Collectors affect speed alone: a vote that brings no answer
-//! goes to a second collector, and then to each seat in turn.
+//! goes to a second collector, then to the others, and then to each seat in turn.
 //!
 //! - [`seat`] has one round's timers, and says what to sync and what to send.
 //! - [`tally`] adds up votes, and [`collectors`] chooses whom to send them to.
