@@ -217,6 +217,7 @@ impl<'a> Swarm<'a> {
 
     fn restart(&mut self, index: usize) -> Result<(), RecoverError> {
         let config = Config {
+            never_ran: false,
             world: self.world.clone(),
             identity: self.identities[index].clone(),
             addr: self.contacts[index].addr,

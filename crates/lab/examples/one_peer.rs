@@ -147,6 +147,7 @@ async fn measure(path: &Path) -> Result<()> {
     let (Contact { addr, relay, .. }, identity) = (contact, Identity::from_secret(secret));
     let (contacts, shared) = (Vec::new(), Shared::new().with_scheme(Scheme::Insecure));
     let config = Config {
+        never_ran: false,
         world,
         identity,
         addr,

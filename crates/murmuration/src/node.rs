@@ -137,6 +137,7 @@ impl Node {
     pub async fn spawn_with(mut options: Options, seams: Seams) -> Result<Self, StartError> {
         let (dir, log, recovered) = recover(options.clone(), seams.disk).await?;
         let is_new = log.head() == Position(0) && !options.join.is_empty();
+        let never_ran = !options.data_dir.join("identity").exists();
         let secret = dir.secret()?;
         if options.certificate.is_none() {
             options.certificate = dir.certificate()?;
@@ -154,6 +155,7 @@ impl Node {
             relay,
             contacts: options.join.clone(),
             found: options.found,
+            never_ran,
             trust: Default::default(),
             shared: Shared::new(),
         };

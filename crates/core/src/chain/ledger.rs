@@ -14,6 +14,7 @@ use crate::chain::change::{Change, Slot};
 use crate::chain::council::{Council, Term};
 use crate::chain::draw::Succession;
 use crate::chain::gate::Gate;
+use crate::chain::keys::RecentKeys;
 use crate::chain::mutes::Mutes;
 use crate::chain::parcel::{HELLO_INDEX, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet};
 use crate::chain::recovery::{OWNER, Recovery};
@@ -118,6 +119,7 @@ pub(crate) struct Ledger {
     pub roster: Arc<Roster>,
     pub gate: Gate,
     pub mutes: Arc<Mutes>,
+    pub keys: RecentKeys,
     /// The owner's last recovery.
     pub recovery: Option<Recovery>,
     accounts: Vec<Account>,
@@ -151,6 +153,7 @@ impl Ledger {
             roster: Arc::new(roster),
             gate: Gate::new(world),
             mutes: Arc::default(),
+            keys: RecentKeys::new(world),
             recovery: None,
             accounts: vec![Account::default(); founders.len()],
             chain: *seed,
@@ -269,6 +272,7 @@ impl Ledger {
             set.parcels().iter().map(|parcel| self.count(round, parcel, scheme)).collect();
         let mut block = Block::assemble(round, after, set.clone(), counted);
         self.head = round;
+        self.keys.add(&block);
         self.position = after + block.events().len() as u64;
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
 
@@ -352,6 +356,7 @@ impl Ledger {
     }
 
     fn pass_milestone(&mut self) {
+        self.keys.trim(self.head, self.roster.staying());
         if !self.mutes.is_empty() {
             Arc::make_mut(&mut self.mutes).expire(self.head);
         }

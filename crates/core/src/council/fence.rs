@@ -28,6 +28,8 @@ pub(crate) struct Fence {
     sure_from: Option<Round>,
     /// The log holds all this peer's votes from this round on, unless it is an old copy.
     logged_from: Option<Round>,
+    /// The log is known to be a copy, and no run has found its fence since.
+    pub is_copy: bool,
     /// The world has stalled, so it may be waiting for this peer's votes before the fence.
     pub needed: bool,
 }
@@ -35,7 +37,8 @@ pub(crate) struct Fence {
 impl Fence {
     /// The fence of a peer with an empty log.
     pub fn new(nonce: u64) -> Self {
-        Self { nonce, nonces: vec![nonce], sure_from: None, logged_from: None, needed: false }
+        let (sure_from, logged_from, is_copy, needed) = Default::default();
+        Self { nonce, nonces: vec![nonce], sure_from, logged_from, is_copy, needed }
     }
 
     /// There has been no earlier run.
@@ -46,7 +49,12 @@ impl Fence {
     /// Takes back a note from the log, if it is one of the fence's.
     pub fn recover(&mut self, note: &NoteKind) {
         match *note {
-            NoteKind::Memory(logged_from) => self.logged_from = Some(logged_from),
+            NoteKind::Memory(logged_from) => {
+                (self.logged_from, self.is_copy) = (Some(logged_from), false)
+            }
+            // The runs before a copy was made went on to write to the original.
+            NoteKind::Copied(true) => (self.is_copy, self.nonces) = (true, vec![self.nonce]),
+            NoteKind::Copied(false) => self.is_copy = false,
             NoteKind::Nonce(nonce) => {
                 self.nonces.insert(1, nonce);
                 self.nonces.truncate(MAX_NONCES);
@@ -57,13 +65,20 @@ impl Fence {
 
     /// What a checkpoint must carry on.
     pub fn notes(&self) -> Vec<NoteKind> {
-        let nonces = || self.nonces.iter().rev().copied().map(NoteKind::Nonce).collect();
-        self.logged_from.map_or_else(nonces, |round| vec![NoteKind::Memory(round)])
+        let nonces = self.nonces.iter().rev().filter(|_| self.is_blank()).copied();
+        let (memory, copied) = (self.logged_from.map(NoteKind::Memory), NoteKind::Copied(true));
+        let notes = memory.into_iter().chain(self.is_copy.then_some(copied));
+        notes.chain(nonces.map(NoteKind::Nonce)).collect()
     }
 
     /// Whether no run with this log is known to have been a member.
     pub fn is_new(&self) -> bool {
         self.logged_from.is_none()
+    }
+
+    /// Whether the log vouches for no round at all.
+    pub fn is_blank(&self) -> bool {
+        self.is_new() || self.is_copy
     }
 
     pub fn is_known(&self) -> bool {
@@ -72,7 +87,7 @@ impl Fence {
 
     pub fn memory(&self, round: Round) -> Memory {
         let covers = |from: Option<Round>| from.is_some_and(|from| round >= from);
-        match (covers(self.sure_from), covers(self.logged_from)) {
+        match (covers(self.sure_from), covers(self.logged_from) && !self.is_copy) {
             (true, _) => Memory::Sure,
             (false, true) => Memory::Restarted,
             (false, false) => Memory::Blank,
@@ -95,7 +110,7 @@ impl Fence {
         }
     }
 
-    /// Looks for the nonces in a block. Returns a note to append if an empty log finds its fence.
+    /// Looks for the nonces in a block. Returns a note to append if a blank log finds its fence.
     ///
     /// An earlier run's nonce shows from when the log holds every vote. Otherwise newcomers that
     /// restart just as they join would be blank in rounds that may have no quorum without them.
@@ -113,7 +128,8 @@ impl Fence {
         let own = Vec::from_iter(nonces.filter(|nonce| self.nonces.contains(nonce)));
         let fence = block.round() + WINDOW;
         self.sure_from = own.contains(&self.nonce).then_some(fence);
-        (self.is_new() && !own.is_empty())
-            .then(|| NoteKind::Memory(*self.logged_from.insert(fence)))
+        (self.is_blank() && !own.is_empty())
+            .then_some(NoteKind::Memory(fence))
+            .inspect(|note| self.recover(note))
     }
 }

@@ -104,8 +104,8 @@ impl Peer {
         // Its votes and parcels for the rounds that were open are forgotten here.
         self.fence.forget_before(own.map_or(Round(0), |(head, _)| head + WINDOW + 1));
         self.publisher.give_up(&mut self.net);
-        for open in self.publisher.keys.open.values_mut() {
-            open.lost = true;
+        if own.is_some() || !self.never_ran {
+            self.publisher.keys.skip(after, &ledger.keys);
         }
         self.adopt(ledger);
         self.write_checkpoint(lost);

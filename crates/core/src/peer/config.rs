@@ -22,6 +22,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// Whether it starts the world. Ignored when it recovers a log.
     pub found: bool,
+    /// Whether its key is known never to have run before, so that no call of its can be a retry.
+    pub never_ran: bool,
     /// Whom it believes about a checkpoint, if it cannot follow the proofs up to one.
     pub trust: Trust,
     /// Its memo of pure results.

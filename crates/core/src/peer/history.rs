@@ -50,9 +50,7 @@ impl Peer {
             return Err(RecoverError::WrongWorld);
         }
         self.adopt(checkpoint.ledger.clone());
-        for &key in &checkpoint.keys {
-            self.publisher.keys.restore(key);
-        }
+        self.publisher.keys.restore(&checkpoint.keys);
         if let (Some(gap), []) = (checkpoint.lost, rest) {
             self.log.append(&mut self.net, Record::Gap(gap));
         }
@@ -89,22 +87,18 @@ impl Peer {
         Ok(())
     }
 
-    /// Takes back what this peer had said, and which of its calls were open.
+    /// Takes back what this peer had said.
     fn recover_notes(&mut self, notes: &[&NoteKind]) {
         let replica = self.replica.as_mut().expect("the ledger is recovered first");
         for note in notes {
-            match note {
-                NoteKind::Ballots(ballots) => {
-                    if let Some(open) = replica.window.open_mut(ballots.round) {
-                        open.recover(&mut self.net, ballots);
-                    }
-                }
-                NoteKind::Memory(_) | NoteKind::Nonce(_) => {}
-                NoteKind::Key(open) => self.publisher.keys.reopen(*open),
+            if let NoteKind::Ballots(ballots) = note
+                && let Some(open) = replica.window.open_mut(ballots.round)
+            {
+                open.recover(&mut self.net, ballots);
             }
         }
         self.log.resume(&replica.ledger);
-        if self.fence.is_new() {
+        if self.fence.is_blank() {
             self.log.append(&mut self.net, NoteKind::Nonce(self.fence.nonce).into());
         }
         let last = replica.window.last_voted();
@@ -156,12 +150,11 @@ impl Peer {
         let Some(replica) = &self.replica else { return };
         let notes = replica.window.rounds().filter_map(|it| it.seat.as_ref()?.whole_note(it.round));
         let notes = notes.map(NoteKind::Ballots);
-        let keys = self.publisher.keys.open.values().copied().map(NoteKind::Key);
-        let notes = notes.chain(self.fence.notes()).chain(keys).collect();
+        let notes = notes.chain(self.fence.notes()).collect();
         let checkpoint = Checkpoint {
             ledger: self.shared.checkpoint(replica.ledger.clone()),
             notes,
-            keys: self.publisher.keys.saved(),
+            keys: self.publisher.keys.saved.clone(),
             lost,
         };
         self.log.append(&mut self.net, Record::Checkpoint(Arc::new(checkpoint)));

@@ -5,7 +5,7 @@
 //! - a datagram comes: [`inbound`], with [`arrivals`] and [`requests`];
 //! - time passes: [`tick`], with [`vote`], [`proofs`], [`heartbeat`] and, once a round, [`chores`];
 //! - the head moves: [`history`], or [`behind`] if the world has gone ahead;
-//! - the driver asks: [`status`], [`snapshots`] and [`owner`].
+//! - the driver asks: [`status`], [`keys`], [`snapshots`] and [`owner`].
 
 mod arrivals;
 mod behind;
@@ -14,6 +14,7 @@ pub(crate) mod config;
 mod heartbeat;
 mod history;
 mod inbound;
+mod keys;
 #[cfg(feature = "lab")]
 pub(crate) mod lab;
 mod owner;
@@ -113,6 +114,7 @@ pub struct Peer {
     /// Late events that have yet to be reported.
     late: u64,
     has_been_live: bool,
+    never_ran: bool,
     end: Option<End>,
 }
 
@@ -150,7 +152,8 @@ impl Peer {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, RecoverError> {
-        let Config { world, identity, addr, relay, mut contacts, found, trust, shared } = config;
+        let Config { world, identity, addr, relay, mut contacts, found, never_ran, trust, shared } =
+            config;
         let me = identity.id();
         contacts.retain(|contact| contact.id != me);
         if recovered.is_empty() && contacts.is_empty() && !found {
@@ -191,6 +194,7 @@ impl Peer {
             times: tick::Times::new(now),
             late: 0,
             has_been_live: false,
+            never_ran,
             end: None,
             world,
             identity,
@@ -209,8 +213,9 @@ impl Peer {
     /// Publishes an event. The ticket comes back in [`Output::Accepted`] once the event is sealed,
     /// or else in [`Output::Refused`] or [`Output::Unknown`].
     ///
-    /// A second call with the same `idempotency_key` gets the first one's answer, for ten minutes
-    /// or 131,072 keys, across restarts too.
+    /// A second call with the same `idempotency_key` gets the first one's answer, for at least
+    /// ten minutes or 131,072 keys, whatever has become of the log. A peer that cannot tell whether
+    /// there was a first call, as just after a restart, sends nothing and answers `Unknown`.
     pub fn broadcast(
         &mut self,
         now: Time,
@@ -224,7 +229,7 @@ impl Peer {
         let (ticket, phase) = (self.ticket(), self.phase(self.net.now).0);
         let key = idempotency_key.map(|key| self.publisher.keys.hash(key));
         if let Some(key) = key
-            && self.settle_retry(ticket, key, &payload, phase)?
+            && self.settle_retry(ticket, key, &payload)?
         {
             return Ok(ticket);
         }
@@ -249,39 +254,9 @@ impl Peer {
         let overhead =
             if queued == 0 { PARCEL_OVERHEAD_BYTES } else { payload.len() / 8 + ITEM_OVERHEAD };
         self.admission.admit(&mut self.net, clock.0, payload.len() + overhead)?;
-        if let Some(key) = key {
-            self.log.append(
-                &mut self.net,
-                NoteKind::Key(self.publisher.keys.open(key, clock.0)).into(),
-            );
-        }
         self.publisher.call(clock, ticket, payload, key);
         self.times.next_tick = self.net.now;
         Ok(ticket)
-    }
-
-    /// Gives a call the fate of an earlier one with its key. Returns false if it is to go as new.
-    fn settle_retry(
-        &mut self,
-        ticket: Ticket,
-        key: u64,
-        payload: &Bytes,
-        phase: Phase,
-    ) -> Result<bool, Refused> {
-        if let Some(receipt) = self.publisher.keys.receipt(key, payload) {
-            self.log.then(&mut self.net, Output::Accepted(ticket, receipt?));
-            return Ok(true);
-        }
-        if let Some(joined) = self.publisher.rejoin(&mut self.net, ticket, key, payload) {
-            return joined.map(|()| true);
-        }
-        // A live peer has seen every round that an earlier call could be in, unless it skipped.
-        let open = self.publisher.keys.open.get(&key);
-        let unknown = open.is_some_and(|open| open.lost || phase != Phase::Live);
-        if unknown {
-            self.net.outputs.push_back(Output::Unknown(ticket));
-        }
-        Ok(unknown)
     }
 
     /// The first `through` records appended since this peer started are durable.
@@ -290,7 +265,11 @@ impl Peer {
         while let Some(after_sync) = self.log.release(through) {
             match after_sync {
                 AfterSync::Output(output) => self.net.outputs.push_back(output),
-                AfterSync::Noted(note) => self.noted(&note.0),
+                AfterSync::Noted(note) => {
+                    if let NoteKind::Ballots(ballots) = &note.0 {
+                        self.on_ballots_synced(ballots);
+                    }
+                }
             }
         }
         self.send_votes();

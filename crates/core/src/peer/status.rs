@@ -48,6 +48,10 @@ impl Peer {
                 Phase::Holding,
                 "nobody retains the rounds that it missed, and too few of the members that it knew are left to vouch for a later checkpoint; give it a checkpoint to trust",
             ),
+            None if self.fence.is_copy && stalled > net.patience(30, 100) => (
+                Phase::Holding,
+                "its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it --join; if no newer copy has run, or what that did may be lost, start it with --trust-folder",
+            ),
             None if self.outrun.is_some() && stalled > net.patience(10, 100) => (
                 Phase::Holding,
                 "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner restart the world",
@@ -77,6 +81,10 @@ impl Peer {
                     "delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds",
                 )
             }
+            None if self.is_blind() => (
+                Phase::Live,
+                "delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events without one",
+            ),
             None if self.flood_guard.is_throttled(ledger) => {
                 (Phase::Live, "delivering, and publishing little while the world is flooded")
             }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::Peer;
 use crate::net::Net;
 use crate::order::round::Timing;
-use crate::store::record::NoteKind;
 use crate::types::{Round, Time, World};
 
 /// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.
@@ -170,18 +169,6 @@ impl Peer {
             && end > self.net.now
         {
             self.times.next_tick = self.times.next_tick.min(end);
-        }
-    }
-
-    /// Acts on a note that is now durable.
-    pub(super) fn noted(&mut self, kind: &NoteKind) {
-        match (kind, &self.replica) {
-            (NoteKind::Ballots(ballots), _) => self.on_ballots_synced(ballots),
-            (NoteKind::Key(open), Some(replica)) => {
-                self.publisher.release(replica.clock.read(self.net.now), Some(open.key));
-                self.times.next_tick = self.net.now;
-            }
-            (NoteKind::Memory(_) | NoteKind::Key(_) | NoteKind::Nonce(_), _) => {}
         }
     }
 

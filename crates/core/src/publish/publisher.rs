@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::chain::block::Block;
 use crate::chain::change::{Change, Slot};
+use crate::chain::keys::KeyedEvent;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{
     Header, ITEM_OVERHEAD, ITEM_ROOM, Item, MAX_PARCEL_BYTES, Parcel, ParcelId,
@@ -56,8 +57,6 @@ pub(crate) fn stamped_bytes(payload: usize) -> usize {
 pub(crate) struct Publisher {
     identity: Identity,
     pub keys: IdempotencyKeys,
-    /// Calls that wait for their key to be synced, and those behind them.
-    unnoted: VecDeque<Call>,
     queue: VecDeque<Call>,
     queue_bytes: usize,
     changes: VecDeque<Change>,
@@ -93,7 +92,6 @@ impl Publisher {
         Self {
             identity,
             keys,
-            unnoted: VecDeque::new(),
             queue: VecDeque::new(),
             queue_bytes: 0,
             changes: VecDeque::new(),
@@ -114,6 +112,12 @@ impl Publisher {
         self.queue_bytes > 0 || self.flights.iter().any(|flight| !flight.calls.is_empty())
     }
 
+    /// Whether a call with this key is open.
+    pub fn has_key(&self, key: u64) -> bool {
+        let stamped = self.flights.iter().flat_map(|flight| &flight.calls);
+        stamped.chain(&self.queue).any(|call| call.key == Some(key))
+    }
+
     /// Lets a retry share the fate of the open call with its key, if there is one.
     pub fn rejoin(
         &mut self,
@@ -123,10 +127,7 @@ impl Publisher {
         payload: &[u8],
     ) -> Option<Result<(), Refused>> {
         let stamped = self.flights.iter_mut().flat_map(|flight| &mut flight.calls);
-        let call = stamped
-            .chain(&mut self.queue)
-            .chain(&mut self.unnoted)
-            .find(|call| call.key == Some(key))?;
+        let call = stamped.chain(&mut self.queue).find(|call| call.key == Some(key))?;
         if call.payload != payload {
             return Some(Err(Refused::KeyReused));
         }
@@ -140,18 +141,8 @@ impl Publisher {
     /// Takes a call. `clock` is the logical time.
     pub fn call(&mut self, clock: (Round, u8), ticket: Ticket, payload: Bytes, key: Option<u64>) {
         self.queue_bytes += payload.len() + ITEM_OVERHEAD;
-        self.unnoted.push_back(Call { round: clock.0, tickets: vec![ticket], payload, key });
-        self.release(clock, None);
-    }
-
-    /// Queues the calls that may go, now that `noted` is in the log.
-    pub fn release(&mut self, clock: (Round, u8), noted: Option<u64>) {
-        while let Some(call) =
-            self.unnoted.pop_front_if(|call| call.key.is_none() || call.key == noted)
-        {
-            self.wait(clock, self.queue_bytes + call.payload.len() + ITEM_OVERHEAD > ITEM_ROOM);
-            self.queue.push_back(call);
-        }
+        self.wait(clock, self.queue_bytes + payload.len() + ITEM_OVERHEAD > ITEM_ROOM);
+        self.queue.push_back(Call { round: clock.0, tickets: vec![ticket], payload, key });
     }
 
     /// Takes a change to the roster. Whoever wants it asks again if it does not take effect.
@@ -223,7 +214,7 @@ impl Publisher {
     /// No parcel that could still count has any of it.
     fn turn_away(&mut self, net: &mut Net, round: Round) {
         if self.queue.front().is_some_and(|call| round > call.round + LONGEST_WAIT_ROUNDS) {
-            for call in self.queue.drain(..).chain(self.unnoted.drain(..)) {
+            for call in self.queue.drain(..) {
                 self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
                 let busy = Refused::Busy { retry_after: net.round * LONGEST_WAIT_ROUNDS as u32 };
                 net.outputs
@@ -302,7 +293,7 @@ impl Publisher {
                 block.events().iter().zip(block.keys.iter()).filter(|(e, _)| e.id.broadcaster == me)
             {
                 if let Some(key) = *key {
-                    self.keys.remember(key, event);
+                    self.keys.remember(KeyedEvent::new(key, event));
                 }
                 receipts.push(Receipt { id: event.id, position: event.position });
             }
@@ -353,11 +344,11 @@ impl Publisher {
 
     /// Ends every open call as unknown. Returns nothing to the queue.
     pub fn give_up(&mut self, net: &mut Net) {
+        for Flight { round, calls, .. } in &self.flights {
+            self.keys.abandoned.extend(calls.iter().filter_map(|call| Some((call.key?, *round))));
+        }
         let stamped = self.flights.iter_mut().flat_map(|flight| flight.calls.drain(..));
-        let tickets = stamped
-            .chain(self.queue.drain(..))
-            .chain(self.unnoted.drain(..))
-            .flat_map(|call| call.tickets);
+        let tickets = stamped.chain(self.queue.drain(..)).flat_map(|call| call.tickets);
         net.outputs.extend(tickets.map(Output::Unknown));
         self.floor =
             self.floor.max(self.flights.back().map_or(Round(0), |flight| flight.round + 1));

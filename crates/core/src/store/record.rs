@@ -8,7 +8,7 @@ use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Sum;
-use crate::store::idempotency::{OpenKey, Remembered};
+use crate::store::idempotency::SavedKeys;
 use crate::types::{Gap, Position, Round};
 use crate::vote::Voter;
 
@@ -31,6 +31,13 @@ pub enum Record {
 pub struct DecodeError;
 
 impl Record {
+    /// A note for a driver to append to a log that it knows to be a copy, before it starts the peer.
+    /// The seat is then [blank](crate::vote::Memory::Blank) until it has found its fence, however often
+    /// it restarts. The same with `false` takes that back, on the word of the user.
+    pub fn copied(is_copy: bool) -> Self {
+        NoteKind::Copied(is_copy).into()
+    }
+
     /// Appends the record's bytes to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("records always encode into memory");
@@ -66,8 +73,8 @@ pub(crate) enum NoteKind {
     Ballots(Ballots),
     /// The log holds all of the peer's votes from this round on.
     Memory(Round),
-    /// An event with this key may be on its way.
-    Key(OpenKey),
+    /// Whether the log before this may be an old copy, as far as the driver can tell.
+    Copied(bool),
     /// A run with this nonce wrote to the log, before any was sealed.
     Nonce(u64),
 }
@@ -84,7 +91,7 @@ pub struct Checkpoint {
     #[serde(deserialize_with = "validated")]
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) notes: Vec<NoteKind>,
-    pub(crate) keys: Vec<Remembered>,
+    pub(crate) keys: SavedKeys,
     /// The gap that the next record reports, if the peer skipped to here.
     pub(crate) lost: Option<Gap>,
 }
@@ -96,7 +103,12 @@ fn validated<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Arc<Ledger>, 
 impl Checkpoint {
     /// The first record of a peer that founds the world.
     pub(crate) fn bare(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, notes: vec![NoteKind::Memory(Round(0))], keys: Vec::new(), lost: None }
+        Self {
+            ledger,
+            notes: vec![NoteKind::Memory(Round(0))],
+            keys: SavedKeys::default(),
+            lost: None,
+        }
     }
 
     /// The same but for its position, for tests of a log.
@@ -110,7 +122,12 @@ impl Checkpoint {
     /// The part that is still read once a later checkpoint follows it.
     #[cfg(feature = "lab")]
     pub fn superseded(&self) -> Self {
-        Self { ledger: self.ledger.clone(), notes: Vec::new(), keys: Vec::new(), lost: self.lost }
+        Self {
+            ledger: self.ledger.clone(),
+            notes: Vec::new(),
+            keys: SavedKeys::default(),
+            lost: self.lost,
+        }
     }
 
     /// The last round before it.

@@ -22,7 +22,7 @@ use crate::sync::fetch::{Fetcher, MAX_SERVERS, Source};
 use crate::sync::rounds::{Checked, Rounds};
 use crate::sync::trust::{Trust, Vouching};
 use crate::types::stats::quantile;
-use crate::types::{CheckpointId, Contact, PeerId, Round, Time};
+use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time};
 use crate::wire::{Message, Object};
 
 /// After this many tries in a row at which most sources lack the next round, nobody is taken to
@@ -62,6 +62,14 @@ struct Skip {
     assembly: Assembly,
     /// None once the checkpoint is believed.
     vouching: Option<Vouching>,
+    /// If the peer has gone back for its keys, the later checkpoints to fall back on, the next last.
+    fallbacks: Option<Vec<CheckpointId>>,
+}
+
+impl Skip {
+    fn to(id: CheckpointId, vouching: Option<Vouching>) -> Self {
+        Self { assembly: Assembly::new(id), vouching, fallbacks: None }
+    }
 }
 
 impl Catchup {
@@ -137,7 +145,7 @@ impl Catchup {
         if let Trust::Checkpoint(id) = self.trust
             && is_ahead(&id)
         {
-            return Some(Skip { assembly: Assembly::new(id), vouching: None });
+            return Some(Skip::to(id, None));
         }
         let mut named = Vec::from_iter(self.bootstrap.starts(net.now)?.filter(is_ahead));
         named.sort_by_key(|id| id.round);
@@ -152,7 +160,7 @@ impl Catchup {
         let contacts = trusts_contacts.then_some(&self.bootstrap);
         let vouching =
             Vouching::new(net, self.me, id, own.filter(|_| !trusts_contacts || !is_new), contacts);
-        Some(Skip { assembly: Assembly::new(id), vouching: Some(vouching) })
+        Some(Skip::to(id, Some(vouching)))
     }
 
     /// Stops fetching, because the peer can follow the world round by round.
@@ -216,7 +224,13 @@ impl Catchup {
             (None | Some(true), true) | (None, false) => return true,
             (Some(false), _) => self.is_stranded = true,
             // It is in the world's history, and too old to be had.
-            (Some(true), false) => self.least_start = skip.assembly.id.round + 1,
+            (Some(true), false) => {
+                if let Some(later) = skip.fallbacks.as_mut().and_then(Vec::pop) {
+                    skip.assembly = Assembly::new(later);
+                    return true;
+                }
+                self.least_start = skip.assembly.id.round + 1;
+            }
         }
         self.refusals = 0;
         self.fail(net);
@@ -236,6 +250,25 @@ impl Catchup {
         self.fetcher.suspect(server);
     }
 
+    /// Turns from a checkpoint that is believed to an earlier one that it names, if it has forgotten
+    /// idempotency keys of this peer's that are still honoured. The replay then brings them.
+    fn go_back_for_keys(&mut self, own: Option<&Ledger>, ledger: &Ledger) -> bool {
+        let (_, (position, round)) = ledger.keys.of(self.me);
+        let expired = self.target.unwrap_or_default().max(ledger.head) - ledger.keys.life();
+        if position <= own.map_or(Position(0), |own| own.position) || round <= expired {
+            return false;
+        }
+        let ahead =
+            ledger.checkpoints().rev().filter(|it| Some(it.round) > own.map(|own| own.head));
+        let mut starts = Vec::from_iter(ahead);
+        starts.truncate(starts.partition_point(|it| it.round > expired) + 1);
+        let Some(first) = starts.pop() else { return false };
+        self.skip = Some(Skip { fallbacks: Some(starts), ..Skip::to(first, None) });
+        self.fetcher.cancel(|_| true);
+        self.rounds = Rounds::default();
+        true
+    }
+
     /// The next thing for the peer to apply, if it has come and holds.
     pub fn next(
         &mut self,
@@ -244,13 +277,16 @@ impl Catchup {
         notary: &mut Notary,
     ) -> Option<Progress> {
         let is_ready = |skip: &mut Skip| skip.vouching.is_none() && skip.assembly.is_whole();
-        if let Some(Skip { assembly, .. }) = self.skip.take_if(is_ready) {
+        if let Some(Skip { assembly, fallbacks, .. }) = self.skip.take_if(is_ready) {
             if let Some(ledger) = assembly.finish() {
+                if fallbacks.is_none() && self.go_back_for_keys(own, &ledger) {
+                    return None;
+                }
                 (self.refusals, self.is_stranded) = (0, false);
                 return Some(Progress::Checkpoint(Arc::new(ledger)));
             }
             self.blame(net, assembly.outliner?);
-            self.skip = Some(Skip { assembly: Assembly::new(assembly.id), vouching: None });
+            self.skip = Some(Skip { fallbacks, ..Skip::to(assembly.id, None) });
         }
         match self.rounds.check_next(own?, notary)? {
             Checked::Sealed(set, proof) => {

@@ -21,8 +21,8 @@ pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
 pub use self::snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Offers, Snapshot};
 pub use self::status::{
-    CheckpointId, CouncilStatus, Counters, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt, Refused,
-    Status, Ticket,
+    CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,
+    Refused, Status, Ticket,
 };
 pub use self::units::{LogIndex, Position, Round, Time, Timestamp};
 pub use self::world::{CouncilSettings, World};

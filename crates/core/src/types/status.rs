@@ -26,6 +26,19 @@ pub struct Receipt {
     pub position: Position,
 }
 
+/// What became of the calls with one idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyFate {
+    /// Its event is in the stream.
+    Delivered(Receipt),
+    /// Its event is on its way, or the peer has yet to see the rounds that could hold it. Ask again.
+    Pending,
+    /// It has no event, and will have none unless it is published again.
+    Never,
+    /// Its event could be in history that the peer has forgotten, or has not been able to fetch.
+    Unknown,
+}
+
 /// Why a peer did not take an event. Nothing changed, and this call will never be delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refused {

@@ -1,6 +1,6 @@
 //! Old and empty disks cost time, and never a right answer.
 
-use murmuration_core::Phase;
+use murmuration_core::{Phase, Record};
 
 use crate::village::Village;
 
@@ -117,4 +117,64 @@ fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both()
     village.cut.clear();
     village.run(20.0);
     assert_eq!(village.phase(0), Phase::Diverged);
+}
+
+/// What a driver makes of a log that it recognises as a copy.
+fn recognised(mut log: Vec<Record>) -> Vec<Record> {
+    log.push(Record::copied(true));
+    log
+}
+
+#[test]
+fn a_recognised_backup_loses_nothing_in_a_world_that_bears_no_rollback_however_often_it_restarts() {
+    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+    village.cut_power(2);
+    let backup = recognised(village.houses[1].disk.clone());
+    assert!(village.accepts(0, "one way"));
+    village.isolate(&[0]);
+    village.swap_disk(1, backup);
+    village.start(2, 1);
+    for _ in 0..3 {
+        village.cut_power(1);
+        village.start(1, 2);
+        village.run(20.0);
+        assert!(!village.accepts(2, "other"));
+    }
+    village.cut.clear();
+    village.settle();
+    village.assert_one_world(0..3);
+    assert_eq!(village.story(1).last().unwrap(), "one way");
+    // It has found its fence, so its log counts again.
+    (0..2).for_each(|index| village.cut_power(index));
+    village.start(1, 2);
+    village.settle();
+    assert!(village.accepts(1, "on we go"));
+}
+
+#[test]
+fn a_lone_host_with_a_copied_folder_holds_until_it_is_told_to_trust_it() {
+    let mut village = Village::of(1);
+    assert!(village.accepts(0, "before"));
+    village.cut_power(0);
+    village.houses[0].disk.push(Record::copied(true));
+    village.start(0, 0);
+    village.run(60.0);
+    let status = village.with(0, |peer, now| peer.status(now));
+    assert!(status.phase == Phase::Holding && status.reason.contains("--trust-folder"));
+    village.cut_power(0);
+    village.houses[0].disk.push(Record::copied(false));
+    village.start(0, 0);
+    village.settle();
+    assert!(village.accepts(0, "after"));
+    assert_eq!(village.story(0), ["before", "after"]);
+}
+
+#[test]
+fn one_of_two_friends_moves_to_a_new_machine_with_nothing_to_do() {
+    let mut village = Village::of(2);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.houses[1].disk.push(Record::copied(true));
+    (0..2).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(1, "moved"));
 }

@@ -2,6 +2,7 @@
 
 mod council;
 mod disks;
+mod keys;
 mod liars;
 mod owner;
 mod snapshots;
@@ -328,7 +329,7 @@ fn an_idle_world_costs_under_100_kbit_a_second() {
 }
 
 #[test]
-fn a_retry_after_a_lost_gap_is_unknown_rather_than_delivered_twice() {
+fn a_retry_after_a_lost_gap_gets_its_receipt_and_is_not_delivered_twice() {
     let mut village = Village::of(3);
     let call = |village: &mut Village| {
         village.with(2, |peer, now| peer.broadcast(now, "once".into(), Some(b"key"))).unwrap()
@@ -338,7 +339,8 @@ fn a_retry_after_a_lost_gap_is_unknown_rather_than_delivered_twice() {
     stay_away_past_retention(&mut village, 2, Round(250));
     let retry = call(&mut village);
     village.run(2.0);
-    assert_eq!(village.houses[2].answers[&retry], None);
+    let receipt = village.houses[2].answers[&retry].unwrap();
+    assert_eq!(village.story(0)[receipt.position.0 as usize - 1], "once");
     assert_eq!(village.story(0).iter().filter(|payload| *payload == "once").count(), 1);
 }
 

@@ -32,6 +32,7 @@ pub struct House {
     /// The answers to its calls for a snapshot.
     pub fetched: Vec<Option<Snapshot>>,
     pub left: bool,
+    has_run: bool,
     pub bytes_sent: usize,
 }
 
@@ -125,6 +126,7 @@ impl Village {
             relay: None,
             contacts: vec![contact(via)],
             found: self.serial == 0,
+            never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
             trust: self.trusts.get(&index).copied().unwrap_or_default(),
             shared: self.shared.clone(),
         };

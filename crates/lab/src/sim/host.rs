@@ -415,6 +415,7 @@ impl Host {
             addr,
             relay,
             found: peer == 0 && self.stopped_at == 0,
+            never_ran: self.stopped_at == 0,
             contacts,
             trust,
             shared: outside.shared.clone(),

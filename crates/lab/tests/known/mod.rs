@@ -38,7 +38,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("one of three restores a backup", Trials("known/restored-backup", 10), "Split"),
     ("an emptied disk votes twice", Trials("known/empty-disk-votes-twice", 20), "Split"),
     ("a quorum with intact disks holds for ever", Trials("known/quorum-holds", 200), "Stuck"),
-    ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), "AtMostOnce"),
+    ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), FIXED),
     ("delays alone split the vote", Trial("known/split-vote", 1), "Split"),
     ("a lying contact erases an event", Trial("known/lying-contact", 7), "Split"),
     ("a lying contact stops honest peers", Trial("known/lying-contact", 1), "PeerFailed"),

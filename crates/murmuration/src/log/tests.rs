@@ -91,6 +91,7 @@ fn late(after: u64) -> Record {
 fn checkpoint() -> Record {
     let identity = Identity::from_secret([1; 32]);
     let config = Config {
+        never_ran: false,
         world: World::new(identity.id()),
         identity,
         addr: ([127, 0, 0, 1], 1).into(),

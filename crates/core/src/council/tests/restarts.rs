@@ -1,7 +1,7 @@
 //! Every life of one seat across rounds: does its [`Fence`] tell the truth about its memory?
 //!
 //! The seat votes in all its open rounds side by side, delivers rounds, writes checkpoints and skips
-//! to them, and restarts from its own disk, from a copy, or from nothing. The world seals the nonce of
+//! to them, and restarts from its own disk, from a copy, recognised or not, or from nothing. The world seals the nonce of
 //! any of its runs at any time, again or never, along with forgeries by others.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -27,6 +27,7 @@ enum Entry {
     Block(u8),
     Memory(u8),
     Nonce(Run),
+    Copied,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +60,7 @@ fn entry(note: NoteKind) -> Entry {
     match note {
         NoteKind::Memory(round) => Entry::Memory(round.0 as u8),
         NoteKind::Nonce(nonce) => Entry::Nonce(nonce as Run),
+        NoteKind::Copied(true) => Entry::Copied,
         other => panic!("the search does not know {other:?}"),
     }
 }
@@ -150,9 +152,10 @@ impl State {
                 Entry::Block(round) => _ = self.show(round, blocks),
                 Entry::Memory(round) => self.fence.recover(&NoteKind::Memory(Round(round.into()))),
                 Entry::Nonce(nonce) => self.fence.recover(&NoteKind::Nonce(nonce.into())),
+                Entry::Copied => self.fence.recover(&NoteKind::Copied(true)),
             }
         }
-        if log.head.is_some() && self.fence.is_new() {
+        if log.head.is_some() && self.fence.is_blank() {
             self.append(|log| log.entries.push(Entry::Nonce(nonce as Run)));
         }
     }
@@ -165,7 +168,12 @@ impl State {
             let copy = Log { is_old_copy: true, ..Log::clone(on_disk) };
             next.push(self.with(|it| it.backup = Some(copy.into())));
             let disks = [on_disk.clone(), Log { lacks: self.voted, ..Log::default() }.into()];
-            let disks = disks.into_iter().chain(self.backup.clone());
+            // A copy that is recognised has no excuse for a false memory.
+            let recognised = self.backup.iter().filter(|it| it.head.is_some()).map(|it| {
+                let entries = [&it.entries[..], &[Entry::Copied]].concat();
+                Log { entries, is_old_copy: false, ..Log::clone(it) }.into()
+            });
+            let disks = disks.into_iter().chain(self.backup.clone()).chain(recognised);
             next.extend(disks.map(|log| self.with(|it| it.restart(log, blocks))));
         }
         next.extend(

@@ -1,0 +1,204 @@
+//! A call with an idempotency key makes one event, and its game can find out which.
+
+use murmuration_core::{
+    Gap, KeyFate, MAX_PAYLOAD_BYTES, Position, Receipt, Record, Refused, Round,
+};
+
+use crate::village::Village;
+
+/// The peer that makes the calls.
+const CALLER: usize = 2;
+
+impl Village {
+    /// Calls with the payload as the key, and waits for the answer. `None` is "unknown".
+    fn call(&mut self, key: &'static str) -> Option<Receipt> {
+        let ticket = self.with(CALLER, |it, now| it.broadcast(now, key.into(), Some(key.as_ref())));
+        self.run(2.0);
+        self.houses[CALLER].answers[&ticket.unwrap()]
+    }
+
+    /// Makes calls, and cuts the power once they have been sent.
+    fn call_and_crash(&mut self, keys: &[String]) {
+        for key in keys {
+            let payload = key.clone().into();
+            self.with(CALLER, |it, now| it.broadcast(now, payload, Some(key.as_ref()))).unwrap();
+        }
+        self.run(0.15);
+        self.cut_power(CALLER);
+    }
+
+    fn fate(&mut self, key: &str, after: u64) -> KeyFate {
+        self.with(CALLER, |peer, _| peer.look_up(key.as_ref(), Position(after)))
+    }
+
+    /// The receipt of the one event with this payload.
+    fn only(&self, payload: &str) -> Receipt {
+        let events = self.houses[0].events.iter().filter(|event| event.payload == payload);
+        let [event] = Vec::from_iter(events)[..] else { panic!("not one {payload}") };
+        Receipt { id: event.id, position: event.position }
+    }
+
+    /// A newcomer does not replay a history of more than 256 of these.
+    fn grow(&mut self, events: usize) {
+        for _ in 0..events {
+            self.publish(0, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();
+            self.run(0.15);
+        }
+    }
+
+    fn head(&mut self) -> Round {
+        self.with(0, |peer, now| peer.status(now).round)
+    }
+
+    fn drop_history(&mut self) {
+        let head = self.head();
+        self.houses.iter_mut().for_each(|house| house.retains_from = head);
+        self.grow(140);
+    }
+
+    fn come_back(&mut self) {
+        self.start(CALLER, 0);
+        self.settle();
+    }
+
+    fn has_skipped(&self) -> bool {
+        self.houses[CALLER].gaps.iter().any(|gap| matches!(gap, Gap::Lost { .. }))
+    }
+}
+
+#[test]
+fn a_key_is_looked_up_without_publishing() {
+    let mut village = Village::of(3);
+    assert_eq!(village.fate("a", 0), KeyFate::Never);
+    village.with(CALLER, |it, now| it.broadcast(now, "a".into(), Some(b"a"))).unwrap();
+    while village.houses[CALLER].events.is_empty() {
+        assert_eq!(village.fate("a", 0), KeyFate::Pending);
+        village.run(0.001);
+    }
+    village.run(1.0);
+    assert_eq!(village.fate("a", 0), KeyFate::Delivered(village.only("a")));
+    assert_eq!(village.fate("b", 0), KeyFate::Never);
+    assert_eq!(village.story(0), ["a"]);
+}
+
+#[test]
+fn no_disk_says_never_or_refuses_before_the_peer_has_seen_what_became_of_its_calls() {
+    for kept in [usize::MAX, 20, 0] {
+        let mut village = Village::of(3);
+        village.call_and_crash(&["sent".into()]);
+        village.houses[CALLER].disk.truncate(kept);
+        village.start(CALLER, 0);
+        village.isolate(&[CALLER]);
+        assert_eq!(village.call("sent"), None);
+        village.cut.clear();
+        while village.fate("sent", 0) == KeyFate::Pending {
+            village.run(0.01);
+        }
+        village.settle();
+        assert_eq!(village.fate("sent", 0), KeyFate::Delivered(village.only("sent")));
+        assert_eq!(village.fate("unsent", 0), KeyFate::Never);
+    }
+}
+
+#[test]
+fn a_retry_is_delivered_once_after_a_restart_from_a_checkpoint_with_an_empty_disk() {
+    let mut village = Village::of(3);
+    village.grow(270);
+    village.call_and_crash(&["once".into()]);
+    village.houses[CALLER].disk.clear();
+    village.grow(120);
+    village.come_back();
+    assert!(village.has_skipped());
+    assert_eq!(village.call("once"), Some(village.only("once")));
+    let reused = village.with(CALLER, |it, now| it.broadcast(now, "other".into(), Some(b"once")));
+    assert_eq!(reused, Err(Refused::KeyReused));
+}
+
+#[test]
+fn an_intact_log_gets_every_receipt_after_a_lost_gap() {
+    let mut village = Village::of(3);
+    village.call("old");
+    village.run(5.0);
+    let keys = Vec::from_iter((0..300).map(|number| number.to_string()));
+    village.call_and_crash(&keys);
+    village.run(10.0);
+    village.drop_history();
+    village.come_back();
+    assert!(village.has_skipped());
+    // They outlast the next restart too.
+    village.cut_power(CALLER);
+    village.come_back();
+    for key in keys.iter().map(String::as_str).chain(["old"]) {
+        assert_eq!(village.fate(key, 0), KeyFate::Delivered(village.only(key)));
+    }
+    assert_eq!(village.call("7"), Some(village.only("7")));
+    assert_eq!(village.fate("new", 0), KeyFate::Never);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+}
+
+/// A long world in which the caller has used keys at three times, and then lost its log.
+fn three_calls_and_an_empty_disk() -> (Village, [Round; 3]) {
+    let mut village = Village::of(3);
+    village.grow(140);
+    village.run(600.0);
+    let rounds = ["first", "second", "third"].map(|key| {
+        let before = village.head();
+        village.grow(140);
+        village.call(key).unwrap();
+        before
+    });
+    village.swap_disk(CALLER, Vec::new());
+    village.grow(140);
+    (village, rounds)
+}
+
+#[test]
+fn an_empty_disk_replays_as_far_back_as_its_keys_are_honoured() {
+    // It makes do with a later start if the first that it tries is not retained.
+    for is_all_retained in [true, false] {
+        let (mut village, [before_first, ..]) = three_calls_and_an_empty_disk();
+        if !is_all_retained {
+            village.houses.iter_mut().for_each(|house| house.retains_from = before_first);
+        }
+        village.come_back();
+        assert!(village.has_skipped());
+        for key in ["first", "second", "third", "new"] {
+            assert_eq!(village.call(key), Some(village.only(key)), "{key}");
+        }
+    }
+}
+
+#[test]
+fn keys_that_nobody_retains_are_unknown_until_they_expire() {
+    let (mut village, _) = three_calls_and_an_empty_disk();
+    village.drop_history();
+    village.come_back();
+    village.cut_power(CALLER);
+    village.come_back();
+    assert_eq!(village.call("third"), Some(village.only("third")));
+    assert_eq!([village.call("second"), village.call("new")], [None, None]);
+    let second = village.only("second").position.0;
+    assert_eq!(village.fate("second", second - 1), KeyFate::Unknown);
+    assert_eq!(village.fate("new", second), KeyFate::Never);
+    assert!(village.accepts(CALLER, "without a key"));
+    village.run(600.0);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+    assert_eq!(village.fate("second", 0), KeyFate::Unknown);
+}
+
+#[test]
+fn a_flood_of_keys_does_not_bloat_a_checkpoint() {
+    let mut village = Village::of(3);
+    for number in 0..120_000u32 {
+        let key = number.to_le_bytes();
+        while village.with(CALLER, |it, now| it.broadcast(now, "".into(), Some(&key))).is_err() {
+            village.run(0.01);
+        }
+    }
+    village.run(10.0);
+    let is_checkpoint = |record: &&Record| matches!(record, Record::Checkpoint(_));
+    let mut bytes = Vec::new();
+    let checkpoints = Vec::from_iter(village.houses[0].disk.iter().filter(is_checkpoint));
+    checkpoints[1].encode(&mut bytes);
+    assert!((50_000..250_000).contains(&bytes.len()), "{}", bytes.len());
+}
