@@ -25,7 +25,7 @@ async def strangers(world, peer):
         payload = client.fresh_payload(world, world.dice)
         answer = await peer.ask("POST", "/v1/events", payload, {header: "evil.example"})
         world.expect("walls", f"a foreign {header}", answer.status, status)
-    for file in (world.file, peer.data / "identity", peer.data / "api-token"):
+    for file in (world.file, *(peer.data / name for name in ("identity", "vote-key", "api-token"))):
         world.expect("walls", f"the mode of {file.name}", file.stat().st_mode & 0o777, 0o600)
 
     await world.command("world", "new", "--out", world.folder / "other")

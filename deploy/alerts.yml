@@ -6,7 +6,7 @@ groups:
         expr: murmuration_state{state="diverged"} == 1
         labels: { severity: critical }
         annotations:
-          summary: This peer's history is not the world's, and it has stopped delivering.
+          summary: This peer's history is not the world's, and it has stopped delivering. Its log names any equivocators.
 
       # A peer holds for seconds in many faults that heal by themselves.
       - alert: MurmurationHolding
@@ -22,6 +22,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Most of the watched peers are holding, so the world itself may have stopped.
+
+      # The players of a region that was cut off are often back within minutes.
+      - alert: MurmurationCouncilAtRisk
+        expr: max by (job) (murmuration_council_at_risk) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: So many members were evicted that liars could fill more seats than a council bears.
 
       # Delivery is promised within 40 rounds, which is 4 s at the default round length.
       - alert: MurmurationLagging

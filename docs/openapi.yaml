@@ -611,14 +611,16 @@ components:
 
     Status:
       type: object
-      required: [state, reason, contact, members, position, retained_after, retained_bytes, round,
-        rounds_behind, round_ms, clock_error_us, uplink_bytes_per_s, links, gaps, snapshots,
-        totals, uptime_s, version]
+      required: [state, reason, contact, members, council, checkpoint, position, retained_after,
+        retained_bytes, round, rounds_behind, round_ms, clock_error_us, uplink_bytes_per_s, links,
+        gaps, snapshots, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
         reason: { type: string, description: "Why, in a sentence for people." }
         contact: { type: string, description: What `--join` takes. }
         members: { type: integer, description: This peer included. }
+        council: { $ref: "#/components/schemas/Council" }
+        checkpoint: { type: [string, "null"], description: "The latest, as `--trust` takes it." }
         position: { type: integer, description: The last one delivered. }
         retained_after: { type: integer, description: The log holds what follows this position. }
         retained_bytes: { type: integer }
@@ -651,6 +653,30 @@ components:
           additionalProperties: { type: integer }
         uptime_s: { type: integer }
         version: { type: string }
+
+    Council:
+      description: The members that vote on the next round. All is zero until the peer has the roster.
+      type: object
+      required: [seats, liars, quorum, grown_quorum, seated, liars_percent, possible_liars_percent,
+        at_risk, equivocators]
+      additionalProperties: false
+      properties:
+        seats: { type: integer }
+        liars: { type: integer, description: How many seats may lie. }
+        quorum: { type: integer, description: How many seal a round. }
+        grown_quorum: { type: integer, description: The same if some of them have just restarted. }
+        seated: { type: boolean, description: Whether this peer has a seat. }
+        liars_percent: { type: integer, description: The share of liars that the world is set to bear. }
+        possible_liars_percent:
+          description: What that share has become, if only honest members were evicted lately.
+          type: integer
+        at_risk:
+          description: Liars could now fill more seats than a council bears. Tell the world's owner.
+          type: boolean
+        equivocators:
+          description: The members that signed two conflicting proofs, if that is why it is `diverged`.
+          type: array
+          items: { $ref: "#/components/schemas/PeerId" }
 
     Sample:
       description: Bytes, `accepted` and `accepted_total_ms` are totals since the start.

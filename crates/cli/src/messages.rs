@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use murmuration::{Offer, Phase};
+use murmuration::{CouncilStatus, Offer, Phase};
 pub use murmuration_bridge::{Accepted, GapItem, Item, Payload, Problem};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,10 @@ pub struct Report {
     pub contact: String,
     /// How many members it knows of, itself included.
     pub members: u64,
+    /// The council of the next round.
+    pub council: CouncilReport,
+    /// Its latest checkpoint, as `--trust` takes it.
+    pub checkpoint: Option<String>,
     /// The last position that it delivered.
     pub position: u64,
     /// A stream can start after this position, or any later one, without a `lost` gap.
@@ -99,6 +103,59 @@ pub struct Report {
     pub uptime_s: u64,
     /// The program's version.
     pub version: String,
+}
+
+/// The council, as a peer knows it. All is zero until the peer has the roster.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CouncilReport {
+    /// How many members sit on it.
+    pub seats: usize,
+    /// How many of them may lie.
+    pub liars: usize,
+    /// How many seal a round, if none of them has just restarted.
+    pub quorum: usize,
+    /// How many seal a round otherwise.
+    pub grown_quorum: usize,
+    /// Whether this peer is one of them.
+    pub seated: bool,
+    /// The share of liars that the world is set to bear.
+    pub liars_percent: u8,
+    /// What that share has become, if only honest members were evicted lately.
+    pub possible_liars_percent: u8,
+    /// Liars could now fill more seats than a council bears.
+    pub at_risk: bool,
+    /// The members that signed two conflicting proofs.
+    pub equivocators: Vec<String>,
+}
+
+impl From<&CouncilStatus> for CouncilReport {
+    fn from(council: &CouncilStatus) -> Self {
+        Self {
+            seats: council.seats,
+            liars: council.liars,
+            quorum: council.quorum,
+            grown_quorum: council.grown_quorum,
+            seated: council.seated,
+            liars_percent: council.liars_percent,
+            possible_liars_percent: council.possible_liars_percent,
+            at_risk: council.at_risk,
+            equivocators: council.equivocators.iter().map(ToString::to_string).collect(),
+        }
+    }
+}
+
+impl CouncilReport {
+    /// What to tell the world's owner, if evictions have put the council at risk.
+    pub fn warning(&self) -> Option<String> {
+        let Self { liars_percent, possible_liars_percent, .. } = self;
+        self.at_risk.then(|| {
+            format!(
+                "So many members were evicted that liars could now be {possible_liars_percent}% of \
+                 the rest, where the world bears {liars_percent}%. Tell its owner: this passes when \
+                 honest players return or join."
+            )
+        })
+    }
 }
 
 /// One of a peer's links.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
-use murmuration::{Contact, Options, WorldFile};
+use murmuration::{Contact, Options, Trust, WorldFile};
 
 /// A peer's settings.
 #[derive(Args, Clone, Debug)]
@@ -46,6 +46,16 @@ pub struct RunArgs {
     #[arg(long, value_name = "CONTACT", env = "MURMURATION_JOIN")]
     #[arg(num_args = 1.., value_delimiter = ',')]
     pub join: Vec<Contact>,
+
+    /// Whom to believe about a history that this peer cannot follow from its own log: a checkpoint
+    /// from a live peer's `murmuration status --checkpoint`; `contacts`; or `members`, which is the
+    /// members that it knew, or its contacts if it is new
+    #[arg(long, value_name = "WHOM", env = "MURMURATION_TRUST", default_value = "members")]
+    pub trust: Trust,
+
+    /// Publish and deliver, but never sit on the council: for a weak line or machine
+    #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
+    pub follow_only: bool,
 
     /// How much history to keep on disk; up to twice this, to reach back to the newest snapshot
     #[arg(long, value_name = "MIB", env = "MURMURATION_RETENTION_MIB", default_value_t = 1024)]
@@ -106,6 +116,8 @@ impl RunArgs {
         options.relay_bytes_per_s = self.relay.then(|| u64::from(self.relay_mbit_s) * 125_000);
         options.found = self.found;
         options.join = self.join.clone();
+        options.trust = self.trust;
+        options.follow_only = self.follow_only;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
         Ok(options)

@@ -165,6 +165,14 @@ pub fn liars_borne(members: usize, seats: usize, liars_percent: u8) -> usize {
     chances.iter().rposition(is_too_likely).unwrap_or(0)
 }
 
+/// Whether to warn that a roster may have `possible_percent` of liars, rounded down. A fifth above
+/// the setting, grinding the draw comes within reach (`docs/math.md`). In a tiny world that share
+/// may still be no whole liar more than the council bears.
+pub(crate) fn is_at_risk(members: usize, liars_percent: u8, possible_percent: u8) -> bool {
+    let (borne, possible) = (usize::from(liars_percent), usize::from(possible_percent));
+    borne > 0 && 5 * possible >= 6 * borne && members * (possible + 1) / 100 > members * borne / 100
+}
+
 /// How many of [`NEIGHBOURS`] members, drawn in private, must say a thing that has no proof. Either
 /// there are not that many liars, or a tenth of liars fill so many places once in 10¹² draws.
 pub(crate) fn witnesses(members: usize, liars_percent: u8) -> usize {
@@ -186,5 +194,11 @@ mod tests {
         for members in [1, 9, 10, 99, 2048] {
             assert_eq!(liars_borne(members, members, 10), members / 10);
         }
+    }
+
+    #[test]
+    fn evictions_put_a_world_at_risk_only_if_they_could_seat_another_liar() {
+        assert!(is_at_risk(6500, 10, 15) && is_at_risk(7, 10, 14));
+        assert!(!is_at_risk(9000, 10, 11) && !is_at_risk(2, 10, 15) && !is_at_risk(6500, 0, 0));
     }
 }

@@ -1,15 +1,18 @@
-//! A peer's directory: `lock`, `identity`, `certificate`, `world-id`, `address`, `log/`
-//! and `snapshots/`.
+//! A peer's directory: `lock`, `identity`, `vote-key`, `certificate`, `world-id`, `address`,
+//! `log/` and `snapshots/`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use murmuration_core::{Certificate, Identity, PeerId, World};
+use murmuration_core::{Certificate, Identity, PeerId, VoteSecret, World};
 
 use crate::log::{self, Files};
 use crate::secret_file::{read_key, sync_dir, write_key};
 use crate::snapshot_store::SnapshotStore;
 use crate::{FileError, LogSummary, StartError, random};
+
+/// The file with the secret that signs votes. It lasts from a peer's joining to its leaving.
+pub(crate) const VOTE_KEY: &str = "vote-key";
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
@@ -51,7 +54,12 @@ impl DataDir {
 
     /// The seed of the peer's key.
     pub fn secret(&self) -> Result<[u8; 32], FileError> {
-        secret(&self.path)
+        key(&self.path.join("identity"))
+    }
+
+    /// The secret that signs its votes. It does not follow from the peer's key, so it can be erased.
+    pub fn vote_secret(&self) -> Result<VoteSecret, FileError> {
+        key(&self.path.join(VOTE_KEY)).map(VoteSecret)
     }
 
     /// The game's snapshots.
@@ -89,18 +97,18 @@ fn create_private_dir(path: &Path) -> Result<(), FileError> {
     parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir))).map_err(FileError::at(path))
 }
 
-fn secret(data_dir: &Path) -> Result<[u8; 32], FileError> {
-    let path = data_dir.join("identity");
+/// The key in a file, which is drawn at random if there is none.
+fn key(path: &Path) -> Result<[u8; 32], FileError> {
     if !path.exists() {
-        write_key(&path, &random())?;
+        write_key(path, &random())?;
     }
-    read_key(&path)
+    read_key(path)
 }
 
 /// The public key of the peer in `data_dir`. The directory and the key are created if missing.
 pub fn peer_id(data_dir: &Path) -> Result<PeerId, FileError> {
     create_private_dir(data_dir)?;
-    Ok(Identity::from_secret(secret(data_dir)?).id())
+    Ok(Identity::from_secret(key(&data_dir.join("identity"))?).id())
 }
 
 /// Checks a stopped peer's log: every checksum, and that rounds, positions and keys rise.

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,17 +15,22 @@ use murmuration_core::{
 };
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::Sleep;
 
+use crate::data_dir::VOTE_KEY;
 use crate::disk_thread::Done;
 use crate::node::State;
 use crate::owner::{Errand, Errands, Standing};
 use crate::seam::Incoming;
+use crate::secret_file::erase_secret;
 use crate::{Options, PublishError, Stopped, lock};
 
-/// Leaving takes about five seconds. A peer that is cut off cannot finish, and gives up.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Leaving takes up to 80 rounds from when a peer is live. One that is cut off cannot finish, and
+/// gives up after this many, each counted as at least [`LEAVE_ROUND`]. One that is live by then has
+/// as long again, since a small world stops if a seat goes before its time.
+const LEAVE_ROUNDS: u32 = 100;
+const LEAVE_ROUND: Duration = Duration::from_millis(100);
 /// The most inputs of one kind that are handled before the others get a turn.
 const INPUTS_PER_TURN: usize = 256;
 /// The runtime's timers fire up to this late, so a shorter tick is no time to rest for.
@@ -65,6 +71,11 @@ pub(crate) struct Driver {
     alarm: Pin<Box<Sleep>>,
     /// When to give up on leaving gracefully.
     leave_by: Option<Instant>,
+    leave_timeout: Duration,
+    is_leave_extended: bool,
+    /// The vote key's file, and whether the peer has left so that it is to be erased.
+    vote_key: PathBuf,
+    is_off_roster: bool,
     /// How often the core ticks when it is busy.
     tick: Duration,
     publish_timeout: Duration,
@@ -95,6 +106,10 @@ impl Driver {
             inputs,
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             leave_by: None,
+            leave_timeout: options.world.world.round().max(LEAVE_ROUND) * LEAVE_ROUNDS,
+            is_leave_extended: false,
+            vote_key: options.data_dir.join(VOTE_KEY),
+            is_off_roster: false,
             tick: options.world.world.tick(),
             publish_timeout: options.publish_timeout,
             open_calls: HashMap::new(),
@@ -124,6 +139,11 @@ impl Driver {
         while let Ok(call) = self.inputs.calls.try_recv() {
             let _ = call.reply.send(Err(stopped.clone().into()));
         }
+        if self.is_off_roster
+            && let Ok(Err(error)) = spawn_blocking(move || erase_secret(&self.vote_key)).await
+        {
+            tracing::warn!(%error, "the vote key could not be erased; delete it by hand");
+        }
         state.disk.close();
         while self.inputs.disk.recv().await.is_some() {}
         stopped
@@ -149,8 +169,12 @@ impl Driver {
         if !self.awaiting_live.is_empty() && peer.status(self.now()).phase == Phase::Live {
             self.awaiting_live.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
         }
-        if self.leave_by.is_some_and(|limit| limit <= Instant::now()) {
-            return Err(Stopped::Left);
+        if let Some(limit) = self.leave_by.filter(|&limit| limit <= Instant::now()) {
+            if self.is_leave_extended || peer.status(self.now()).phase != Phase::Live {
+                tracing::warn!("gave up on leaving; the world may count this peer as silent");
+                return Err(Stopped::Left);
+            }
+            (self.leave_by, self.is_leave_extended) = (Some(limit + self.leave_timeout), true);
         }
         self.set_alarm(peer, cx);
         Ok(())
@@ -187,7 +211,7 @@ impl Driver {
 
     fn leave(&mut self, peer: &mut Peer) {
         if self.leave_by.is_none() {
-            self.leave_by = Some(Instant::now() + LEAVE_TIMEOUT);
+            self.leave_by = Some(Instant::now() + self.leave_timeout);
             peer.leave(self.now());
         }
     }
@@ -297,7 +321,9 @@ impl Driver {
                 Output::Snapshot(found) => {
                     drop(self.snapshot_reply.take().map(|reply| reply.send(found)))
                 }
-                Output::Left { .. } => outcome = Err(Stopped::Left),
+                Output::Left { off_roster } => {
+                    (self.is_off_roster, outcome) = (off_roster, Err(Stopped::Left));
+                }
             }
         }
         if !appends.is_empty() {

@@ -146,7 +146,10 @@ impl Node {
         let (addr, relay) = socket.contact();
         let local_addr = socket.local_addr();
         let timer = seams.timer.unwrap_or_else(|| Box::new(Steady(Instant::now())));
-        let identity = Identity::from_secret(secret).with_certificate(options.certificate);
+        let vote_secret = (!options.follow_only).then(|| dir.vote_secret()).transpose()?;
+        let identity = Identity::from_secret(secret)
+            .with_vote_secret(vote_secret)
+            .with_certificate(options.certificate);
         let id = identity.id();
         let config = Config {
             world: options.world.world.clone(),
@@ -156,7 +159,7 @@ impl Node {
             contacts: options.join.clone(),
             found: options.found,
             never_ran,
-            trust: Default::default(),
+            trust: options.trust,
             shared: Shared::new(),
         };
         let peer = Peer::new(config, recovered, random(), timer.time_at(Instant::now()));
@@ -285,8 +288,9 @@ impl Node {
         Stats { wire: lock(&self.state.transport).stats(), log: self.state.disk.stats() }
     }
 
-    /// Leaves the world gracefully, which takes up to ten seconds, and frees the directory and
-    /// the port. An error means that the peer stopped for another reason first.
+    /// Leaves the world gracefully, erases the vote key, and frees the directory and the port. That
+    /// takes 40 to 80 rounds. A peer that is cut off gives up after 100, and any after 200; with
+    /// rounds under 100 ms, after 10 and 20 s. An error means that it stopped for another reason.
     pub fn leave(&self) -> Pending<Result<(), Stopped>> {
         let _ = self.orders.send(Order::Leave);
         self.when_stopped(|stopped| match stopped {

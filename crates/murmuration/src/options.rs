@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{Certificate, Contact, WorldFile};
+use crate::{Certificate, Contact, Trust, WorldFile};
 
 /// How to run a peer. Start from [`Options::new`], and set `found` or `join` on a first run.
 #[derive(Clone, Debug)]
@@ -29,6 +29,14 @@ pub struct Options {
     pub found: bool,
     /// Members to join through. A restart needs none.
     pub join: Vec<Contact>,
+    /// Whom to believe about where history stands, when no proofs lead there from this peer's own
+    /// log: on a first run, or after an absence longer than anyone's log. A checkpoint comes from
+    /// the [`Status`](crate::Status) of a peer that you trust.
+    pub trust: Trust,
+    /// Publish and deliver, but never sit on the council: for a weak line or machine. Such a peer
+    /// cannot found a world or keep one going. A member that changes this leaves and joins again
+    /// by itself, and until then the council counts it as silent.
+    pub follow_only: bool,
     /// How much log to keep. What a restart needs is kept even beyond this, and what follows
     /// the newest snapshot up to twice this.
     pub retention_bytes: u64,
@@ -48,6 +56,8 @@ impl Options {
             relay_bytes_per_s: None,
             found: false,
             join: Vec::new(),
+            trust: Trust::default(),
+            follow_only: false,
             retention_bytes: 1 << 30,
             publish_timeout: Duration::from_secs(10),
         }

@@ -23,6 +23,22 @@ pub fn write_secret(path: &Path, contents: &[u8]) -> Result<(), FileError> {
     })
 }
 
+/// Removes a secret, if it is there, and overwrites it as far as the file system and the disk allow.
+pub(crate) fn erase_secret(path: &Path) -> Result<(), FileError> {
+    let erase = || {
+        let mut file = match File::options().write(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?,
+        };
+        // The name goes first, so that no crash leaves a blank key to be read.
+        fs::remove_file(path)?;
+        sync_dir(&path.with_file_name("."))?;
+        file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+        file.sync_all()
+    };
+    erase().map_err(FileError::at(path))
+}
+
 /// Makes the names in a directory durable.
 pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     // Windows cannot open a directory as a file, and journals names by itself.

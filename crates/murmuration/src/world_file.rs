@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
-use murmuration_core::{Identity, World};
+use murmuration_core::{Identity, World, forecast};
 use serde::{Deserialize, Serialize};
 
 use crate::secret_file::{read_key, write_key};
 use crate::{FileError, random, write_secret};
 
-const FORMAT: i64 = 1;
+const FORMAT: i64 = 2;
 const PREAMBLE: &str = "\
 # A Murmuration world. Whoever has this file can join it, so share it as you would a password.
 # Changing any value makes it a different world.
@@ -45,6 +45,7 @@ impl WorldFile {
         let (mut file, owner) = Self::generate();
         adjust(&mut file.world);
         check(&file.world).map_err(invalid(path))?;
+        forecast::check_council(file.world.council).map_err(invalid(path))?;
         if path.exists() {
             return Err(FileError::Exists(path.to_owned()));
         }
@@ -116,7 +117,7 @@ fn check(world: &World) -> Result<(), String> {
             "a round length or a rate is zero; make a world with settings above zero".into()
         );
     }
-    Ok(())
+    Ok(world.council.check()?)
 }
 
 fn invalid(path: &Path) -> impl FnOnce(String) -> FileError {

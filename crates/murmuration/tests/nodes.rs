@@ -106,6 +106,50 @@ fn a_reader_beyond_the_head_waits_for_its_position() {
 }
 
 #[test]
+fn a_vote_key_lasts_through_a_restart_and_is_erased_on_leaving() {
+    let founder = player(&new_world(), None);
+    let Player { node, options, _dir } = player(&founder.options.world, Some(&founder));
+    let key = || std::fs::read(options.data_dir.join("vote-key")).ok();
+    let first = key().unwrap();
+    node.stop().wait();
+    let node = Node::start(options.clone()).unwrap();
+    until(|| node.status().phase == Phase::Live && node.status().council.seated);
+    assert_eq!(key().as_ref(), Some(&first));
+
+    node.leave().wait().unwrap();
+    assert_eq!(key(), None);
+    publish(&founder.node, 1);
+    let node = Node::start(options.clone()).unwrap();
+    until(|| node.status().phase == Phase::Live && node.status().council.seated);
+    assert_ne!(key().unwrap(), first);
+    publish(&node, 1);
+
+    // The last member stays on the roster, so that the world can start again from its disk.
+    node.leave().wait().unwrap();
+    founder.node.leave().wait().unwrap();
+    let founder = Node::start(founder.options.clone()).unwrap();
+    until(|| founder.status().phase == Phase::Live);
+    publish(&founder, 1);
+}
+
+#[test]
+fn a_peer_that_only_follows_publishes_and_is_not_missed() {
+    let founder = player(&new_world(), None);
+    let dir = TempDir::new().unwrap();
+    let mut options = options(&founder.options.world, &dir, Some(&founder));
+    options.follow_only = true;
+    let follower = Node::start(options).unwrap();
+    until(|| follower.status().phase == Phase::Live);
+    publish(&follower, 1);
+    let joined = follower.status().round;
+    until(|| follower.status().round > joined + 64);
+    let status = follower.status();
+    assert_eq!((status.members, status.council.seats, status.council.seated), (2, 1, false));
+    follower.stop().wait();
+    publish(&founder.node, 1);
+}
+
+#[test]
 fn a_newcomer_with_another_worlds_file_is_told_so() {
     let founder = player(&new_world(), None);
     let dir = TempDir::new().unwrap();
@@ -152,8 +196,8 @@ fn a_world_file_survives_a_round_trip_and_is_private() {
     let key_path = WorldFile::owner_key_path(&path);
     assert_eq!(OwnerKey::load(&key_path).unwrap().identity().id(), world.world.owner);
     assert!(matches!(WorldFile::create(&path, |_| {}), Err(FileError::Exists(_))));
-    let future = world.to_text().replace("format = 1", "format = 2");
-    assert!(WorldFile::from_text(&future).unwrap_err().contains("format 2"));
+    let future = world.to_text().replace("format = 2", "format = 3");
+    assert!(WorldFile::from_text(&future).unwrap_err().contains("format 3"));
     #[cfg(unix)]
     for secret in [path, key_path] {
         use std::os::unix::fs::MetadataExt;

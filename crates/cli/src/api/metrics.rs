@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use murmuration::Phase;
+use murmuration::{CheckpointId, Phase};
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
 use super::status::{SYNC_MICROS, TOTALS};
@@ -43,12 +43,41 @@ impl Scrape {
         let links = [("alive", alive as f64), ("quiet", (report.links.len() - alive) as f64)];
         self.labelled("links", "Peers that this one talks to.", "link", links)?;
 
+        let council = &report.council;
+        let checkpoint = report.checkpoint.as_ref().and_then(|id| id.parse::<CheckpointId>().ok());
+        let share = |percent: u8| f64::from(percent) / 100.0;
         let lag_seconds = report.rounds_behind as f64 * f64::from(report.round_ms) / 1e3;
         let clock_seconds = report.clock_error_us as f64 / 1e6;
         for (name, help, value) in [
             ("position", "The last position delivered.", report.position as f64),
             ("round", "The last round delivered.", report.round as f64),
             ("members", "Members of the world.", report.members as f64),
+            (
+                "checkpoint_round",
+                "The latest checkpoint.",
+                checkpoint.unwrap_or_default().round.0 as f64,
+            ),
+            ("council_seats", "Members that vote on the next round.", council.seats as f64),
+            ("council_liars", "Seats that may lie.", council.liars as f64),
+            ("council_quorum", "Seats that seal a round.", council.quorum as f64),
+            ("council_grown_quorum", "The same after restarts.", council.grown_quorum as f64),
+            ("council_seated", "1 if this peer has a seat.", council.seated.into()),
+            ("council_at_risk", "1 if liars could fill too many seats.", council.at_risk.into()),
+            (
+                "borne_liars_ratio",
+                "The share of liars that the world bears.",
+                share(council.liars_percent),
+            ),
+            (
+                "possible_liars_ratio",
+                "What evictions may have made of it.",
+                share(council.possible_liars_percent),
+            ),
+            (
+                "equivocators",
+                "Members seen to sign conflicting proofs.",
+                council.equivocators.len() as f64,
+            ),
             ("lag_seconds", "How far the links have delivered beyond this peer.", lag_seconds),
             ("clock_error_seconds", "The logical clock's lead over its links'.", clock_seconds),
             ("uplink_bytes_per_second", "The estimated uplink.", report.uplink_bytes_per_s as f64),

@@ -14,6 +14,8 @@ use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::{error, info, warn};
 
+use crate::CouncilReport;
+
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SAMPLES_KEPT: usize = 300;
 const GAPS_KEPT: usize = 8;
@@ -124,7 +126,7 @@ impl Monitor {
     pub async fn run(&self, node: &Node) -> Infallible {
         let mut ticks = interval(SAMPLE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut logged = None;
+        let (mut logged, mut was_at_risk) = (None, false);
         loop {
             ticks.tick().await;
             let status = node.status();
@@ -133,6 +135,12 @@ impl Monitor {
                 || status.phase == Phase::CatchingUp
             {
                 log_state(&status);
+            }
+            if std::mem::replace(&mut was_at_risk, status.council.at_risk) != was_at_risk {
+                match CouncilReport::from(&status.council).warning() {
+                    Some(warning) => warn!(members = status.members, "{warning}"),
+                    None => info!(members = status.members, "the council is no longer at risk"),
+                }
             }
             self.sample(node, &status);
         }
@@ -174,7 +182,10 @@ fn log_state(status: &Status) {
     let Status { phase: state, reason, members, rounds_behind, .. } = status;
     let position = status.position.0;
     match state {
-        Phase::Diverged => error!(%state, position, members, "{reason}"),
+        Phase::Diverged => {
+            let equivocators = CouncilReport::from(&status.council).equivocators.join(" ");
+            error!(%state, position, members, equivocators, "{reason}");
+        }
         Phase::Holding => warn!(%state, position, members, "{reason}"),
         Phase::CatchingUp => info!(%state, position, rounds_behind, "{reason}"),
         Phase::Joining | Phase::Live => info!(%state, position, members, "{reason}"),

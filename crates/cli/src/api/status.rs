@@ -56,6 +56,8 @@ impl Api {
             state: status.phase,
             contact: status.contact.to_string(),
             members: status.members as u64,
+            council: (&status.council).into(),
+            checkpoint: status.checkpoint.map(|id| id.to_string()),
             position: status.position.0,
             retained_after: stats.log.retained_after.0,
             retained_bytes: stats.log.retained_bytes,

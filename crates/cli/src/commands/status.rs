@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use murmuration::Phase;
-use murmuration_cli::{ClientError, Report};
+use murmuration_cli::{ClientError, CouncilReport, Report};
 use tokio::time::{sleep, timeout};
 
 use super::{Output, Peer};
@@ -19,6 +19,10 @@ pub struct Args {
     /// Print only the contact, for another peer's --join
     #[arg(long)]
     contact: bool,
+
+    /// Print only the latest checkpoint, for another peer's --trust
+    #[arg(long, conflicts_with_all = ["contact", "page"])]
+    checkpoint: bool,
 
     /// Print only an address that opens the status page; it holds the token
     #[arg(long, conflicts_with = "contact")]
@@ -38,6 +42,10 @@ impl Args {
         let report = client.status().await?;
         if self.contact {
             output.print(&report.contact, &report.contact)?;
+        } else if self.checkpoint {
+            let checkpoint =
+                report.checkpoint.context("this peer has no checkpoint yet; try --wait")?;
+            output.print(&checkpoint, &checkpoint)?;
         } else if self.page {
             output.print(&client.page_url(), client.page_url())?;
         } else {
@@ -96,16 +104,24 @@ fn describe(report: &Report) -> String {
             newest.hash
         )
     });
-    [
-        format!("state     {state}: {reason}"),
-        format!("contact   {contact}"),
-        format!("members   {members}"),
-        format!("links     {alive} alive of {}", report.links.len()),
-        format!("position  {position}"),
-        format!("round     {round}, {rounds_behind} behind its links"),
-        format!("log       {size}, with everything after position {after}"),
-        format!("snapshot  {snapshot}"),
-        format!("uptime    {uptime}"),
-    ]
-    .join("\n")
+    let CouncilReport { seats, liars, quorum, seated, equivocators, .. } = &report.council;
+    let part = if *seated { "sits" } else { "follows" };
+    let council = format!("seats {seats}, quorum {quorum}, liars borne {liars}; this peer {part}");
+    let lines = [
+        ("state", format!("{state}: {reason}")),
+        ("contact", contact.clone()),
+        ("members", members.to_string()),
+        ("council", if *seats > 0 { council } else { "not known yet".into() }),
+        ("links", format!("{alive} alive of {}", report.links.len())),
+        ("position", position.to_string()),
+        ("round", format!("{round}, {rounds_behind} behind its links")),
+        ("checkpoint", report.checkpoint.clone().unwrap_or("none".into())),
+        ("log", format!("{size}, with everything after position {after}")),
+        ("snapshot", snapshot),
+        ("uptime", uptime.to_string()),
+    ];
+    let warning = report.council.warning().map(|warning| ("warning", warning));
+    let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
+    let lines = lines.into_iter().chain(warning).chain(equivocators);
+    Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration::{Contact, Phase};
-use murmuration_cli::Report;
+use murmuration_cli::{CouncilReport, Report};
 
 use super::doctor::{Finding, Verdict};
 
@@ -19,6 +19,7 @@ struct Watch<'a> {
 pub(super) fn diagnose(before: &Report, now: &Report, span: Duration) -> Vec<Finding> {
     let watch = Watch { before, now, span };
     let others = [
+        watch.council(),
         watch.address(),
         watch.links(),
         watch.uplink(),
@@ -75,6 +76,25 @@ impl Watch<'_> {
         verdict.on("state", format!("{}: {reason}. {advice}", self.now.state))
     }
 
+    fn council(&self) -> Option<Finding> {
+        let council = &self.now.council;
+        let CouncilReport { seats, quorum, grown_quorum, seated, equivocators, .. } = council;
+        if !equivocators.is_empty() {
+            let message = format!(
+                "These members signed two conflicting proofs, so each lied or lost its disk. Give \
+                 their keys to the world's owner: {}",
+                equivocators.join(" ")
+            );
+            return Some(Verdict::Problem.on("council", message));
+        }
+        let part = if *seated { "sits on it" } else { "follows it" };
+        let size = format!(
+            "A round takes {quorum} of its {seats} seats, or {grown_quorum} after restarts. This peer {part}."
+        );
+        let warning = council.warning().map(|warning| Verdict::Warning.on("council", warning));
+        warning.or((*seats > 0).then(|| Verdict::Ok.on("council", size)))
+    }
+
     fn address(&self) -> Option<Finding> {
         let addr = self.now.contact.parse::<Contact>().ok()?.addr;
         let advice =
@@ -91,7 +111,7 @@ impl Watch<'_> {
         (all > 0).then(|| match 4 * alive >= 3 * all {
             true => Verdict::Ok.on("links", count),
             false => {
-                Verdict::Warning.on("links", count + " With much under three quarters, it holds.")
+                Verdict::Warning.on("links", count + " Many members may be down or out of reach.")
             }
         })
     }
@@ -143,12 +163,19 @@ mod tests {
 
     use super::*;
 
+    fn council(changes: Value) -> Value {
+        let mut council = json!(CouncilReport { seats: 9, ..CouncilReport::default() });
+        council.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        council
+    }
+
     fn report(changes: Value) -> Report {
         let mut report = json!({
             "state": "live", "reason": "why", "contact": format!("{}@192.0.2.1:7700", "0".repeat(64)),
             "members": 9, "position": 5, "retained_after": 0, "retained_bytes": 0, "round": 50,
             "rounds_behind": 0, "round_ms": 100, "clock_error_us": 0, "uplink_bytes_per_s": 125_000,
             "links": [], "gaps": [], "snapshots": [], "totals": {}, "uptime_s": 9, "version": "",
+            "council": council(json!({})),
         });
         report.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         serde_json::from_value(report).unwrap()
@@ -184,6 +211,14 @@ mod tests {
             (json!({ "totals": { "log_syncs": 10, "log_sync_us": 1_900_000 } }), "takes 190.0 ms"),
             (json!({ "clock_error_us": -400_000 }), "clock: -400 ms"),
             (json!({ "totals": { "dropped_forged": 3 } }), "input: Dropped 3"),
+            (
+                json!({ "council": council(json!({ "at_risk": true, "possible_liars_percent": 15 })) }),
+                "Warning council: So many members were evicted that liars could now be 15%",
+            ),
+            (
+                json!({ "council": council(json!({ "equivocators": ["ab", "cd"] })) }),
+                "owner: ab cd",
+            ),
         ] {
             let found = complaints(json!({}), now);
             assert!(found.contains(expected), "{expected:?} is not in {found:?}");

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::value_parser;
-use murmuration::{MAX_PAYLOAD_BYTES, World, WorldFile};
+use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, World, WorldFile};
+use murmuration_core::forecast::check_council;
 use serde_json::json;
 
 use super::{Output, owner};
@@ -45,6 +46,43 @@ pub struct New {
     /// Admit only players that the owner has certified, so that nobody can run many voters
     #[arg(long)]
     certified: bool,
+
+    #[command(flatten)]
+    council: Council,
+}
+
+/// The council's settings, as `world new` and `plan` take them.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Council (`murmuration plan` prints what each choice costs)")]
+pub struct Council {
+    /// The share of the members that may lie, from 0 to 25 [default: 10]
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=25))]
+    liars_percent: Option<u8>,
+
+    /// The most members that vote at once [default: 2048, or 1024 with no liars]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u16).range(1..=CouncilSettings::MAX_SEATS.into()))]
+    seats: Option<u16>,
+
+    /// How many seats may come back from an outage with an old copy of their disks [default: 1]
+    #[arg(long, value_name = "N")]
+    rollbacks: Option<u8>,
+
+    /// How long a council sits, when there are more members than seats [default: 640]
+    #[arg(long, value_name = "ROUNDS")]
+    epoch_rounds: Option<u32>,
+}
+
+impl Council {
+    pub fn settings(&self) -> CouncilSettings {
+        let usual = self.liars_percent.map(CouncilSettings::bearing).unwrap_or_default();
+        CouncilSettings {
+            seats: self.seats.unwrap_or(usual.seats),
+            rollbacks: self.rollbacks.unwrap_or(usual.rollbacks),
+            epoch_rounds: self.epoch_rounds.unwrap_or(usual.epoch_rounds),
+            ..usual
+        }
+    }
 }
 
 impl Command {
@@ -68,6 +106,7 @@ impl New {
                 "one publisher cannot have more than the world's capacity"
             );
         }
+        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
         let file = WorldFile::create(&self.out, |world| self.adjust(world))?;
         let owner_key = WorldFile::owner_key_path(&self.out);
         let (out, key) = (self.out.display(), owner_key.display());
@@ -93,6 +132,7 @@ impl New {
 
     fn adjust(&self, world: &mut World) {
         world.certified = self.certified;
+        world.council = self.council.settings();
         world.round_ms = self.round_ms.unwrap_or(world.round_ms);
         world.publisher_bytes_per_s =
             self.publisher_bytes_per_s.unwrap_or(world.publisher_bytes_per_s);

@@ -114,7 +114,14 @@ function drawList(id, items, whenEmpty) {
   $(id).replaceChildren(...(items.length > 0 ? items : [element("li", { class: "empty" }, whenEmpty)]));
 }
 
+function councilWarning(council) {
+  if (council.equivocators.length > 0) return `These members signed two conflicting proofs: ${council.equivocators.join(" ")}`;
+  if (!council.at_risk) return "";
+  return `So many members were evicted that liars could now be ${council.possible_liars_percent}% of the rest, where the world bears ${council.liars_percent}%. Tell its owner.`;
+}
+
 function drawStatus(status) {
+  const { council } = status;
   const alive = status.links.filter((link) => link.alive).length;
   const snapshot = status.snapshots.at(-1);
   drawState(status.state, status.reason, status.rounds_behind);
@@ -124,6 +131,10 @@ function drawStatus(status) {
     "position-note": `in round ${whole(status.round)}`,
     members: whole(status.members),
     "members-note": "this peer included",
+    council: council.seats > 0 ? `${whole(council.quorum)} of ${whole(council.seats)}` : "Unknown",
+    "council-note": council.seated ? "seal; this peer sits" : "seal; this peer follows",
+    warning: councilWarning(council),
+    checkpoint: status.checkpoint ?? "None yet",
     behind: whole(status.rounds_behind),
     "behind-note": `a round is ${status.round_ms} ms`,
     log: size(status.retained_bytes),
@@ -134,6 +145,7 @@ function drawStatus(status) {
     "gaps-note": `${whole(status.totals.late_events)} late events since the start`,
     contact: status.contact,
   })) write(id, text);
+  $("warning").hidden = !$("warning").textContent;
 
   const trip = (link) => (!link.alive ? "quiet" : link.round_trip_ms === null ? "alive" : `${rounded(link.round_trip_ms)} ms`);
   drawList("links", status.links.map((link) =>

@@ -7,6 +7,7 @@
 mod api;
 mod browser;
 mod commands;
+mod council;
 mod crashes;
 mod demo;
 mod harness;

@@ -82,7 +82,7 @@ fn a_hostile_page_is_refused_even_with_the_token() {
 fn secrets_are_for_their_owner_alone_and_stay_out_of_the_log() {
     let world = World::new();
     let peer = world.found("a");
-    for name in ["world", "world.owner-key", "a/identity", "a/api-token"] {
+    for name in ["world", "world.owner-key", "a/identity", "a/vote-key", "a/api-token"] {
         assert_eq!(
             fs::metadata(world.path(name)).unwrap().permissions().mode() & 0o777,
             0o600,

@@ -18,10 +18,10 @@ use crate::params::{self, WINDOW};
 use crate::types::{CouncilSettings, Hash, Malformed, Round};
 
 /// A council is known this long before it is handed its first term, to find its collectors. A guess.
-const WARM_UP_ROUNDS: u64 = 2 * WINDOW;
-/// Successors are drawn early once one seat in this many has gone. A council that has lost a
-/// twentieth still outlives an outage of 35% in all but one case in a million.
-const WORN_AT_ONE_IN: usize = 10;
+pub(crate) const WARM_UP_ROUNDS: u64 = 2 * WINDOW;
+/// Successors are drawn early once one seat in this many has gone. A council that has lost as
+/// many still outlives an outage of 35% in all but one case in a million (`docs/math.md`).
+pub(crate) const WORN_AT_ONE_IN: usize = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Succession {

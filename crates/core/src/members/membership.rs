@@ -30,6 +30,8 @@ pub(crate) struct Membership {
     pub contact: Contact,
     vote_key: Option<VoteKey>,
     pub leaving: bool,
+    /// It has sent an application since it was last on the roster, which may yet be sealed.
+    pub has_applied: bool,
     ask_at: Time,
     /// The round of its last hello.
     greeted: Option<Round>,
@@ -39,7 +41,8 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn new(contact: Contact, vote_key: Option<VoteKey>) -> Self {
-        Self { contact, vote_key, leaving: false, ask_at: Time(0), greeted: None, live_since: None }
+        let (leaving, has_applied, greeted, live_since) = Default::default();
+        Self { contact, vote_key, leaving, has_applied, ask_at: Time(0), greeted, live_since }
     }
 
     /// Whether the roster has the vote key that this peer has, so that it can use its seats.
@@ -60,7 +63,9 @@ impl Membership {
         identity: &Identity,
         fence: &Fence,
     ) {
-        if self.leaving || net.now < self.ask_at || ledger.roster.find(self.contact.id).is_some() {
+        let is_listed = ledger.roster.find(self.contact.id).is_some();
+        self.has_applied &= !is_listed;
+        if self.leaving || net.now < self.ask_at || is_listed {
             return;
         }
         let links = net.neighbours.iter().map(|&id| &net[id]);
@@ -71,6 +76,7 @@ impl Membership {
             let application =
                 Application::new(rules, identity, self.contact, ledger.head, fence.nonce);
             net.ask(sponsor, Message::Apply(Box::new(application)));
+            self.has_applied = true;
             self.ask_at = net.now + net.time_to_seal();
         }
     }

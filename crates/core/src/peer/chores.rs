@@ -163,11 +163,13 @@ impl Peer {
         }
         let is_running = self.end.is_none() && self.replica.is_some();
         // Until a later council has sealed something, the last one may yet need this peer's votes.
-        let off_roster = is_running
+        let is_unlisted = is_running
             && self.replica.as_ref().is_some_and(|it| it.ledger.roster.find(self.me).is_none());
-        if is_running && !off_roster && (self.has_duties() || self.lingers()) {
+        if is_running && !is_unlisted && (self.has_duties() || self.lingers()) {
             return;
         }
+        // Without its fence this peer may be looking at an old roster, and today's may list its key.
+        let off_roster = is_unlisted && self.fence.is_known() && !self.membership.has_applied;
         self.stop(End::Left);
         self.log.then(&mut self.net, Output::Left { off_roster });
     }

@@ -12,7 +12,7 @@ use crate::net::Net;
 use crate::net::poll::Poll;
 use crate::params;
 use crate::sync::bootstrap::Bootstrap;
-use crate::types::{ChainHash, CheckpointId, PeerId, Round};
+use crate::types::{ChainHash, CheckpointId, ParseError, PeerId, Round};
 use crate::wire::Message;
 
 /// How many contacts are asked, at most.
@@ -29,6 +29,20 @@ pub enum Trust {
     Contacts,
     /// It starts from this checkpoint, unless its own history goes further.
     Checkpoint(CheckpointId),
+}
+
+impl std::str::FromStr for Trust {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        match text {
+            "members" => Ok(Self::Members),
+            "contacts" => Ok(Self::Contacts),
+            _ => text.parse().map(Self::Checkpoint).map_err(|_| {
+                ParseError("`members`, `contacts`, or a checkpoint from a live peer's status")
+            }),
+        }
+    }
 }
 
 /// Asks those whom a peer trusts whether a checkpoint is in their history.

@@ -122,7 +122,7 @@ pub struct Status {
 }
 
 /// The council of the next round.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CouncilStatus {
     /// How many members sit on it.
     pub seats: usize,
@@ -134,9 +134,13 @@ pub struct CouncilStatus {
     pub grown_quorum: usize,
     /// Whether this peer is one of them.
     pub seated: bool,
+    /// The share of liars that the world is set to bear.
+    pub liars_percent: u8,
     /// The share of liars that the roster would now have if it had as many as the world bears before
-    /// its recent evictions, and none was evicted. Well above that setting, a draw is no longer safe.
+    /// its recent evictions, and none was evicted.
     pub possible_liars_percent: u8,
+    /// That share is so far above the setting that liars could fill more seats than a council bears.
+    pub at_risk: bool,
     /// The members that signed two conflicting proofs, if this peer has seen such.
     pub equivocators: Vec<PeerId>,
 }

@@ -24,7 +24,7 @@ use crate::random;
 
 /// The name and version of all that is sent on a link. It is part of every code, so that another
 /// version is refused as promptly as another world.
-const PROTOCOL: &[u8] = b"murmuration/4";
+const PROTOCOL: &[u8] = b"murmuration/5";
 pub const PASS_BYTES: usize = 20;
 const NONCE_BYTES: usize = 8;
 

@@ -2,8 +2,11 @@
 //!
 //! No peer runs this. `docs/math.md` derives it, and says which parts are bounds and which are fits.
 
+mod council;
+
 use std::time::Duration;
 
+pub use self::council::{Draw, PLANNED_OUTAGE, SURVIVAL, check_council};
 use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
 use crate::net::pacer::PACKET_OVERHEAD_BYTES;
 use crate::params;
