@@ -2,7 +2,7 @@
 
 use super::{End, Peer, Replica};
 use crate::net::link::Link;
-use crate::params::{self, WINDOW};
+use crate::params::{self, FULL_MESH, WINDOW};
 use crate::types::{CouncilStatus, LinkStatus, Phase, Status, Time};
 
 impl End {
@@ -42,6 +42,10 @@ impl Peer {
         let me = ledger.roster.find(self.me).map(|(_, me)| me);
         let alive = net.neighbours.iter().filter(|&&id| net[id].alive).count();
         let outnumbered = 2 * (alive + 1) <= net.neighbours.len() + 1;
+        // In a small world each seat counts: whoever sees five live peers may expect to spare two.
+        let mut seats = ledger.councils().map(|council| council.seat_of(self.me).is_some());
+        let awaits_seat = ledger.members() <= FULL_MESH
+            && [seats.next(), seats.next()] == [false, true].map(Some);
         match self.end {
             Some(end) => end.phase(),
             None if self.catchup.is_stranded => (
@@ -68,6 +72,9 @@ impl Peer {
             }
             None if !me.is_some_and(|me| me.is_active(current)) => {
                 (Phase::Joining, "following the world, and waiting for its place on the roster")
+            }
+            None if !self.has_been_live && awaits_seat => {
+                (Phase::Joining, "following the world, and waiting for its seat on the council")
             }
             None if !self.fence.may_publish(ledger.head) => {
                 (Phase::CatchingUp, "sitting out the rounds that were open before it started")
