@@ -1,5 +1,6 @@
 //! Publishing and following, in each of the API's ways.
 
+use std::io::ErrorKind;
 use std::net::TcpStream;
 
 use serde_json::{Value, json};
@@ -91,7 +92,13 @@ fn a_websocket_publishes_and_follows() {
     }
     let (mut results, mut events) = (Vec::new(), Vec::new());
     while results.len() < 3 || events.len() < 2 {
-        let text = socket.read().unwrap().into_text().unwrap();
+        let text = match socket.read() {
+            // With a timeout set, the system does not restart a read that a signal interrupts.
+            Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::Interrupted => {
+                continue;
+            }
+            message => message.unwrap().into_text().unwrap(),
+        };
         match serde_json::from_str::<Value>(&text).unwrap()["type"].as_str().unwrap() {
             "result" => results.push(openapi::parse("SocketResult", &text)),
             "event" => events.push(payload(&openapi::parse("Item", &text))),
