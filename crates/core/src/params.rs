@@ -41,8 +41,8 @@ pub const HEDGED_PARCELS: usize = 16;
 pub const WIDEST_HEDGE: usize = 4;
 /// The share of holders taken to be too busy to answer, or to have only just died.
 const BUSY_SHARE: f64 = 0.05;
-/// How many rounds are set aside for a peer to get the proof.
-const HEARING_ROUNDS: f64 = 4.0;
+/// How many rounds are set aside for heartbeats and requests for a proof that are lost.
+const SPARE_ROUNDS: f64 = 1.0;
 
 /// How many copies of a parcel are pushed in all. In a small world that is one for everyone.
 pub fn balls(members: usize) -> usize {
@@ -77,10 +77,22 @@ pub fn stable_age(members: usize, round: Duration, far: Duration, near: Duration
     far.mul_f64(f64::from(far_pushes(members)).max(1.5)) + near * 2 + round / 10
 }
 
-/// How many rounds after the first peer seals a set most others have it, if a round trip takes
-/// `round_trip` rounds. At worst they wait out an attempt, fetch the set, and take three more steps.
+/// How many rounds after the first peer delivers a set most others have, if a round trip takes
+/// `round_trip` rounds. At worst seats send their votes again, the proof takes some near pushes,
+/// and peers ask for a list and then for parcels.
 pub fn wave_rounds(round_trip: f64) -> f64 {
-    2.0 + 2.0 * round_trip + 3.0 * (round_trip / 2.0 + 1.0)
+    4.0 + 3.0 * round_trip
+}
+
+/// How long a peer that no push reaches takes to get a proof from its neighbours, with no loss: it
+/// waits for a heartbeat, for its own review, and for one more round, and then asks.
+pub fn proof_rounds(round_trip: f64) -> f64 {
+    3.0 + 1.5 * round_trip
+}
+
+/// The chance that asking one holder does not bring a proof. It takes two packets.
+pub fn pull_failure(loss: f64) -> f64 {
+    1.0 - (1.0 - BUSY_SHARE) * (1.0 - loss).powi(2)
 }
 
 /// How many times a peer can hedge, and still get a list and then parcels within `rounds`.
@@ -95,13 +107,15 @@ pub fn hedge_failure(loss: f64) -> f64 {
     1.0 - (1.0 - BUSY_SHARE) * (1.0 - loss).powi(4)
 }
 
-/// How many holders to hedge each round, so that the chance that any member goes without any parcel
-/// of any round that it is following stays under [`MISS_TARGET`].
+/// How many holders to ask each round for an overdue proof or set, so that the chance that any
+/// member goes without any parcel of any round that it is following stays under [`MISS_TARGET`].
 pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
     let chances = (members * HEDGED_PARCELS) as f64 * FOLLOW_ROUNDS as f64;
     let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
-    let left =
-        f64::from(DEADLINE_ROUNDS) - wave_rounds(round_trip) - round_trip / 2.0 - HEARING_ROUNDS;
+    let left = f64::from(DEADLINE_ROUNDS)
+        - wave_rounds(round_trip)
+        - proof_rounds(round_trip)
+        - SPARE_ROUNDS;
     ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
 }
 

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use murmuration_core::CouncilSettings;
 use murmuration_core::forecast::{Conditions, STRAGGLERS};
 use murmuration_core::params::{DEADLINE_ROUNDS, hedge_failure, hedges, wave_rounds};
 use rayon::prelude::*;
@@ -27,9 +28,12 @@ const SETTLE_MS: Millis = 10_000;
 /// What `murmuration-lab misses` takes.
 #[derive(Debug, clap::Args)]
 pub struct MissesArgs {
-    /// How many peers. From 200 on, juries are believed as in the largest worlds.
+    /// How many peers.
     #[arg(long, default_value_t = 200)]
     peers: usize,
+    /// How many of them sit on the council. The default is about the reference world's share.
+    #[arg(long, default_value_t = 40)]
+    seats: u16,
     /// How long each run lasts.
     #[arg(long, default_value_t = 120)]
     seconds: u32,
@@ -118,6 +122,7 @@ impl MissesArgs {
     fn conditions(&self, loss: f64) -> Conditions {
         Conditions {
             peers: self.peers,
+            council: CouncilSettings { seats: self.seats, ..CouncilSettings::bearing(0) },
             loss,
             dead: self.dead,
             round: Duration::from_millis(ROUND_MS.into()),
@@ -129,10 +134,11 @@ impl MissesArgs {
     }
 
     fn simulate(&self, loss: f64) -> anyhow::Result<History> {
-        let Self { peers, seconds, dead, seed, .. } = self;
+        let Self { peers, seats, seconds, dead, seed, .. } = self;
         let scenario = Scenario::parse(&format!(
             "name = 'misses'\npeers = {peers}\nseconds = {seconds}\nseed = {seed}
              load.rate = {RATE}\nchurn.per_minute = 0
+             world.council = {{ seats = {seats}, liars_percent = 0 }}
              [network]
              regions = [{{ name = 'all', share = 1 }}]\nround_trips_ms = [[100]]
              access_ms = [4, 4]\njitter_ms = 1\nloss = {loss}

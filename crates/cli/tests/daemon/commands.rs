@@ -15,6 +15,11 @@ fn plan_sets_its_numbers_beside_the_textbooks_and_says_what_cannot_be_met() {
         serde_json::from_str(&world.succeeds("plan --peers 10000 --dead 0 --json")).unwrap();
     assert_eq!([&plan["textbook"]["fanout"], &plan["textbook"]["ttl"]], [23, 55]);
     assert_eq!(plan["feasible"], true);
+    assert_eq!([&plan["council"]["liars"], &plan["council"]["quorum"]], [352, 1201]);
+    let survived = |cost: &Value| cost["outage_survived_percent"].as_u64().unwrap();
+    let others = plan["other_councils"].as_array().unwrap();
+    assert!(survived(&plan["council"]) >= 35 && survived(others.last().unwrap()) < 35);
+    assert!(world.succeeds("plan --peers 10000 --seats 64").contains("lose its quorum"));
     assert!(world.succeeds("plan --peers 1").contains("can be met"));
     for harsh in ["--dead 0.3", "--loss 0.5", "--round-trip-ms 900", "--uplink-mbit-s 2"] {
         assert!(world.succeeds(&format!("plan --peers 10000 {harsh}")).contains("CANNOT BE MET"));
@@ -39,7 +44,7 @@ fn publish_tail_and_status_find_their_peer_from_its_directory() {
         openapi::parse("Item", &world.succeeds("tail --data a --after 4 -n 1 --json"))["position"],
         5
     );
-    assert!(world.succeeds("status --data a").contains("position  5"));
+    assert!(world.succeeds("status --data a").contains("position    5"));
     let by_address =
         world.succeeds(&format!("status --json --api {} --token {}", peer.api, peer.token));
     assert_eq!(openapi::parse("Status", &by_address)["state"], "live");

@@ -11,19 +11,30 @@ use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
 use crate::net::pacer::PACKET_OVERHEAD_BYTES;
 use crate::params;
 use crate::params::{FOLLOW_ROUNDS, FULL_MESH, NEIGHBOURS};
+use crate::types::CouncilSettings;
 
-/// The share of the voters that have yet to deliver a round when its wave is said to be over.
+/// The share of the members that have yet to deliver a round when its wave is said to be over.
 pub const STRAGGLERS: f64 = 0.1;
-/// With more of the voters out of reach than this, the vote itself may not finish.
-pub const MOST_DEAD: f64 = 0.25;
 /// The share of peers that depart in a minute.
 const CHURN_PER_MINUTE: f64 = 0.05;
+
+/// The regions of the reference workload: each one's share of the peers, and its round trips to
+/// all five, as shares of the longest.
+const GLOBE: [(f64, [f64; 5]); 5] = [
+    (0.25, [0.15, 0.31, 0.38, 0.64, 0.51]),
+    (0.15, [0.31, 0.15, 0.57, 0.48, 0.67]),
+    (0.35, [0.38, 0.57, 0.15, 0.87, 0.74]),
+    (0.18, [0.64, 0.48, 0.87, 0.21, 1.0]),
+    (0.07, [0.51, 0.67, 0.74, 1.0, 0.18]),
+];
 
 /// A world and its network.
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
-    /// How many peers vote. At least one.
+    /// How many members. At least one.
     pub peers: usize,
+    /// How its council is drawn.
+    pub council: CouncilSettings,
     /// The share of packets lost, each independently.
     pub loss: f64,
     /// The share of any peer's links that are dead.
@@ -46,12 +57,17 @@ impl Conditions {
         self.round_trip.div_duration_f64(self.round)
     }
 
-    /// How many others a peer listens to in the vote, unless too many are silent.
-    pub fn jurors(&self) -> usize {
+    /// How many members a peer keeps links to.
+    pub fn neighbours(&self) -> usize {
         if self.peers <= FULL_MESH { self.peers - 1 } else { NEIGHBOURS }
     }
 
-    /// The one-way delay that four jurors in five are within, on a globe like the reference one.
+    /// The draw of its councils.
+    pub fn draw(&self) -> Draw {
+        Draw { members: self.peers, settings: self.council }
+    }
+
+    /// The one-way delay that four neighbours in five are within, on a globe like the reference one.
     fn far(&self) -> Duration {
         (self.round_trip * 2 / 5).max(self.near_round_trip / 2)
     }
@@ -61,69 +77,80 @@ impl Conditions {
         params::stable_age(self.peers, self.round, self.far(), self.near_round_trip / 2)
     }
 
-    /// How many holders a peer hedges each round for an overdue set.
+    /// How many holders a peer asks each round for an overdue proof or set.
     pub fn hedge_width(&self) -> usize {
-        params::hedge_width(self.peers, self.loss, self.trip_rounds()).min(self.jurors())
+        params::hedge_width(self.peers, self.loss, self.trip_rounds()).min(self.holders().0)
+    }
+
+    /// How many neighbours may hold a round when its wave is over, and the chance that each does.
+    /// In a full mesh that is no sample, and the publisher is always among them.
+    fn holders(&self) -> (usize, f64) {
+        if self.peers > FULL_MESH {
+            return (NEIGHBOURS, (1.0 - self.dead) * (1.0 - STRAGGLERS));
+        }
+        let of_all = |share: f64| (share * self.peers as f64) as usize;
+        (self.neighbours().saturating_sub(of_all(self.dead) + of_all(STRAGGLERS)).max(1), 1.0)
     }
 
     /// At most the chance that any healthy peer has not delivered an event `rounds` after it was
     /// accepted.
     pub fn miss_chance(&self, rounds: f64) -> f64 {
-        if self.dead > MOST_DEAD {
-            return 1.0;
-        }
         let after_wave = rounds - params::wave_rounds(self.trip_rounds());
         ((self.peers - 1) as f64 * self.straggle_chance(after_wave)).min(1.0)
     }
 
     /// At most the chance that one peer has not delivered a round `rounds` after all but
-    /// [`STRAGGLERS`] did. It takes the peer to have heard nothing by then, and to lack parcels.
+    /// [`STRAGGLERS`] did. It takes every push to have failed, so the peer must hear from enough
+    /// holders, pull the proof, and then fetch parcels. Each stage may need further rounds.
     pub fn straggle_chance(&self, rounds: f64) -> f64 {
-        let hop = self.trip_rounds() / 2.0;
-        let lacking =
-            (self.rate * self.round.as_secs_f64()).ceil().min(params::HEDGED_PARCELS as f64);
-        let one_hedge = params::hedge_failure(self.loss).powi(self.hedge_width() as i32);
-        let unfetched = |left| {
-            (lacking.max(1.0) * one_hedge.powf(params::hedges(left, self.trip_rounds()))).min(1.0)
+        let (trip, width) = (self.trip_rounds(), self.hedge_width());
+        let (neighbours, holds) = self.holders();
+        let unheard = |heartbeats: i32| {
+            let heard = holds * (1.0 - self.loss.powi(heartbeats));
+            (0..width).map(|count| binomial(neighbours, count, heard)).sum()
         };
-        // It learns of the seal at one heartbeat or another, and fetches in the time that is left.
-        let (mut chance, mut before) = (0.0, 1.0);
-        for (heartbeat, unsealed) in
-            self.unsealed((rounds - hop).max(0.0) as usize).into_iter().enumerate()
-        {
-            chance += (before - unsealed) * unfetched(rounds - hop - (heartbeat + 1) as f64);
-            before = unsealed;
-        }
-        ((chance + before) * FOLLOW_ROUNDS as f64).min(1.0)
+        let unproved = |pulls| params::pull_failure(self.loss).powi(width as i32 * pulls);
+        let parcels = (self.rate * self.round.as_secs_f64()).ceil();
+        let parcels = parcels.min(params::HEDGED_PARCELS as f64);
+        let unfetched = |hedges| {
+            (parcels * params::hedge_failure(self.loss).powi(width as i32 * hedges)).min(1.0)
+        };
+        let spare = params::hedges(rounds - params::proof_rounds(trip), trip) as i32;
+        let chance = outlasts(spare, unheard, |spare| outlasts(spare, unproved, unfetched));
+        (chance * FOLLOW_ROUNDS as f64).min(1.0)
     }
 
-    /// The chance that a peer cannot yet follow its jury's seal, after each of so many heartbeats.
-    /// A juror that was behind says so in time, as it follows its own jury.
-    fn unsealed(&self, heartbeats: usize) -> Vec<f64> {
-        let hop = (self.trip_rounds() / 2.0).ceil() as usize + 1;
-        let stragglers = (STRAGGLERS * self.peers as f64).floor() / self.peers as f64;
-        let (mut chances, mut unheard) = (Vec::<f64>::new(), 1.0);
-        for heartbeat in 0..heartbeats {
-            let behind =
-                heartbeat.checked_sub(hop).map_or(1.0, |then| chances[then]).min(stragglers);
-            unheard = self.loss * unheard + (1.0 - self.loss) * behind;
-            chances.push(self.jury_failure(unheard).min(chances.last().copied().unwrap_or(1.0)));
-        }
-        chances
-    }
-
-    /// The chance that no neighbour has told a peer of a seal, if each live one has yet to with the
-    /// chance `unheard`.
-    pub fn jury_failure(&self, unheard: f64) -> f64 {
-        binomial(self.jurors(), 0, (1.0 - self.dead) * (1.0 - unheard))
+    /// The one-way delays of both steps of the vote, until the last region has a proof. Each step
+    /// waits for the nearest seats that make a quorum.
+    fn vote_delay(&self) -> Duration {
+        let council = self.draw().fresh();
+        let needed = council.quorum() as f64 / council.seats as f64 / (1.0 - self.dead - self.loss);
+        let step = |voted: [f64; 5]| {
+            GLOBE.map(|(_, trips)| {
+                let mut votes =
+                    [0, 1, 2, 3, 4].map(|it| (voted[it] + trips[it] / 2.0, GLOBE[it].0));
+                votes.sort_by(|a, b| a.0.total_cmp(&b.0));
+                let mut share = 0.0;
+                let completes = |&&(_, its): &&(f64, f64)| {
+                    share += its;
+                    share >= needed
+                };
+                votes.iter().find(completes).unwrap_or(&votes[4]).0
+            })
+        };
+        let last = step(step([0.0; 5])).into_iter().fold(0.0, f64::max);
+        self.round_trip.mul_f64(last).max(self.near_round_trip)
     }
 
     /// An estimate of the 99th percentile of the time from a call to a delivery: the rest of the
-    /// round, the stable age, two steps of the vote, and a fitted allowance for repairs.
+    /// round, the stable age, the vote, and fitted allowances for collectors, followers and repairs.
     pub fn latency(&self) -> Duration {
-        let step = self.far() + self.round * 2 / 5;
+        let seats = self.draw().fresh().seats;
+        let near_trips =
+            2 * u32::from(seats > params::LEAST_COLLECTORS) + u32::from(seats < self.peers);
+        let slack = self.near_round_trip * near_trips + self.round * 4 / 5;
         let repairs = self.round_trip.mul_f64(5.0 * self.loss + 5.0 * self.dead);
-        self.round + self.stable_age() + step * 2 + repairs
+        self.round + self.stable_age() + self.vote_delay() + slack + repairs
     }
 
     /// The world's payload, in bytes a second.
@@ -157,9 +184,16 @@ impl Conditions {
         let copies = (pushed + (-pushed).exp()) / (1.0 - self.loss);
         let parcels = self.parcels_per_s();
         let names = parcels * 2.0 * (params::SOURCES + 1) as f64;
-        let heartbeats = self.jurors() as f64 * 2.5 * (packet + 30.0) / self.round.as_secs_f64();
+        let seats = self.draw().fresh().seats as f64;
+        let (vote, collectors) = (packet + 110.0, params::collectors(seats as usize) as f64);
+        let certificate = vote + seats / 8.0;
+        // In each of two steps a seat's vote brings a certificate, and collectors swap two sums each.
+        let step = seats * (vote + certificate) + 2.0 * collectors * collectors * vote;
+        let each_round = self.neighbours() as f64 * (packet + 20.0)
+            + 2.0 * step / self.peers as f64
+            + (params::SOURCES / 2 + params::PROOF_PUSHES) as f64 * certificate;
         let bodies = self.stream_bytes_per_s() * copies + parcels * 2.0 * packet;
-        if self.peers == 1 { 0.0 } else { bodies + names + heartbeats }
+        if self.peers == 1 { 0.0 } else { bodies + names + each_round / self.round.as_secs_f64() }
     }
 
     /// The fanout K of EpTO's Lemma 7, or everyone else where that is fewer. The dead count as loss.
@@ -178,6 +212,13 @@ impl Conditions {
     }
 }
 
+/// The chance that one stage and those after it do not finish, if the first try of each leaves
+/// room for `tries` in the last. `pending` gives the chance that the stage outlasts so many tries.
+fn outlasts(tries: i32, pending: impl Fn(i32) -> f64, rest: impl Fn(i32) -> f64) -> f64 {
+    let ends_at = |last| (pending(last - 1) - pending(last)) * rest(tries + 1 - last);
+    pending(tries) + (1..=tries).map(ends_at).sum::<f64>()
+}
+
 /// The chance of exactly `hits` in `tries`.
 fn binomial(tries: usize, hits: usize, chance: f64) -> f64 {
     let ways: f64 = (0..hits).map(|k| (tries - k) as f64 / (k + 1) as f64).product();
@@ -191,7 +232,18 @@ mod tests {
     fn world(peers: usize, loss: f64, dead: f64) -> Conditions {
         let [round, round_trip, near_round_trip] = [100, 300, 50].map(Duration::from_millis);
         let (rate, payload_bytes) = (2000.0, 100.0);
-        Conditions { peers, loss, dead, round, round_trip, near_round_trip, rate, payload_bytes }
+        let council = CouncilSettings::default();
+        Conditions {
+            peers,
+            council,
+            loss,
+            dead,
+            round,
+            round_trip,
+            near_round_trip,
+            rate,
+            payload_bytes,
+        }
     }
 
     #[test]
@@ -214,7 +266,7 @@ mod tests {
     #[test]
     fn no_promise_is_made_of_a_hopeless_network() {
         let slow = Conditions { round_trip: Duration::from_secs(1), ..world(10_000, 0.01, 0.0) };
-        for hopeless in [world(10_000, 0.5, 0.0), world(10_000, 0.0, 0.3), slow] {
+        for hopeless in [world(10_000, 0.5, 0.0), world(10_000, 0.0, 0.7), slow] {
             assert!(hopeless.miss_chance(40.0) > 0.5);
         }
     }

@@ -155,10 +155,7 @@ impl Repair {
             return;
         }
         *rounds = net.now.since(*since).div_duration_f64(net.round) as u32 + 1;
-        let loss = holders.iter().map(|&id| net[id].loss() / holders.len() as f64).sum();
-        let longest = holders.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
-        let width = params::hedge_width(members, loss, longest.div_duration_f64(net.round));
-        for &from in net.rng.choose_multiple(holders, width) {
+        for from in hedged_holders(net, holders, members) {
             self.request(net, digest, from, 0);
         }
     }
@@ -248,6 +245,14 @@ impl Repair {
             }
         }
     }
+}
+
+/// Draws as many of the `holders` as the bound on misses asks for, in a world of so many `members`.
+pub(crate) fn hedged_holders(net: &mut Net, holders: &[LinkId], members: usize) -> Vec<LinkId> {
+    let loss = holders.iter().map(|&id| net[id].loss() / holders.len() as f64).sum();
+    let longest = holders.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
+    let width = params::hedge_width(members, loss, longest.div_duration_f64(net.round));
+    net.rng.choose_multiple(holders.iter().copied(), width)
 }
 
 /// Answers a request for the list of `set`.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::{Peer, Replica};
 use crate::chain::sum::Sum;
+use crate::gossip::repair::hedged_holders;
 use crate::net::link::LinkId;
 use crate::params::{PROOF_PUSHES, PROOFS_ASKED};
 use crate::types::{PeerId, Round};
@@ -51,7 +52,7 @@ impl Peer {
     }
 
     /// Asks links for the proofs that they have had for a while and this peer lacks. Call this once a
-    /// round. It asks a near link and a random one, and does not wait for the last answers.
+    /// round. It asks a near link and a few at random, and does not wait for the last answers.
     pub(super) fn pull_proofs(&mut self) {
         let (Some(Replica { ledger, window, .. }), net) = (&self.replica, &mut self.net) else {
             return;
@@ -73,9 +74,8 @@ impl Peer {
         let ahead =
             Vec::from_iter(alive.filter(|(_, it)| it.heartbeat.head >= first).map(|(id, _)| id));
         let near = Vec::from_iter(ahead.iter().copied().filter(|&id| net[id].source));
-        let mut whom =
-            Vec::from_iter([near, ahead].into_iter().filter_map(|ids| net.rng.choice(ids)));
-        whom.dedup();
+        let mut whom = hedged_holders(net, &ahead, ledger.members());
+        whom.extend(net.rng.choice(near).filter(|id| !whom.contains(id)));
         for id in whom {
             net.post(id, &Frame::Message(Message::AskProofs(first, mask)));
             net[id].urgent = true;

@@ -250,6 +250,35 @@ mod tests {
         assert!(!holds(&[]));
     }
 
+    /// The source of the times in [`crate::params`]. Run it with `--release`, `--ignored` and
+    /// `--nocapture`.
+    #[test]
+    #[ignore = "measures, and checks no speed"]
+    #[expect(clippy::disallowed_methods, reason = "it times the library")]
+    fn print_how_long_signatures_take() {
+        fn time<T>(what: &str, each: u32, work: impl Fn() -> T) {
+            let once = |_| {
+                let start = std::time::Instant::now();
+                std::hint::black_box(work());
+                start.elapsed() / each
+            };
+            let mut times = Vec::from_iter((0..201).map(once));
+            times.sort_unstable();
+            println!("{what}: least {:?}, median {:?}", times[0], times[100]);
+        }
+        let (scheme, message) = (Scheme::Bls, &[7; 100]);
+        let secret = |seat: u16| VoteSecret(blake3::hash(&seat.to_le_bytes()).into());
+        let keys = Vec::from_iter((0..1201).map(|seat| scheme.key(&secret(seat))));
+        let votes = Vec::from_iter((0..1201).map(|seat| scheme.sign(&secret(seat), message)));
+        time("sign", 1, || scheme.sign(&secret(0), message));
+        time("add", 32, || scheme.sum(votes[..32].iter().copied()));
+        for signers in [1, 1201] {
+            let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
+            let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];
+            time(&format!("check {signers}"), 1, || assert!(scheme.verify(&sum, &group)));
+        }
+    }
+
     #[test]
     fn a_proof_of_possession_is_for_one_key_and_is_no_vote() {
         let (scheme, secret) = (Scheme::Bls, VoteSecret([1; 32]));

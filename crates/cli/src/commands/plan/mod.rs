@@ -1,13 +1,17 @@
 //! `murmuration plan`.
 
+mod council;
+
 use std::fmt;
 use std::time::Duration;
 
-use murmuration_core::forecast::{Conditions, MOST_DEAD};
+use murmuration::CouncilSettings;
+use murmuration_core::forecast::{Conditions, SURVIVAL, check_council};
 use murmuration_core::params::{self, DEADLINE_ROUNDS, MISS_TARGET};
 use serde::Serialize;
 
-use super::Output;
+use self::council::Cost;
+use super::{Output, world};
 
 /// The search for a deadline that would do stops here.
 const MOST_ROUNDS: u32 = 400;
@@ -46,6 +50,9 @@ pub struct Args {
     /// The chance to judge by: that any peer misses one event. Peers always aim for the default
     #[arg(long, value_name = "P", default_value = "1e-9", value_parser = share)]
     miss_target: f64,
+    #[command(flatten)]
+    #[serde(skip)]
+    council: world::Council,
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {
@@ -64,12 +71,15 @@ struct Plan {
     /// Whether `problems` is empty.
     feasible: bool,
     problems: Vec<String>,
+    council: Cost,
+    /// The same for other shares of liars, with their default settings.
+    other_councils: Vec<Cost>,
     balls: usize,
-    far_throws: u32,
-    jurors: usize,
+    far_pushes: u32,
+    neighbours: usize,
     sources: usize,
     listeners: usize,
-    press_width: usize,
+    hedge_width: usize,
     stable_age_rounds: f64,
     p99_ms: u128,
     upload_mbit_s: f64,
@@ -103,6 +113,7 @@ impl Args {
         let span = |ms: u16| Duration::from_millis(ms.into());
         Conditions {
             peers: self.peers as usize,
+            council: self.council.settings(),
             loss: self.loss,
             dead: self.dead,
             round: span(self.round_ms),
@@ -125,16 +136,22 @@ impl Plan {
         let needed = (0..=MOST_ROUNDS).find(|&r| world.miss_chance(r.into()) <= given.miss_target);
         let to_accept = world.latency().div_duration_f64(world.round).ceil() as u32;
         let streams = given.uplink_mbit_s / mbit_s(world.stream_bytes_per_s());
+        let others = [0, 5, 10, 15, 20, 25].map(CouncilSettings::bearing).into_iter();
+        let others = others.filter(|&council| council != world.council);
         let mut plan = Self {
             given,
             feasible: true,
             problems: Vec::new(),
+            council: Cost::of(world),
+            other_councils: others
+                .map(|council| Cost::of(Conditions { council, ..world }))
+                .collect(),
             balls: params::balls(world.peers),
-            far_throws: params::far_pushes(world.peers),
-            jurors: world.jurors(),
-            sources: (params::SOURCES + 1).min(world.jurors()),
-            listeners: params::listeners(streams).min(world.jurors()),
-            press_width: world.hedge_width(),
+            far_pushes: params::far_pushes(world.peers),
+            neighbours: world.neighbours(),
+            sources: (params::SOURCES + 1).min(world.neighbours()),
+            listeners: params::listeners(streams).min(world.neighbours()),
+            hedge_width: world.hedge_width(),
             stable_age_rounds: world.stable_age().div_duration_f64(world.round),
             p99_ms: world.latency().as_millis(),
             upload_mbit_s: mbit_s(world.upload_bytes_per_s()),
@@ -150,17 +167,27 @@ impl Plan {
                 upload_mbit_s: mbit_s(world.payload_bytes_per_s()) * fanout as f64 * f64::from(ttl),
             },
         };
-        plan.problems = [plan.lateness(), plan.overload()].into_iter().flatten().collect();
+        plan.problems = [plan.unfit_council(), plan.lateness(), plan.overload()]
+            .into_iter()
+            .flatten()
+            .collect();
         plan.feasible = plan.problems.is_empty();
         plan
     }
 
+    fn unfit_council(&self) -> Option<String> {
+        let world = self.given.conditions();
+        let refused = check_council(world.council).map_err(|why| format!("These settings: {why}."));
+        let is_stuck = world.draw().survival(world.dead) < SURVIVAL;
+        let stuck = || format!("A quorum, with {} of the members dead.", world.dead);
+        refused.err().or(is_stuck.then(stuck))
+    }
+
     fn lateness(&self) -> Option<String> {
-        let Args { dead, miss_target, .. } = self.given;
+        let miss_target = self.given.miss_target;
         let why = match self.rounds_from_acceptance {
             Some(rounds) if rounds <= DEADLINE_ROUNDS => return None,
             Some(rounds) => format!("it takes {rounds}. Choose longer rounds"),
-            None if dead > MOST_DEAD => "with over a quarter dead, the vote may not finish".into(),
             None => "no deadline will do, with so many links dead or packets lost".into(),
         };
         Some(format!("A miss chance of {miss_target:.0e} within {DEADLINE_ROUNDS} rounds: {why}."))
@@ -177,15 +204,16 @@ impl Plan {
     }
 
     fn rows(&self) -> [(&str, String, String); 9] {
-        let Self { balls, far_throws, jurors, sources, listeners, textbook, .. } = self;
+        let Self { balls, far_pushes, neighbours, sources, listeners, textbook, .. } = self;
         let (none, fanout) = (|| "none".to_owned(), textbook.fanout);
+        let quorum = self.council.quorum;
         let upload = |mbit_s: f64| format!("{mbit_s:.1} Mbit/s");
         [
-            ("Fanout", format!("up to {jurors}, once"), format!("K = {fanout}, each round")),
-            ("Push", format!("{balls} copies, {far_throws} far throws"), "until TTL".into()),
+            ("Fanout", format!("up to {neighbours}, once"), format!("K = {fanout}, each round")),
+            ("Push", format!("{balls} copies, {far_pushes} far pushes"), "until TTL".into()),
             ("Announce", format!("{sources} sources, {listeners} listeners"), none()),
-            ("Pull when overdue", format!("{} more a round", self.press_width), none()),
-            ("Jury", jurors.to_string(), none()),
+            ("Pull when overdue", format!("{} more a round", self.hedge_width), none()),
+            ("Council", format!("{quorum} of {} seats", self.council.seats), none()),
             (
                 "Rounds to age",
                 format!("{:.1}", self.stable_age_rounds),
@@ -232,6 +260,7 @@ impl fmt::Display for Plan {
         if miss_target < MISS_TARGET {
             writeln!(f, "Peers size their pulls for {MISS_TARGET:.0e}, whatever is asked here.")?;
         }
+        council::write_table(f, &self.council, &self.other_councils)?;
         for problem in &self.problems {
             writeln!(f, "\nCANNOT BE MET. {problem}")?;
         }
