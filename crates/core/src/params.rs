@@ -127,13 +127,14 @@ pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
 pub const DRAW_RISK: f64 = 1e-6;
 
-/// The time to sign a vote, and to add a signature to a sum, on a busy machine.
-pub(crate) const SIGN_US: u64 = 230;
-pub(crate) const ADD_US: u64 = 25;
+/// The time to sign a vote, and to add a signature to a sum. These and [`check_us`] are medians on a
+/// busy Xeon, from the test `print_how_long_signatures_take` in `types/bls.rs`.
+pub(crate) const SIGN_US: u64 = 185;
+pub(crate) const ADD_US: u64 = 20;
 
-/// The time to check a sum on a busy machine: 1.6 ms for one signer and 2.8 ms for 1,200.
+/// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {
-    1600 + signers as u64
+    1125 + signers as u64 * 8 / 5
 }
 
 /// How many of a council's seats are collectors. A collector talks to each of the others and to its
