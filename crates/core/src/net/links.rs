@@ -8,7 +8,7 @@ use crate::chain::parcel::ParcelId;
 use crate::io::output::Output;
 use crate::net::cpu_lag::CpuLag;
 use crate::net::link::{Link, LinkId, quarters};
-use crate::net::pacer::{Datagram, PACKET_OVERHEAD_BYTES, Pacer};
+use crate::net::pacer::{Datagram, LONGEST_WAIT, PACKET_OVERHEAD_BYTES, Pacer};
 use crate::net::uplink::Uplink;
 use crate::types::codec::prefix;
 use crate::types::{Contact, Counters, MAX_DATAGRAM_BYTES, PeerId, Round, Time};
@@ -191,7 +191,8 @@ impl Net {
         self.uplink.review_probe(
             self.now,
             timed,
-            2 * farthest + Duration::from_millis(100),
+            // An acknowledgement waits in its sender's pacer, whose rate may be as wrong as ours.
+            2 * farthest + Duration::from_millis(100) + LONGEST_WAIT,
             (busy, self.cpu_lag.is_felt()),
         );
     }

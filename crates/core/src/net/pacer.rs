@@ -16,7 +16,7 @@ const BURST: Duration = Duration::from_millis(5);
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A datagram that has waited this long goes regardless. That bounds the queue, and keeps a peer
 /// alive whose rate is far too low. A guess, at under half of the silence that marks a link dead.
-const LONGEST_WAIT: Duration = Duration::from_millis(200);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Datagram {
     pub to: PeerId,

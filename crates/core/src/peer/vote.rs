@@ -117,6 +117,10 @@ impl Peer {
             let due = |cast, resends, seat| Due { round, whole_batch: false, seat, cast, resends };
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));
             votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
+            // A full window of repeats would only make the queue longer that holds up the votes.
+            if round > ledger.head + 1 && net.backlog() > patience / 2 {
+                continue;
+            }
             let Some((casts, resends)) = seat.resend(net.now, patience) else { continue };
             votes.extend(
                 casts.into_iter().filter(|_| !is_sealed).map(|it| due(it, resends, number)),
