@@ -60,8 +60,7 @@ impl Plan {
     /// unseen by the rest, who time out and are then offered a set with more parcels in it.
     fn split(&self, split: Split, to: PeerIx, claim: Claim) -> f64 {
         let Claim { round, attempt, step, value, weight } = claim;
-        let is_attacked =
-            f64::from(attempt) < self.draw(("attempts", round)) * f64::from(split.attempts);
+        let attempts = (self.draw(("attempts", round)) * f64::from(split.attempts)).ceil() as u32;
         let is_one_of = |group, share| self.draw((group, round, attempt, to)) < share;
         match step {
             None if self.draw(("late", round, value)) < LATE_PARCELS
@@ -70,13 +69,14 @@ impl Plan {
                 LATE_MS[0] * (LATE_MS[1] / LATE_MS[0]).powf(self.draw(("by", round, value)))
             }
             // A collector seldom has a quorum of clients, and needs their votes to make its sum.
-            _ if !is_attacked || weight == Weight::FirstVote => 0.0,
-            // In some attempts nobody locks, and the certificate turns up during a later one.
+            _ if attempt >= attempts || weight == Weight::FirstVote => 0.0,
+            // Before the last of them, often nobody locks, and the quorum turns up in the next attempt.
             Some(Step::Prevote)
-                if self.draw(("nobody", round, attempt)) < 0.2 || !is_one_of(1, split.locking) =>
+                if attempt + 1 < attempts && self.draw(("nobody", round, attempt)) < 0.7 =>
             {
-                split.delay_ms * self.draw(("stale", round, attempt)).sqrt()
+                split.delay_ms * 0.1f64.powf(self.draw(("stale", round, attempt)))
             }
+            Some(Step::Prevote) if !is_one_of(1, split.locking) => split.delay_ms,
             Some(Step::Precommit) if !is_one_of(2, split.sealing) => split.delay_ms,
             _ => 0.0,
         }
