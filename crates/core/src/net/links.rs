@@ -11,6 +11,7 @@ use crate::net::link::{Link, LinkId, quarters};
 use crate::net::pacer::{Datagram, LONGEST_WAIT, PACKET_OVERHEAD_BYTES, Pacer};
 use crate::net::uplink::Uplink;
 use crate::types::codec::prefix;
+use crate::types::rng::Rng;
 use crate::types::{Contact, Counters, MAX_DATAGRAM_BYTES, PeerId, Round, Time};
 use crate::wire::{Frame, Heartbeat, Message};
 
@@ -29,7 +30,7 @@ pub(crate) struct Net {
     pub now: Time,
     /// The length of a round. Most other spans are multiples of it.
     pub round: Duration,
-    pub rng: fastrand::Rng,
+    pub rng: Rng,
     /// The round trip to a typical source.
     pub nearby: Duration,
     /// The links to this peer's sample of the world.
@@ -65,7 +66,7 @@ impl Net {
         Self {
             now,
             round,
-            rng: fastrand::Rng::with_seed(seed),
+            rng: Rng::with_seed(seed),
             nearby: Duration::ZERO,
             neighbours: Vec::new(),
             uplink: Uplink::new(now),

@@ -74,19 +74,19 @@ impl Window {
     }
 
     pub fn open(&self, round: Round) -> Option<&OpenRound> {
-        self.open.get(round.0.checked_sub(self.head.0 + 1)? as usize)
+        self.open.get(distance(self.head + 1, round)?)
     }
 
     pub fn open_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
-        self.open.get_mut(round.0.checked_sub(self.head.0 + 1)? as usize)
+        self.open.get_mut(distance(self.head + 1, round)?)
     }
 
     pub fn recent(&self, round: Round) -> Option<&Recent> {
-        self.recent.get(self.head.0.checked_sub(round.0)? as usize)
+        self.recent.get(distance(round, self.head)?)
     }
 
     pub fn recent_mut(&mut self, round: Round) -> Option<&mut Recent> {
-        self.recent.get_mut(self.head.0.checked_sub(round.0)? as usize)
+        self.recent.get_mut(distance(round, self.head)?)
     }
 
     /// Moves on past `block`, which `ledger` has applied and which was in `term`. Returns how many
@@ -140,8 +140,8 @@ impl Window {
 
     /// The rounds of the batch that `round` is in, unless some of them have been delivered.
     pub fn batch(&self, round: Round) -> Option<impl Iterator<Item = &OpenRound> + Clone> {
-        let first = ((round.0 - 1) / QUIET_BATCH * QUIET_BATCH).checked_sub(self.head.0)?;
-        Some(self.open.iter().skip(first as usize).take(QUIET_BATCH as usize))
+        let first = distance(self.head, Round((round.0 - 1) / QUIET_BATCH * QUIET_BATCH))?;
+        Some(self.open.iter().skip(first).take(QUIET_BATCH as usize))
     }
 
     /// Whether the vote on a round waits for the end of its batch, because nothing has happened in
@@ -151,4 +151,10 @@ impl Window {
         self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
             && !self.open(last).is_some_and(|last| last.is_stable(now, stable_age))
     }
+}
+
+/// How many rounds `to` is after `from`. A plain cast would wrap on 32 bits, and let a peer name a
+/// round 2³² ahead in place of an open one.
+fn distance(from: Round, to: Round) -> Option<usize> {
+    to.0.checked_sub(from.0)?.try_into().ok()
 }

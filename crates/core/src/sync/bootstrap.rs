@@ -12,6 +12,7 @@ use crate::net::link::LinkId;
 use crate::net::links::unrouted;
 use crate::sync::fetch::Source;
 use crate::types::codec::prefix;
+use crate::types::rng::Rng;
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time};
 use crate::wire::{BootstrapInfo, Message};
 
@@ -142,6 +143,6 @@ pub(crate) fn named_peers(net: &Net, asker: PeerId, relays: &[LinkId]) -> Vec<Co
     let mut relays = Vec::from_iter(relays.iter().map(|&id| &net[id]));
     relays.sort_by_key(|link| std::cmp::Reverse(link.heartbeat.uplink));
     let strong = relays.iter().filter_map(|link| link.route).take(2 * NAMED_PEERS);
-    let mut dice = fastrand::Rng::with_seed(u64::from_le_bytes(prefix(&asker.0)));
+    let mut dice = Rng::with_seed(u64::from_le_bytes(prefix(&asker.0)));
     dice.choose_multiple(strong, NAMED_PEERS)
 }

@@ -6,6 +6,7 @@ mod contact;
 mod event;
 mod identity;
 mod key;
+pub(crate) mod rng;
 pub(crate) mod snapshot;
 pub(crate) mod stats;
 mod status;
