@@ -42,7 +42,7 @@ pub struct Usage {
     pub largest_peer_memory_mib: f64,
     /// What the peers' sockets sent, by their own count, with IP and UDP headers.
     pub socket_bytes: u64,
-    /// How much longer the router held a packet than the scenario says, on average.
+    /// How much longer the router held a packet than the scenario says and one tick, on average.
     pub mean_router_lag_ms: f64,
     /// The same, at worst.
     pub worst_router_lag_ms: f64,

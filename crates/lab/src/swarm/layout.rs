@@ -69,10 +69,10 @@ impl Layout {
         SocketAddr::new(self.hosts[0], self.first_port)
     }
 
-    /// Where a lane of this machine's router hears from the other machines, if there are any.
-    pub fn tunnel(&self, lane: u16) -> Option<SocketAddr> {
+    /// Where this machine's router hears from the other machines, if there are any.
+    pub fn tunnel(&self) -> Option<SocketAddr> {
         let host = self.hosts[self.machine as usize];
-        (self.hosts.len() > 1).then(|| SocketAddr::new(host, self.first_port + 1 + lane))
+        (self.hosts.len() > 1).then(|| SocketAddr::new(host, self.first_port + 1))
     }
 
     /// How to reach the peer at present.

@@ -5,6 +5,10 @@
 //! handshakes and acknowledgements are delayed, lost and queued like everything else, and upload
 //! is counted on the wire. A packet for another machine's peer goes through a UDP tunnel to the
 //! router there, which applies the downlink.
+//!
+//! The router works in ticks, since waking for every packet takes the cores from the peers. A
+//! packet waits half a tick to be read and half a tick to be released, on average, so it is held
+//! for one tick less than the link says.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,19 +19,20 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::layout::Layout;
 use super::namespace;
 use crate::link::{Fate, Link, Network, OtherTally, Site};
 use crate::schedule::{InForce, Micros, PeerIx, Schedule};
 
-/// The router's threads. The kernel keeps the packets between two sockets on one of them.
-const LANES: u16 = 4;
+/// The router has a thread, or lane, for this many cores.
+const CORES_PER_LANE: usize = 8;
 /// A lane reads no more packets than this before it looks for any that are due.
-const BATCH_PACKETS: usize = 64;
-/// A busy lane sleeps this long between batches, rather than wake for every packet.
-const BUSY_PAUSE: Duration = Duration::from_micros(100);
+const BATCH_PACKETS: usize = 256;
+/// A tick is this fraction of the shortest way between two peers, within the limits below.
+const TICKS_PER_HOP: u64 = 10;
+const SHORTEST_TICK_US: Micros = 100;
+const LONGEST_TICK_US: Micros = 1_000;
 const TUNNEL_BUFFER_BYTES: usize = 8 << 20;
 const UDP: u8 = 17;
 
@@ -37,10 +42,11 @@ pub struct Router {
     peers: Vec<Endpoint>,
     in_force: RwLock<InForce>,
     origin: Instant,
+    tick_us: Micros,
     lateness: Mutex<Lateness>,
 }
 
-/// How much longer the router has held packets than the scenario says.
+/// How much longer the router has held packets than the scenario says, beyond one tick.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lateness {
     /// How many packets it has passed on.
@@ -73,8 +79,8 @@ struct Access {
 struct Lane {
     router: Arc<Router>,
     queue: File,
-    /// To the lane of the same number on every other machine.
-    tunnel: Option<(UdpSocket, u16)>,
+    /// The socket to the other machines, and the port that they all use.
+    tunnel: Option<Arc<(UdpSocket, u16)>>,
     held: BinaryHeap<Reverse<Held>>,
     serial: u64,
 }
@@ -94,9 +100,9 @@ impl Router {
     /// Moves this process into the namespace, and routes for the rest of its life. Call it before
     /// any thread is started.
     pub fn start(schedule: &Schedule, layout: &Layout) -> anyhow::Result<Arc<Self>> {
-        let tunnel = |lane| layout.tunnel(lane).map(open_tunnel).transpose();
-        let tunnels = (0..LANES).map(tunnel).collect::<anyhow::Result<Vec<_>>>()?;
-        let queues = namespace::enter(schedule.scenario.network.mtu, LANES.into()).context(
+        let tunnel = layout.tunnel().map(open_tunnel).transpose()?.map(Arc::new);
+        let lanes = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_LANE);
+        let queues = namespace::enter(schedule.scenario.network.mtu, lanes).context(
             "the scenario's network is not available here; run as root, or do without it by \
              `--network outside`",
         )?;
@@ -110,14 +116,18 @@ impl Router {
             };
             Endpoint { site, place }
         };
+        let network = schedule.network();
+        let shortest_us = network.round_trips_us.iter().flatten().min().map_or(0, |us| us / 2);
         let router = Arc::new(Self {
-            network: schedule.network(),
+            network,
+            tick_us: (shortest_us / TICKS_PER_HOP).clamp(SHORTEST_TICK_US, LONGEST_TICK_US),
             peers: (0..schedule.peers.len() as PeerIx).map(endpoint).collect(),
             in_force: RwLock::default(),
             origin: Instant::now(),
             lateness: Mutex::default(),
         });
-        for (queue, tunnel) in queues.into_iter().zip(tunnels) {
+        for queue in queues {
+            let tunnel = tunnel.clone();
             let lane =
                 Lane { router: router.clone(), queue, tunnel, held: BinaryHeap::new(), serial: 0 };
             std::thread::Builder::new().name("router".into()).spawn(move || {
@@ -207,10 +217,6 @@ impl Access {
 }
 
 impl Lateness {
-    fn of(packets: u64, late_us: u64) -> Self {
-        Self { packets, total_us: late_us, worst_us: late_us }
-    }
-
     /// Adds other packets to these.
     pub fn add(&mut self, other: Self) {
         self.packets += other.packets;
@@ -224,11 +230,9 @@ impl Lane {
         let mut buffer = vec![0; 1 << 16];
         loop {
             let read = self.read_peers(&mut buffer)?.max(self.read_tunnel(&mut buffer)?);
-            let released = self.release()?;
-            if read + released == 0 {
-                self.wait()?;
-            } else if read < BATCH_PACKETS {
-                std::thread::sleep(BUSY_PAUSE);
+            self.release()?;
+            if read < BATCH_PACKETS {
+                std::thread::sleep(Duration::from_micros(self.router.tick_us));
             }
         }
     }
@@ -239,7 +243,7 @@ impl Lane {
             let Some(length) = unless_empty(self.queue.read(buffer))? else { return Ok(count) };
             let Some((from, to)) = self.router.ends(&buffer[..length]) else { continue };
             for due in self.router.send(from, to, length).arrivals() {
-                self.hold(due, to, &buffer[..length]);
+                self.hold(due.saturating_sub(self.router.tick_us), to, &buffer[..length]);
             }
         }
         Ok(BATCH_PACKETS)
@@ -248,7 +252,7 @@ impl Lane {
     /// Takes a batch of what other machines' routers have passed on, and returns its size.
     fn read_tunnel(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         for count in 0..BATCH_PACKETS {
-            let Some((tunnel, _)) = &self.tunnel else { return Ok(0) };
+            let Some((tunnel, _)) = self.tunnel.as_deref() else { return Ok(0) };
             let Some(length) = unless_empty(tunnel.recv(buffer))? else { return Ok(count) };
             if let Some((_, to)) = self.router.ends(&buffer[..length])
                 && matches!(self.router.peers[to as usize].place, Place::Here(_))
@@ -265,8 +269,8 @@ impl Lane {
         self.held.push(Reverse(Held { due, serial, to, received: false, packet }));
     }
 
-    /// Moves on every packet that is due, and returns how many left the router.
-    fn release(&mut self) -> io::Result<usize> {
+    /// Moves on every packet that is due.
+    fn release(&mut self) -> io::Result<()> {
         let (now, mut lateness) = (self.router.now(), Lateness::default());
         while self.held.peek().is_some_and(|first| first.0.due <= now) {
             let Reverse(held) = self.held.pop().expect("there is a first");
@@ -274,32 +278,25 @@ impl Lane {
                 Place::Here(access) if !held.received => {
                     let mut access = lock(access);
                     let arrived = access.advance(held.due);
-                    lateness.add(Lateness::of(0, arrived - held.due));
                     if let Some(due) = access.link.receive(arrived, held.packet.len()) {
+                        // Only the wait in the downlink's queue is added.
+                        let due = held.due + (due - arrived);
                         self.held.push(Reverse(Held { due, received: true, ..held }));
                     }
                     continue;
                 }
                 Place::Here(_) => self.queue.write_all(&held.packet)?,
                 Place::Elsewhere(host) => {
-                    let (tunnel, port) = self.tunnel.as_ref().expect("several machines have one");
+                    let (tunnel, port) = self.tunnel.as_deref().expect("several machines have one");
                     // What the real network refuses is packet loss like any other.
                     let _ = tunnel.send_to(&held.packet, (*host, *port));
                 }
             }
-            lateness.add(Lateness::of(1, now - held.due));
+            let late_us = (now - held.due).saturating_sub(self.router.tick_us);
+            lateness.add(Lateness { packets: 1, total_us: late_us, worst_us: late_us });
         }
         lock(&self.router.lateness).add(lateness);
-        Ok(lateness.packets as usize)
-    }
-
-    /// Sleeps until a packet comes in or falls due.
-    fn wait(&self) -> io::Result<()> {
-        let left_us = self.held.peek().map(|first| first.0.due.saturating_sub(self.router.now()));
-        let timeout = left_us.and_then(|us| Timespec::try_from(Duration::from_micros(us)).ok());
-        let mut inputs = vec![PollFd::new(&self.queue, PollFlags::IN)];
-        inputs.extend(self.tunnel.iter().map(|(tunnel, _)| PollFd::new(tunnel, PollFlags::IN)));
-        unless_empty(poll(&mut inputs, timeout.as_ref()).map_err(io::Error::from)).map(drop)
+        Ok(())
     }
 }
 
