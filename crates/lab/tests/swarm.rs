@@ -101,7 +101,8 @@ fn have_namespaces() -> bool {
     have("network namespaces, TUN devices and iproute2", trial.is_ok_and(|it| it.status.success()))
 }
 
-/// `cargo test --workspace` builds it beside the lab.
+/// `cargo test --workspace` builds it beside the lab. Before `--test swarm` alone, run `cargo build`,
+/// or this finds an old one.
 fn shipped_program() -> Option<PathBuf> {
     let program = Path::new(env!("CARGO_BIN_EXE_murmuration-lab")).with_file_name("murmuration");
     have("the program from `cargo build`", program.exists()).then_some(program)
