@@ -87,7 +87,7 @@ impl DataDir {
     }
 }
 
-fn create_private_dir(path: &Path) -> Result<(), FileError> {
+pub(crate) fn create_private_dir(path: &Path) -> Result<(), FileError> {
     let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]

@@ -5,7 +5,7 @@ use std::path::Path;
 pub use murmuration_core::ClockJump;
 use murmuration_core::Record;
 
-use crate::data_dir::{DataDir, VOTE_KEY};
+use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir};
 use crate::disk_thread::{DiskHandle, Done};
 use crate::driver::Order;
 use crate::log::Log;
@@ -42,8 +42,11 @@ pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile
 }
 
 /// Gives a new data directory the key with this seed, and the vote key that follows from it.
+///
+/// It does not lock the directory. A process that the caller forked meanwhile would inherit the
+/// lock, and could still hold it when the peer starts.
 pub fn seed_identity(data_dir: &Path, secret: [u8; 32]) -> Result<(), StartError> {
-    let _dir = DataDir::open(data_dir)?;
+    create_private_dir(data_dir)?;
     let identity = murmuration_core::Identity::from_secret(secret);
     let vote_secret = identity.vote_secret().expect("it follows from the secret");
     write_key(&data_dir.join(VOTE_KEY), &vote_secret.0)?;
