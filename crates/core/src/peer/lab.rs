@@ -160,10 +160,10 @@ impl Peer {
         self.council(round).map_or(Vec::new(), ids)
     }
 
-    /// Whether other members are to sit within a term.
-    pub fn is_handing_over(&self) -> bool {
-        let mut councils = self.replica.iter().flat_map(|replica| replica.ledger.councils());
-        councils.next().zip(councils.next()).is_some_and(|(now, next)| now.slots() != next.slots())
+    /// Whether the next round is sealed, with a set that this peer lacks.
+    pub fn lacks_a_sealed_set(&self) -> bool {
+        let next = self.replica.as_ref().map(|replica| replica.window.next());
+        next.is_some_and(|open| open.proof.is_some() && open.outcome().is_none())
     }
 
     /// Its seat's signature on anything about an open round, whatever it has promised.

@@ -10,6 +10,7 @@ use murmuration_core::wire::{
 
 use super::Cheater;
 use super::heartbeat::AMPLE_UPLINK;
+use crate::council::OPEN_ROUNDS;
 use crate::scenario::Cheat;
 
 /// The digest of the empty set, which any peer can deliver without fetching anything.
@@ -145,7 +146,11 @@ impl Cheater {
                 let other = Statement { digest: EMPTY, ..vote.statement };
                 *vote = self.peer.sign_vote(other, Memory::Sure)?.into();
             }
-            (Cheat::Desert, _) if !self.peer.is_handing_over() => return Some(message),
+            (Cheat::Desert, Message::Vote { vote: sum, .. } | Message::Sum(sum))
+                if (sum.statement.round.0 + OPEN_ROUNDS / 4) % OPEN_ROUNDS >= OPEN_ROUNDS / 2 =>
+            {
+                return Some(message);
+            }
             _ => {
                 self.count(way);
                 return None;

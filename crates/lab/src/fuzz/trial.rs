@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use murmuration_core::Phase;
+use murmuration_core::{Peer, Phase};
 
 use super::terms::{Excuse, Terms};
 use crate::cheat::Gang;
@@ -60,6 +60,8 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     };
     trial.run_for(schedule.end + 1);
     let recovered = trial.recover();
+    let furthest = trial.simulation.furthest().and_then(|(peer, _)| trial.simulation.peer(peer));
+    let has_lost_a_set = furthest.is_some_and(Peer::lacks_a_sealed_set);
     let mut breaches = judge(&trial.recorder.finish(), &Scope::default()).breaches.examples;
     // Progress is judged below, for every running peer and not only for the healthy.
     breaches.remove(&Breach::NoProgress);
@@ -79,6 +81,10 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
         (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
             Outcome::Excused(Excuse::NoQuorum)
+        }
+        // Disks beyond the bound can take with them every copy of a set that has been sealed.
+        (None, None, Some(excuse @ (Excuse::Rollbacks | Excuse::Amnesia))) if has_lost_a_set => {
+            Outcome::Excused(excuse)
         }
         (Some(_), _, Some(excuse)) => Outcome::Excused(excuse),
         (Some((_, examples)), _, None) => Outcome::Failed(kinds, examples[0].clone()),

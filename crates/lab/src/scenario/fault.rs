@@ -273,7 +273,7 @@ pub enum Cheat {
     SwallowVotes,
     /// Make up proofs.
     ForgeProofs,
-    /// Stop voting whenever one council is handing over to the next.
+    /// Stop voting around the end of each term, when councils hand over.
     Desert,
     /// Leave whenever seated, which wears the council out and forces a new draw.
     Resign,

@@ -37,6 +37,8 @@ pub struct Simulation<'a> {
     pool: Option<rayon::ThreadPool>,
     steps: Peekable<std::slice::Iter<'a, Step>>,
     calls: Peekable<Box<dyn Iterator<Item = Call> + 'a>>,
+    /// How often the sitting one has changed.
+    handovers: u64,
     ports: Vec<u16>,
     /// The checkpoint that an honest peer last had for newcomers, if contacts lie.
     ticket: Option<CheckpointId>,
@@ -76,6 +78,7 @@ impl<'a> Simulation<'a> {
             steps: schedule.steps.iter().peekable(),
             calls: calls.peekable(),
             ports: vec![1; schedule.peers.len()],
+            handovers: 0,
             ticket: None,
             now: 0,
         }
@@ -130,6 +133,7 @@ impl<'a> Simulation<'a> {
         let mut councils = self.councils(peer);
         councils.retain(|council| council.size != Size::Everyone);
         let before = std::mem::replace(&mut self.samples, councils);
+        self.handovers += u64::from(!before.is_empty() && before.first() != self.samples.first());
         let what = (before != self.samples).then(|| What::Seated(self.samples.clone()))?;
         Some(Observation { peer, at: self.now(), what })
     }
@@ -176,7 +180,7 @@ impl<'a> Simulation<'a> {
 
     /// What all peers have counted so far.
     pub fn totals(&self) -> Totals {
-        let mut totals = Totals::default();
+        let mut totals = Totals([("handovers".into(), self.handovers)].into());
         self.shards.iter().flat_map(|it| &it.hosts).for_each(|it| it.count(self.now, &mut totals));
         totals
     }
