@@ -2,7 +2,7 @@
 
 mod known;
 
-use murmuration_lab::fuzz::{FIRST_AMBUSH, FIRST_HOME, Outcome, scenario, trial};
+use murmuration_lab::fuzz::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, Outcome, scenario, trial};
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
 use rayon::prelude::*;
@@ -26,6 +26,14 @@ const REGRESSIONS: &[&[u64]] = &[
     &[4835],
     // The only voter's disk was rolled back, and it asked none of those that had followed it.
     &[3558, 4057],
+    // Newcomers that restarted as they joined were blank in rounds that had no quorum without them.
+    &[2_000_063],
+    // Late in a long vote, seats gave up on a suggestion before its suggester had made it.
+    &[2_000_677, 2_001_452],
+    // Seats kept sending their votes to collectors that answered pings and nothing else.
+    &[2_001_058],
+    // Probes gave up on acknowledgements that waited in a pacer, so a full uplink was never measured.
+    &[2_000_344, 2_001_437],
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -55,6 +63,12 @@ fn several_faults_in_one_second_do_not_split_a_vote() {
 fn small_worlds_in_homes_stay_safe_and_recover() {
     let recovered = try_all((FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100));
     assert!(recovered >= 80, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
+fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
+    let recovered = try_all((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
+    assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
 }
 
 #[test]

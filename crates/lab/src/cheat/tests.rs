@@ -3,7 +3,7 @@ use crate::check::judge;
 use crate::scenario::{Scenario, Scope};
 use crate::sim::{Simulation, recorder};
 
-/// The shipped scenario with its own pass conditions, in a world just large enough to be sampled.
+/// The shipped scenario with its own pass conditions, in a world too large for a full mesh.
 fn scenario(ways: &[Cheat]) -> Scenario {
     let mut scenario =
         Scenario::parse(include_str!("../../../../scenarios/cheaters.toml")).unwrap();
@@ -40,12 +40,13 @@ fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
 fn two_faced_publishers_are_barred_before_they_divide_many_rounds() {
     let report = simulate(&scenario(&[Cheat::Equivocate]), true);
     assert_eq!(report.failures, [""; 0]);
-    assert!(report.counters["contested_rounds"] < 10 * u64::from(report.peers));
+    // A world that has just started contests some rounds by itself.
+    let usual = simulate(&scenario(&[Cheat::Equivocate]), false).counters["contested_rounds"];
+    assert!(report.counters["contested_rounds"] < usual + 10 * u64::from(report.peers));
 }
 
-/// With so many, a jury often has too few honest peers to follow, as one in a thousand does at a tenth.
 #[test]
-fn a_jury_full_of_liars_that_claim_to_be_ahead_is_widened() {
+fn neighbours_that_falsely_claim_to_be_ahead_hold_nobody_up() {
     let mut scenario = Scenario { peers: 220, ..scenario(&[Cheat::FalseHistory]) };
     (scenario.load.rate, scenario.cheaters.share) = (10.0, 0.25);
     let report = simulate(&scenario, true);
