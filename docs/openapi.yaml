@@ -59,8 +59,9 @@ paths:
         Answers once the event has its place in the order. After 4xx or 503 this call's event will
         never be delivered. After 504 or a broken connection nobody knows yet: repeat the call at
         the same peer with the same `Idempotency-Key`, and the event is delivered once. A peer
-        remembers a key for ten minutes of the world's time, or 131,072 keys. If it has skipped history
-        past retention since the first call, it cannot know, and keeps answering 504.
+        remembers a key for at least ten minutes of the world's time, or 131,072 keys, even if it loses
+        its log. Keys belong to its identity. After a restart, until it has seen what became of its
+        earlier calls, it answers 504 to a key that it does not know, and sends nothing.
       parameters:
         - name: Idempotency-Key
           in: header
@@ -167,6 +168,37 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
+
+  /v1/keys/{key}:
+    get:
+      operationId: lookUpKey
+      summary: Say what became of an idempotency key, without publishing
+      description: |
+        Ask the peer that the key was given to, or one with the same identity. The answer comes from
+        sealed history, so it holds after a restart, a restored backup, a lost log or a `lost` gap.
+      parameters:
+        - name: key
+          in: path
+          required: true
+          schema: { $ref: "#/components/schemas/IdempotencyKey" }
+        - name: after
+          in: query
+          description: |
+            Any position that was delivered before the key was first used. Without it, a peer that has
+            forgotten any key answers `unknown` in place of `never`.
+          schema: { type: integer, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: The key's fate.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Fate" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503":
+          description: "`stopped`: the peer is shutting down."
+          content: *error
 
   /v1/socket:
     get:
@@ -514,6 +546,20 @@ components:
         payload: { $ref: "#/components/schemas/Payload" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
 
+    Fate:
+      type: object
+      required: [fate]
+      properties:
+        fate:
+          enum: [delivered, pending, never, unknown]
+          description: |
+            `delivered`: its event has this `id` and `position`. `pending`: its event is on its way, or
+            the peer has yet to see the rounds that could hold it; ask again. `never`: it has no event,
+            and will have none unless it is published again. `unknown`: its event could be in history
+            that the peer has forgotten, or that nobody retains.
+        id: { type: string }
+        position: { type: integer, minimum: 1 }
+
     Outcome:
       description: What `POST /v1/events` would have answered, with its `status`. `skipped` is 424.
       type: object
@@ -611,12 +657,15 @@ components:
 
     Status:
       type: object
-      required: [state, reason, contact, members, council, checkpoint, position, retained_after,
+      required: [state, reason, is_copy, contact, members, council, checkpoint, position, retained_after,
         retained_bytes, round, rounds_behind, round_ms, clock_error_us, uplink_bytes_per_s, links,
         gaps, snapshots, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
         reason: { type: string, description: "Why, in a sentence for people." }
+        is_copy:
+          type: boolean
+          description: Its data directory is a copy, and the world has not gone on with it yet.
         contact: { type: string, description: What `--join` takes. }
         members: { type: integer, description: This peer included. }
         council: { $ref: "#/components/schemas/Council" }

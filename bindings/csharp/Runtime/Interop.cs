@@ -82,6 +82,7 @@ namespace Murmuration
             Reason = Text(status->reason),
             Id = Key(status->id),
             Contact = Text(status->contact),
+            IsCopy = status->is_copy,
             Members = status->members,
             Position = status->position,
         };

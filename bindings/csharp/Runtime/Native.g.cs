@@ -46,6 +46,14 @@ namespace Murmuration
         internal static extern Code murmuration_publish(void* peer, byte* payload, System.UIntPtr length, byte* idempotency_key, ulong tag);
 
         /// <summary>
+        ///  Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
+        ///  delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
+        ///  `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_look_up", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_look_up(void* peer, byte* idempotency_key, ulong after, ulong tag);
+
+        /// <summary>
         ///  Stores the game's state as it is after the event at `position`, for restarts and for newcomers.
         ///  Every copy of the game must do so at the same positions, with the same bytes. The outcome comes
         ///  later, as an item with your `tag`.
@@ -130,6 +138,11 @@ namespace Murmuration
         ///  Whether this is the world's first peer.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool found;
+        /// <summary>
+        ///  Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
+        ///  a move. If a newer copy has run, events that it accepted can be lost.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool trust_folder;
     }
 
     /// <summary>
@@ -182,6 +195,10 @@ namespace Murmuration
         ///  What it is doing.
         /// </summary>
         public State state;
+        /// <summary>
+        ///  Its directory is a copy, and the world has not gone on with it yet.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool is_copy;
         /// <summary>
         ///  How many members it knows of, itself included.
         /// </summary>
@@ -278,6 +295,14 @@ namespace Murmuration
         ///  a lost gap comes again.
         /// </summary>
         NoSnapshot,
+        /// <summary>
+        ///  The key that you looked up with `tag` is not settled yet. Ask again.
+        /// </summary>
+        Pending,
+        /// <summary>
+        ///  The key that you looked up with `tag` has no event, and gets none unless you publish it again.
+        /// </summary>
+        Never,
     }
 
     /// <summary>

@@ -44,6 +44,7 @@ namespace Murmuration
                     relay_bytes_per_s = options.RelayBytesPerSecond,
                     after = options.After,
                     found = options.Found,
+                    trust_folder = options.TrustFolder,
                 };
                 handle = new PeerHandle(&native);
             }
@@ -75,7 +76,7 @@ namespace Murmuration
         public Task<ulong> PublishAsync(byte[] payload, string key = null)
         {
             key = key ?? Guid.NewGuid().ToString("N");
-            return Begin(key, (peer, tag) =>
+            return Begin(new OpenCall(key), (peer, tag) =>
             {
                 fixed (byte* bytes = payload, text = Interop.CString(key))
                     return Native.murmuration_publish((void*)peer, bytes, (UIntPtr)payload.Length, text, tag);
@@ -86,11 +87,28 @@ namespace Murmuration
         public Task<ulong> PublishAsync(string payload, string key = null) =>
             PublishAsync(Encoding.UTF8.GetBytes(payload), key);
 
+        /// <summary>Asks what became of a key, and publishes nothing. The task completes in <see cref="Poll"/>.</summary>
+        /// <param name="key">The key, as it was given to this peer in any run.</param>
+        /// <param name="after">A position that was delivered before the key was first used.</param>
+        /// <returns>
+        /// <see cref="Kind.Accepted"/> with its position, <see cref="Kind.Pending"/>, <see cref="Kind.Never"/>,
+        /// or <see cref="Kind.Unknown"/> if the peer has forgotten that far back or has stopped.
+        /// </returns>
+        public Task<Item> LookUpAsync(string key, ulong after = 0)
+        {
+            var call = new OpenCall(key) { LookUp = new TaskCompletionSource<Item>(TaskCreationOptions.RunContinuationsAsynchronously) };
+            Begin(call, (peer, tag) =>
+            {
+                fixed (byte* text = Interop.CString(key)) return Native.murmuration_look_up((void*)peer, text, after, tag);
+            });
+            return call.LookUp.Task;
+        }
+
         /// <summary>
         /// Stores the game's state as it is after the event at a position, for restarts and for newcomers. Every copy
         /// of the game must do so at the same positions, with the same bytes. The task completes in <see cref="Poll"/>.
         /// </summary>
-        public Task PutSnapshotAsync(ulong position, byte[] state) => Begin(null, (peer, tag) =>
+        public Task PutSnapshotAsync(ulong position, byte[] state) => Begin(new OpenCall(null), (peer, tag) =>
         {
             fixed (byte* bytes = state)
                 return Native.murmuration_put_snapshot((void*)peer, position, bytes, (UIntPtr)state.Length, tag);
@@ -118,10 +136,10 @@ namespace Murmuration
                 Take(tag)?.Doubt("the peer was disposed of before it answered; retry with the same key");
         }
 
-        Task<ulong> Begin(string key, Func<IntPtr, ulong, Code> start)
+        Task<ulong> Begin(OpenCall call, Func<IntPtr, ulong, Code> start)
         {
             ulong tag = (ulong)Interlocked.Increment(ref lastTag);
-            var call = openCalls[tag] = new OpenCall(key);
+            openCalls[tag] = call;
             try
             {
                 handle.Use(peer => start(peer, tag));
@@ -164,17 +182,24 @@ namespace Murmuration
     internal sealed class OpenCall : TaskCompletionSource<ulong>
     {
         readonly string key;
+        /// <summary>A look-up takes any answer here, as it is.</summary>
+        internal TaskCompletionSource<Item> LookUp;
 
         internal OpenCall(string key) : base(TaskCreationOptions.RunContinuationsAsynchronously) { this.key = key; }
 
         internal void Settle(Item answer)
         {
-            if (answer.Kind == Kind.Refused) SetException(new RefusedException(answer.Text));
+            if (LookUp != null) LookUp.SetResult(answer);
+            else if (answer.Kind == Kind.Refused) SetException(new RefusedException(answer.Text));
             else if (answer.Kind == Kind.Unknown) Doubt("the event is still pending; retry with the same key");
             else SetResult(answer.Position);
         }
 
-        internal void Doubt(string message) => SetException(new UnknownException(message, key));
+        internal void Doubt(string message)
+        {
+            if (LookUp != null) LookUp.SetResult(new Item { Kind = Kind.Unknown, Data = new byte[0] });
+            else SetException(new UnknownException(message, key));
+        }
     }
 
     /// <summary>Apart from <see cref="Peer"/>, because C# allows no iterator in unsafe code.</summary>

@@ -12,6 +12,8 @@ namespace Murmuration
         public string DataDir { get; set; }
         /// <summary>Whether this is the world's first peer.</summary>
         public bool Found { get; set; }
+        /// <summary>Take DataDir for the latest there is, although it is a copy: for one start, after a move.</summary>
+        public bool TrustFolder { get; set; }
         /// <summary>The <see cref="Status.Contact"/> of some members.</summary>
         public string[] Join { get; set; }
         /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
@@ -56,6 +58,8 @@ namespace Murmuration
         public string Id { get; internal set; }
         /// <summary>What other peers put in <see cref="PeerOptions.Join"/>.</summary>
         public string Contact { get; internal set; }
+        /// <summary>Its directory is a copy, and the world has not gone on with it yet.</summary>
+        public bool IsCopy { get; internal set; }
         /// <summary>How many members it knows of, itself included.</summary>
         public ulong Members { get; internal set; }
         /// <summary>The last position that it delivered.</summary>

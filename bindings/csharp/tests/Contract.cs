@@ -82,6 +82,10 @@ static class Contract
 
         Peer again = Enter("cat", null, 150);
         Finish(again.PublishAsync("é", key));
+        Task<Item> used = again.LookUpAsync(key), unused = again.LookUpAsync("unused");
+        Finish(Task.WhenAll(used, unused));
+        Check(used.Result.Kind == Kind.Accepted && used.Result.Position == 151, "a key's position");
+        Check(unused.Result.Kind == Kind.Never, "a key that was never used");
         Finish(again.PublishAsync(""));
         Until(() => Events(again).Any(item => item.Text == ""));
         Check(Events(again).Select(item => item.Text).SequenceEqual(new[] { "é", "" }), "delivered once");

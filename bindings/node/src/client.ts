@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Item, Receipt, Snapshot, Status } from "./types.js";
+import type { Fate, Item, Receipt, Snapshot, Status } from "./types.js";
 import { parseItem, Refused, Unknown } from "./types.js";
 
 /** The peer sends a heartbeat after 5 s, and answers a publish within 10 s. */
@@ -78,6 +78,12 @@ export class Client {
       const message = `the event is still pending: ${await this.#explain()}; ask again with its key`;
       throw Object.assign(new Unknown("unknown", message), { key });
     }
+  }
+
+  /** What became of `key`, which was first used after position `after`. Publishes nothing. */
+  async lookUp(key: string, after = 0): Promise<Fate> {
+    const path = `/v1/keys/${encodeURIComponent(key)}?after=${after}`;
+    return JSON.parse((await this.#call({ method: "GET", path })).body.toString());
   }
 
   /** What the peer is doing, if it says so within a second. */

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { createRequire } from "node:module";
 
-import type { Item, Receipt, Snapshot, Status } from "./types.js";
+import type { Fate, Item, Receipt, Snapshot, Status } from "./types.js";
 import { parseItem, Refused, Stopped, Unknown } from "./types.js";
 
 /** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
@@ -16,6 +16,10 @@ export interface PeerOptions {
   found?: boolean;
   /** The `contact` of some members. */
   join?: string[];
+  /** Take `dataDir` for the latest there is, although it is a copy: for one start, after a move. */
+  trustFolder?: boolean;
+  /** A small file on another volume, by which to notice that `dataDir` was rolled back. */
+  counterFile?: string;
   /** The UDP address to use, as `IP:PORT`. Any, by default. */
   listen?: string;
   /** The address that others should dial, when a forwarded port makes it differ from `listen`. */
@@ -84,6 +88,11 @@ export class Peer {
   async publish(payload: Uint8Array | string, key: string = randomUUID()): Promise<Receipt> {
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     return (await this.#call({ call: "publish", key }, data)).ok;
+  }
+
+  /** What became of `key`, which was first used after position `after`. Publishes nothing. */
+  async lookUp(key: string, after = 0): Promise<Fate> {
+    return (await this.#call({ call: "look_up", key, after })).ok;
   }
 
   /**

@@ -40,6 +40,9 @@ export interface Receipt {
   position: number;
 }
 
+/** What became of a key. `never` holds until it is published again. */
+export type Fate = ({ fate: "delivered" } & Receipt) | { fate: "pending" | "never" | "unknown" };
+
 /** The game's state just after the event at `position`. */
 export interface Snapshot {
   position: number;
@@ -51,6 +54,8 @@ export interface Status {
   state: "joining" | "catching_up" | "live" | "holding" | "diverged";
   reason: string;
   contact: string;
+  /** Its directory is a copy, and the world has not gone on with it yet. */
+  is_copy: boolean;
   members: number;
   position: number;
 }

@@ -76,6 +76,8 @@ test("a restart resumes after its snapshot", async (t) => {
   peer = await enter(t, world, dataDir);
   assert.deepEqual(await peer.snapshot(), { position: 1, data: Buffer.from("state") });
   assert.equal(`${(await read(peer, 1, 1))[0].payload}`, "second");
+  assert.deepEqual(await peer.lookUp("key"), { fate: "delivered", ...first });
+  assert.deepEqual(await peer.lookUp("unused"), { fate: "never" });
   assert.deepEqual(await peer.publish("first", "key"), first);
   for await (const item of peer.events(2, AbortSignal.timeout(50))) assert.fail(item.type);
 });

@@ -8,6 +8,7 @@ from ._peer import Peer, Stream, create_world
 from ._publication import Publication
 from ._types import (
     Event,
+    Fate,
     Item,
     LateGap,
     LostGap,
@@ -24,6 +25,7 @@ from ._types import (
 __all__ = [
     "Client",
     "Event",
+    "Fate",
     "Item",
     "LateGap",
     "LostGap",

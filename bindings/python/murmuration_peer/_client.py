@@ -10,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
+from urllib.parse import quote
 
 from ._publication import Publication
 from ._types import (
     Event,
+    Fate,
     Item,
     LostGap,
     MurmurationError,
@@ -23,6 +25,7 @@ from ._types import (
     Status,
     Unknown,
     parse,
+    parse_fate,
     parse_item,
 )
 
@@ -88,6 +91,11 @@ class Client:
         except MurmurationError:
             return "the peer does not answer"
         return str(parse(Status, json.loads(answer)))
+
+    def look_up(self, key: str, after: int = 0) -> Fate:
+        """What became of `key`, which was first used after position `after`. Publishes nothing."""
+        path = f"/v1/keys/{quote(key, safe='')}?after={after}"
+        return parse_fate(json.loads(self._call("GET", path)[1]))
 
     def events(self, after: int = 0) -> Generator[Item, None, None]:
         """Everything after position `after`, without end: nothing twice, and nothing skipped."""

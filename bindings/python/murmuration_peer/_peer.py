@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from . import _native
 from ._publication import Publication
 from ._types import (
+    Fate,
     Item,
     Receipt,
     Refused,
@@ -25,6 +26,7 @@ from ._types import (
     Stopped,
     Unknown,
     parse,
+    parse_fate,
     parse_item,
 )
 
@@ -47,6 +49,9 @@ class Peer:
     The world's first peer passes `found=True`, and the others `join` a member's `status().contact`.
     A restart needs neither. It runs on threads of its own, and threads may share it.
 
+    If `data_dir` was copied and the world cannot go on without it, the peer holds. Start it once
+    with `trust_folder=True` if no newer copy has run.
+
     The end of a `with` block leaves the world gracefully. A peer that is merely dropped stops as a
     crash would, and the world needs some seconds to notice.
     """
@@ -58,6 +63,8 @@ class Peer:
         *,
         found: bool = False,
         join: str | Sequence[str] = (),
+        trust_folder: bool = False,
+        counter_file: _Path | None = None,
         listen: str | None = None,
         advertise: str | None = None,
         certificate: str | None = None,
@@ -69,6 +76,8 @@ class Peer:
             "data_dir": os.fspath(data_dir),
             "found": found,
             "join": [join] if isinstance(join, str) else list(join),
+            "trust_folder": trust_folder,
+            "counter_file": counter_file and os.fspath(counter_file),
             "listen": listen,
             "advertise": advertise,
             "certificate": certificate,
@@ -101,6 +110,10 @@ class Peer:
         data = payload.encode() if isinstance(payload, str) else payload
         outcome = self._call("publish", lambda it, _: parse(Receipt, it), data, key=key)
         return Publication(key, outcome, lambda: str(self.status()))
+
+    def look_up(self, key: str, after: int = 0) -> Fate:
+        """What became of `key`, which was first used after position `after`. Publishes nothing."""
+        return self._call("look_up", lambda it, _: parse_fate(it), key=key, after=after).result()
 
     def events(self, after: int = 0) -> "Stream":
         """Everything after position `after`: nothing twice, and nothing skipped."""

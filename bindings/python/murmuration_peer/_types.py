@@ -66,6 +66,22 @@ class Receipt:
 
 
 @dataclass(frozen=True)
+class Fate:
+    """What became of a key. Only one that is `delivered` has an `id` and a `position`.
+
+    `never` holds until the key is published again. `unknown` is for history that the peer lacks.
+    """
+
+    fate: Literal["delivered", "pending", "never", "unknown"]
+    id: str | None = None
+    position: int | None = None
+
+
+def parse_fate(it: dict[str, Any]) -> Fate:
+    return Fate(it["fate"], it.get("id"), it.get("position"))
+
+
+@dataclass(frozen=True)
 class Snapshot:
     """The game's state just after the event at `position`."""
 
@@ -80,6 +96,7 @@ class Status:
     state: Literal["joining", "catching_up", "live", "holding", "diverged"]
     reason: str
     contact: str
+    is_copy: bool
     members: int
     position: int
 

@@ -80,6 +80,8 @@ def test_errors_say_whether_the_event_may_still_be_delivered(peers: list[Daemon]
         hasty.publish(b"maybe").result()
     peer.process.send_signal(signal.SIGCONT)
     assert peer.client.publish(b"maybe", key=unknown.value.key).result().position == 1
+    assert [peer.client.look_up(unknown.value.key or "").position] == [1]
+    assert peer.client.look_up("a/b c?").fate == "never"
     peer.client.commit("reader", 1)
 
     peer.kill()

@@ -94,6 +94,7 @@ def test_a_restart_resumes_after_its_snapshot(tmp_path: Path) -> None:
     with enter(tmp_path, "game") as peer:
         assert peer.snapshot() == Snapshot(1, b"state")
         assert events([next(peer.events(after=1))])[0].payload == b"second"
+        assert (peer.look_up(first.key).position, peer.look_up("unused").fate) == (1, "never")
         assert peer.publish("first", key=first.key).result(120) == first.result()
 
 

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::request::{Request, bad_request, create_world, failed};
-use crate::{Accepted, Item, Problem};
+use crate::{Accepted, Fate, Item, Problem};
 
 /// The most items in one answer, which bounds the pause while a script parses it.
 const ITEMS_PER_READ: usize = 1024;
@@ -84,6 +84,9 @@ impl Bridge {
                 call.map(move |it| ok(Accepted::from(it.map_err(|it| explained(&node, it))?)))
                     .boxed()
             }
+            Request::LookUp { key, after } => {
+                node?.look_up(key.as_bytes(), Position(after)).map(|it| ok(Fate::from(it?))).boxed()
+            }
             Request::Read { stream, after } => {
                 let node = node?;
                 let open = || Arc::new(node.subscribe(Position(after)).into());
@@ -135,6 +138,7 @@ fn status(node: &Node) -> Outcome {
         "state": status.phase,
         "reason": status.reason,
         "contact": status.contact.to_string(),
+        "is_copy": status.is_copy,
         "members": status.members,
         "position": status.position.0,
     }))

@@ -22,4 +22,4 @@ mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use problem::Problem;
-pub use stream::{Accepted, GapItem, Item, Payload};
+pub use stream::{Accepted, Fate, GapItem, Item, Payload};

@@ -27,6 +27,10 @@ pub(crate) enum Request {
     Publish {
         key: String,
     },
+    LookUp {
+        key: String,
+        after: u64,
+    },
     /// The next items of a stream that the caller numbers. Its first read opens it after `after`.
     Read {
         stream: u64,
@@ -56,6 +60,9 @@ pub(crate) struct Start {
     found: bool,
     #[serde(default)]
     join: Vec<String>,
+    #[serde(default)]
+    trust_folder: bool,
+    counter_file: Option<PathBuf>,
     listen: Option<String>,
     advertise: Option<String>,
     certificate: Option<String>,
@@ -68,6 +75,7 @@ impl Start {
         let mut options =
             Options::new(WorldFile::load(&self.world).map_err(failed)?, self.data_dir);
         options.found = self.found;
+        (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;

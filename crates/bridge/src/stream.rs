@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use murmuration::{Bytes, Delivery, Gap, Phase, Receipt};
+use murmuration::{Bytes, Delivery, Gap, KeyFate, Phase, Receipt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// An event's bytes, written as base64.
@@ -136,5 +136,30 @@ pub struct Accepted {
 impl From<Receipt> for Accepted {
     fn from(receipt: Receipt) -> Self {
         Self { id: receipt.id.to_string(), position: receipt.position.0 }
+    }
+}
+
+/// What became of the calls with one idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "fate", rename_all = "snake_case")]
+pub enum Fate {
+    /// Its event is in the stream.
+    Delivered(Accepted),
+    /// Its event is on its way, or the peer has yet to see the rounds that could hold it.
+    Pending,
+    /// It has no event, and will have none unless it is published again.
+    Never,
+    /// Its event could be in history that the peer lacks.
+    Unknown,
+}
+
+impl From<KeyFate> for Fate {
+    fn from(fate: KeyFate) -> Self {
+        match fate {
+            KeyFate::Delivered(receipt) => Self::Delivered(receipt.into()),
+            KeyFate::Pending => Self::Pending,
+            KeyFate::Never => Self::Never,
+            KeyFate::Unknown => Self::Unknown,
+        }
     }
 }

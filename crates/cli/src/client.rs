@@ -19,7 +19,8 @@ use tokio::time::timeout;
 use crate::daemon::dialable;
 use crate::messages::{Batch, Results};
 use crate::{
-    Accepted, Addresses, Cursor, Item, Outcome, Problem, Publication, Report, RollReport, data_dir,
+    Accepted, Addresses, Cursor, Fate, Item, Outcome, Problem, Publication, Report, RollReport,
+    data_dir,
 };
 
 /// A running peer answers a read, or sends a heartbeat, well within this.
@@ -95,6 +96,13 @@ impl Client {
             request = request.header("idempotency-key", key);
         }
         self.json(request, payload).await
+    }
+
+    /// What became of the calls with a key, which was first used `after` that position.
+    pub async fn look_up(&self, key: &str, after: u64) -> Result<Fate, ClientError> {
+        let escaped = String::from_iter(key.bytes().map(|byte| format!("%{byte:02x}")));
+        let request = self.request(Method::GET, &format!("/v1/keys/{escaped}?after={after}"));
+        self.json(request, Bytes::new()).await
     }
 
     /// Publishes events in order, up to the first that is refused.

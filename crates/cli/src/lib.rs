@@ -23,8 +23,8 @@ pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::Addresses;
 pub use messages::{
-    Accepted, Answer, CouncilReport, Cursor, GapItem, Item, LinkReport, MAX_BATCH_EVENTS, Outcome,
-    Payload, Problem, Publication, Report, SnapshotReport,
+    Accepted, Answer, CouncilReport, Cursor, Fate, GapItem, Item, LinkReport, MAX_BATCH_EVENTS,
+    Outcome, Payload, Problem, Publication, Report, SnapshotReport,
 };
 pub use roll::RollReport;
 pub use settings::{LogFormat, RunArgs};

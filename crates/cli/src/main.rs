@@ -13,7 +13,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
 use murmuration_cli::{Daemon, LogFormat, RunArgs, init_logging};
 
-use crate::commands::{Output, doctor, id, log, plan, publish, status, tail, world};
+use crate::commands::{Output, doctor, id, log, lookup, plan, publish, status, tail, world};
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
@@ -49,6 +49,8 @@ enum Command {
     Id(id::Args),
     /// Publish events through a running peer
     Publish(publish::Args),
+    /// Say what became of an idempotency key, without publishing
+    Lookup(lookup::Args),
     /// Print a running peer's events as they are delivered
     Tail(tail::Args),
     /// Say what a running peer is doing
@@ -97,6 +99,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Id(args) => args.run(output),
         Command::Run(args) => run(*args, output).await,
         Command::Publish(args) => args.run(output).await,
+        Command::Lookup(args) => args.run(output).await,
         Command::Tail(args) => args.run(output).await,
         Command::Status(args) => args.run(output).await,
         Command::Doctor(args) => args.run(output).await,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use murmuration::{CouncilStatus, Offer, Phase};
-pub use murmuration_bridge::{Accepted, GapItem, Item, Payload, Problem};
+pub use murmuration_bridge::{Accepted, Fate, GapItem, Item, Payload, Problem};
 use serde::{Deserialize, Serialize};
 
 /// The most events in one `POST /v1/batch`.
@@ -67,6 +67,8 @@ pub struct Report {
     pub state: Phase,
     /// Why, in a sentence for people.
     pub reason: String,
+    /// Its data directory is a copy, and the world has not gone on with it yet.
+    pub is_copy: bool,
     /// What `--join` takes.
     pub contact: String,
     /// How many members it knows of, itself included.

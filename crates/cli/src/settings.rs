@@ -37,7 +37,7 @@ pub struct RunArgs {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub relay_mbit_s: u32,
 
-    /// Start a new world with this peer alone in it; ignored on a restart
+    /// Start a new world with this peer alone in it, once for each world; ignored on a restart
     #[arg(long, env = "MURMURATION_FOUND", value_parser = BoolishValueParser::new())]
     #[arg(conflicts_with = "join")]
     pub found: bool,
@@ -56,6 +56,16 @@ pub struct RunArgs {
     /// Publish and deliver, but never sit on the council: for a weak line or machine
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
     pub follow_only: bool,
+
+    /// Take --data for the latest there is, although it is a copy: for one start, after a move
+    ///
+    /// If a newer copy has run, events that it accepted can be lost, and its world can split.
+    #[arg(long, env = "MURMURATION_TRUST_FOLDER", value_parser = BoolishValueParser::new())]
+    pub trust_folder: bool,
+
+    /// A small file on another volume, by which to notice that --data was rolled back to a snapshot
+    #[arg(long, value_name = "FILE", env = "MURMURATION_COUNTER_FILE")]
+    pub counter_file: Option<PathBuf>,
 
     /// How much history to keep on disk; up to twice this, to reach back to the newest snapshot
     #[arg(long, value_name = "MIB", env = "MURMURATION_RETENTION_MIB", default_value_t = 1024)]
@@ -115,6 +125,8 @@ impl RunArgs {
         options.advertise = self.advertise;
         options.relay_bytes_per_s = self.relay.then(|| u64::from(self.relay_mbit_s) * 125_000);
         options.found = self.found;
+        options.trust_folder = self.trust_folder;
+        options.counter_file = self.counter_file.clone();
         options.join = self.join.clone();
         options.trust = self.trust;
         options.follow_only = self.follow_only;

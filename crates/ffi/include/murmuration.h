@@ -68,6 +68,10 @@ enum MurmurationKind
   // Peers agree on no such snapshot just now. The stream goes on after the last event polled, so
   // a lost gap comes again.
   MURMURATION_KIND_NO_SNAPSHOT,
+  // The key that you looked up with `tag` is not settled yet. Ask again.
+  MURMURATION_KIND_PENDING,
+  // The key that you looked up with `tag` has no event, and gets none unless you publish it again.
+  MURMURATION_KIND_NEVER,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -125,6 +129,9 @@ typedef struct {
   uint64_t after;
   // Whether this is the world's first peer.
   bool found;
+  // Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
+  // a move. If a newer copy has run, events that it accepted can be lost.
+  bool trust_folder;
 } MurmurationOptions;
 
 // Something that happened. Numbers that its kind does not name are zero.
@@ -151,6 +158,8 @@ typedef struct {
 typedef struct {
   // What it is doing.
   MurmurationState state;
+  // Its directory is a copy, and the world has not gone on with it yet.
+  bool is_copy;
   // How many members it knows of, itself included.
   uint64_t members;
   // The last position that it delivered.
@@ -184,6 +193,14 @@ MurmurationCode murmuration_publish(MurmurationPeer *peer,
                                     const uint8_t *payload,
                                     size_t length,
                                     const char *idempotency_key,
+                                    uint64_t tag);
+
+// Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
+// delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
+// `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
+MurmurationCode murmuration_look_up(MurmurationPeer *peer,
+                                    const char *idempotency_key,
+                                    uint64_t after,
                                     uint64_t tag);
 
 // Stores the game's state as it is after the event at `position`, for restarts and for newcomers.

@@ -56,6 +56,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         }
         options.relay_bytes_per_s = Some(given.relay_bytes_per_s).filter(|&rate| rate > 0);
         options.found = given.found;
+        options.trust_folder = given.trust_folder;
         peer.write(Box::into_raw(Box::new(Peer::start(options, Position(given.after))?)));
         Ok(Code::Ok)
     })
@@ -74,6 +75,23 @@ pub unsafe extern "C" fn murmuration_publish(
     guard(|| unsafe {
         let key = optional_text(idempotency_key, "idempotency_key")?;
         required(peer, "peer")?.as_ref().publish(array(payload, length, "payload")?, key, tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
+/// delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
+/// `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_look_up(
+    peer: *mut Peer,
+    idempotency_key: *const c_char,
+    after: u64,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let key = text(idempotency_key, "idempotency_key")?;
+        required(peer, "peer")?.as_ref().look_up(key, Position(after), tag);
         Ok(Code::Ok)
     })
 }

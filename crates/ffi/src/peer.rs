@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::sync::{Mutex, MutexGuard};
 
 use murmuration::{
-    Bytes, Delivery, Gap, Node, Options, Pending, Position, PublishError, Snapshot, Stopped,
-    Subscription,
+    Bytes, Delivery, Gap, KeyFate, Node, Options, Pending, Position, PublishError, Snapshot,
+    Stopped, Subscription,
 };
 
 use crate::boundary::Failure;
@@ -50,6 +50,15 @@ impl Peer {
             Ok(receipt) => at(Kind::Accepted, receipt.position),
             Err(PublishError::Unknown) => at(Kind::Unknown, Position(0)),
             Err(refusal) => refused(refusal),
+        });
+    }
+
+    pub(crate) fn look_up(&self, key: &str, after: Position, tag: u64) {
+        self.expect(self.node.look_up(key.as_bytes(), after), tag, |fate| match fate {
+            Ok(KeyFate::Delivered(receipt)) => at(Kind::Accepted, receipt.position),
+            Ok(KeyFate::Pending) => at(Kind::Pending, Position(0)),
+            Ok(KeyFate::Never) => at(Kind::Never, Position(0)),
+            Ok(KeyFate::Unknown) | Err(_) => at(Kind::Unknown, Position(0)),
         });
     }
 

@@ -43,6 +43,9 @@ pub struct Options {
     pub after: u64,
     /// Whether this is the world's first peer.
     pub found: bool,
+    /// Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
+    /// a move. If a newer copy has run, events that it accepted can be lost.
+    pub trust_folder: bool,
 }
 
 /// What an item is.
@@ -68,6 +71,10 @@ pub enum Kind {
     /// Peers agree on no such snapshot just now. The stream goes on after the last event polled, so
     /// a lost gap comes again.
     NoSnapshot,
+    /// The key that you looked up with `tag` is not settled yet. Ask again.
+    Pending,
+    /// The key that you looked up with `tag` has no event, and gets none unless you publish it again.
+    Never,
 }
 
 /// Something that happened. Numbers that its kind does not name are zero.
@@ -111,6 +118,8 @@ pub enum State {
 pub struct Status {
     /// What it is doing.
     pub state: State,
+    /// Its directory is a copy, and the world has not gone on with it yet.
+    pub is_copy: bool,
     /// How many members it knows of, itself included.
     pub members: u64,
     /// The last position that it delivered.
@@ -140,6 +149,7 @@ impl From<murmuration::Status> for Status {
                 Phase::Holding => State::Holding,
                 Phase::Diverged => State::Diverged,
             },
+            is_copy: status.is_copy,
             members: status.members as u64,
             position: status.position.0,
             id: status.contact.id.0,

@@ -1,15 +1,16 @@
 //! A peer's directory: `lock`, `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `log/` and `snapshots/`.
+//! `stamp`, `log/` and `snapshots/`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use murmuration_core::{Certificate, Identity, PeerId, VoteSecret, World};
+use murmuration_core::{Certificate, Identity, PeerId, Record, VoteSecret, World};
 
-use crate::log::{self, Files};
+use crate::log::{self, Files, Log};
 use crate::secret_file::{read_key, sync_dir, write_key};
 use crate::snapshot_store::SnapshotStore;
-use crate::{FileError, LogSummary, StartError, random};
+use crate::stamp::{Provenance, Stamps};
+use crate::{FileError, LogSummary, Options, StartError, random};
 
 /// The file with the secret that signs votes. It lasts from a peer's joining to its leaving.
 pub(crate) const VOTE_KEY: &str = "vote-key";
@@ -17,6 +18,7 @@ pub(crate) const VOTE_KEY: &str = "vote-key";
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
     path: PathBuf,
+    stamps: Option<Stamps>,
     _lock: File,
 }
 
@@ -31,7 +33,7 @@ impl DataDir {
         let name = path.join("lock");
         let lock = File::create(&name).map_err(FileError::at(&name))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
+            Ok(()) => Ok(Self { path: path.to_owned(), stamps: None, _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(FileError::at(&name)(error).into()),
         }
@@ -52,9 +54,38 @@ impl DataDir {
         Ok(write_key(&name, &world.id())?)
     }
 
+    /// Judges whether the directory is a copy, and has the log say so before the evidence is gone.
+    pub fn vet(
+        &mut self,
+        options: &Options,
+        log: &mut Log,
+        recovered: &mut Vec<Record>,
+    ) -> Result<Provenance, StartError> {
+        self.secret()?;
+        let (counter, has_log) = (options.counter_file.as_deref(), !recovered.is_empty());
+        let provenance = Stamps::judge(&self.path, counter, has_log.then(|| log.progress()));
+        if has_log && (provenance == Provenance::Copy || options.trust_folder) {
+            let what = match options.trust_folder {
+                true => "is trusted to be the latest; drop --trust-folder after this start",
+                false => "is a copy or a restored backup, so its votes count for less at first",
+            };
+            tracing::warn!("{} {what}", self.path.display());
+            let note = [Record::copied(!options.trust_folder)];
+            log.commit(&note)?;
+            recovered.extend(note);
+        }
+        self.stamps = Some(Stamps::renew(&self.path, counter, provenance, log.progress())?);
+        Ok(provenance)
+    }
+
+    /// Takes the news that the log has been synced.
+    pub fn note_progress(&mut self, log: &Log) {
+        self.stamps.iter_mut().for_each(|stamps| stamps.advance(log.progress()));
+    }
+
     /// The seed of the peer's key.
     pub fn secret(&self) -> Result<[u8; 32], FileError> {
-        key(&self.path.join("identity"))
+        secret(&self.path)
     }
 
     /// The secret that signs its votes. It does not follow from the peer's key, so it can be erased.
@@ -97,6 +128,14 @@ pub(crate) fn create_private_dir(path: &Path) -> Result<(), FileError> {
     parents.try_for_each(|dir| sync_dir(&Path::new(".").join(dir))).map_err(FileError::at(path))
 }
 
+fn secret(data_dir: &Path) -> Result<[u8; 32], FileError> {
+    let path = data_dir.join("identity");
+    if !path.exists() {
+        Stamps::unused(data_dir)?;
+    }
+    key(&path)
+}
+
 /// The key in a file, which is drawn at random if there is none.
 fn key(path: &Path) -> Result<[u8; 32], FileError> {
     if !path.exists() {
@@ -108,7 +147,7 @@ fn key(path: &Path) -> Result<[u8; 32], FileError> {
 /// The public key of the peer in `data_dir`. The directory and the key are created if missing.
 pub fn peer_id(data_dir: &Path) -> Result<PeerId, FileError> {
     create_private_dir(data_dir)?;
-    Ok(Identity::from_secret(key(&data_dir.join("identity"))?).id())
+    Ok(Identity::from_secret(secret(data_dir)?).id())
 }
 
 /// Checks a stopped peer's log: every checksum, and that rounds, positions and keys rise.

@@ -47,14 +47,14 @@ impl DiskHandle {
     pub fn spawn(
         log: Log,
         snapshot_store: Arc<SnapshotStore>,
-        dir: DataDir,
+        mut dir: DataDir,
     ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
         let (jobs, queue) = mpsc::channel();
         let (done, results) = unbounded_channel();
         let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
-            let outcome = serve(log, &snapshot_store, queue, &done, &stats);
+            let outcome = serve(log, &mut dir, &snapshot_store, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
@@ -89,6 +89,7 @@ impl DiskHandle {
 
 fn serve(
     mut log: Log,
+    dir: &mut DataDir,
     snapshot_store: &SnapshotStore,
     jobs: mpsc::Receiver<Job>,
     done: &UnboundedSender<Done>,
@@ -109,6 +110,7 @@ fn serve(
         }
         if !appends.is_empty() {
             log.commit(&appends)?;
+            dir.note_progress(&log);
             synced = synced + appends.len() as u64;
             appends.clear();
             let _ = done.send(Done::Synced(synced));

@@ -24,7 +24,7 @@ use crate::node::State;
 use crate::owner::{Errand, Errands, Standing};
 use crate::seam::Incoming;
 use crate::secret_file::erase_secret;
-use crate::{Options, PublishError, Stopped, lock};
+use crate::{KeyFate, Options, PublishError, Stopped, lock};
 
 /// Leaving takes up to 80 rounds from when a peer is live. One that is cut off cannot finish, and
 /// gives up after this many, each counted as at least [`LEAVE_ROUND`]. One that is live by then has
@@ -47,6 +47,12 @@ pub(crate) struct Call {
     pub reply: Reply,
 }
 
+/// A look-up queues behind calls to publish, so that it never says "never" of one that is on its way.
+pub(crate) enum Request {
+    Publish(Call),
+    LookUp(Vec<u8>, Position, oneshot::Sender<Result<KeyFate, Stopped>>),
+}
+
 /// An order from a handle.
 pub(crate) enum Order {
     TellWhenLive(oneshot::Sender<Result<(), Stopped>>),
@@ -60,7 +66,7 @@ pub(crate) enum Order {
 
 /// Where the driver's inputs queue up.
 pub(crate) struct Inputs {
-    pub calls: Receiver<Call>,
+    pub calls: Receiver<Request>,
     pub orders: UnboundedReceiver<Order>,
     pub disk: UnboundedReceiver<Done>,
 }
@@ -136,8 +142,11 @@ impl Driver {
         };
         self.awaiting_live.drain(..).for_each(|reply| drop(reply.send(Err(stopped.clone()))));
         self.inputs.calls.close();
-        while let Ok(call) = self.inputs.calls.try_recv() {
-            let _ = call.reply.send(Err(stopped.clone().into()));
+        while let Ok(request) = self.inputs.calls.try_recv() {
+            match request {
+                Request::Publish(call) => drop(call.reply.send(Err(stopped.clone().into()))),
+                Request::LookUp(.., reply) => drop(reply.send(Err(stopped.clone()))),
+            }
         }
         if self.is_off_roster
             && let Ok(Err(error)) = spawn_blocking(move || erase_secret(&self.vote_key)).await
@@ -243,7 +252,14 @@ impl Driver {
 
     fn take_calls(&mut self, peer: &mut Peer, cx: &mut Context<'_>) -> Result<(), Stopped> {
         for _ in 0..INPUTS_PER_TURN {
-            let Poll::Ready(Some(call)) = self.inputs.calls.poll_recv(cx) else { return Ok(()) };
+            let call = match self.inputs.calls.poll_recv(cx) {
+                Poll::Ready(Some(Request::Publish(call))) => call,
+                Poll::Ready(Some(Request::LookUp(key, after, reply))) => {
+                    let _ = reply.send(Ok(peer.look_up(&key, after)));
+                    continue;
+                }
+                Poll::Ready(None) | Poll::Pending => return Ok(()),
+            };
             if call.halted.load(Ordering::Relaxed) {
                 let _ = call.reply.send(Err(PublishError::Skipped));
                 continue;

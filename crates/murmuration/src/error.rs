@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use murmuration_core::{Barred, Contact, RecoverError, Refused, Rejected};
+use murmuration_core::{Barred, Contact, PeerId, RecoverError, Refused, Rejected};
 
 /// Trouble with a world file or a key file.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +96,12 @@ pub enum StartError {
     /// There is no log, no contact, and no order to found the world.
     #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
     NowhereToStart,
+    /// The peer was to found a world that has a founder.
+    #[error(
+        "this world was already founded, by {0}, and --found would start a second history; \
+         pass --join CONTACT instead, or make another world with `murmuration world new`"
+    )]
+    AlreadyFounded(PeerId),
     /// The data directory or the key in it is unusable.
     #[error(transparent)]
     File(#[from] FileError),

@@ -14,6 +14,7 @@ pub use crate::net::Router;
 use crate::net::Socket;
 use crate::seam::Transport;
 use crate::secret_file::write_key;
+use crate::stamp::Stamps;
 use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
 
 impl Node {
@@ -38,7 +39,7 @@ pub fn seed_log(data_dir: &Path, world: &WorldFile, records: &[Record]) -> Resul
 
 /// A world file with a chosen invite secret.
 pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile {
-    WorldFile { world, invite }
+    WorldFile::new(world, invite)
 }
 
 /// Gives a new data directory the key with this seed, and the vote key that follows from it.
@@ -47,6 +48,7 @@ pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile
 /// lock, and could still hold it when the peer starts.
 pub fn seed_identity(data_dir: &Path, secret: [u8; 32]) -> Result<(), StartError> {
     create_private_dir(data_dir)?;
+    Stamps::unused(data_dir)?;
     let identity = murmuration_core::Identity::from_secret(secret);
     let vote_secret = identity.vote_secret().expect("it follows from the secret");
     write_key(&data_dir.join(VOTE_KEY), &vote_secret.0)?;

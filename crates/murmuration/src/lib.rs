@@ -46,15 +46,16 @@ pub mod seam;
 mod secret_file;
 mod snapshot_store;
 mod snapshots;
+mod stamp;
 mod subscription;
 mod world_file;
 
 pub use bytes::Bytes;
 pub use murmuration_core::{
     Barred, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
-    Event, EventId, Gap, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
-    Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Receipt, Refused, Rejected, Roll,
-    Round, Snapshot, Status, Survivor, Timestamp, Trust, Validity, World,
+    Event, EventId, Gap, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES,
+    MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Receipt, Refused,
+    Rejected, Roll, Round, Snapshot, Status, Survivor, Timestamp, Trust, Validity, World,
 };
 
 pub use data_dir::{peer_id, verify_log};

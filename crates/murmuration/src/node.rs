@@ -13,15 +13,16 @@ use tokio::sync::watch;
 
 use crate::data_dir::DataDir;
 use crate::disk_thread::DiskHandle;
-use crate::driver::{Call, Driver, Inputs, Order};
+use crate::driver::{Call, Driver, Inputs, Order, Request};
 use crate::feed::Feed;
 use crate::log::Log;
 use crate::net::Socket;
 use crate::owner::Standing;
 use crate::seam::{Disk, Incoming, Seams, Steady, Timer, Transport, Wrapper};
 use crate::snapshot_store::SnapshotStore;
+use crate::stamp::Provenance;
 use crate::{
-    Contact, LogStats, Options, PeerId, Pending, Position, PublishError, Receipt, Refused,
+    Contact, KeyFate, LogStats, Options, PeerId, Pending, Position, PublishError, Receipt, Refused,
     StartError, Status, Stopped, Subscription, WireStats, lock, random,
 };
 
@@ -36,7 +37,7 @@ pub struct Node {
     id: PeerId,
     local_addr: std::net::SocketAddr,
     pub(crate) state: Arc<State>,
-    calls: mpsc::Sender<Call>,
+    calls: mpsc::Sender<Request>,
     pub(crate) orders: mpsc::UnboundedSender<Order>,
 }
 
@@ -135,9 +136,10 @@ impl Node {
 
     /// Like [`Node::spawn`], with something between the peer and its disk or timer.
     pub async fn spawn_with(mut options: Options, seams: Seams) -> Result<Self, StartError> {
-        let (dir, log, recovered) = recover(options.clone(), seams.disk).await?;
+        let (dir, log, recovered, provenance) = recover(options.clone(), seams.disk).await?;
         let is_new = log.head() == Position(0) && !options.join.is_empty();
-        let never_ran = !options.data_dir.join("identity").exists();
+        let never_ran = provenance == Provenance::Unused;
+        let founds = options.found && recovered.is_empty();
         let secret = dir.secret()?;
         if options.certificate.is_none() {
             options.certificate = dir.certificate()?;
@@ -168,6 +170,9 @@ impl Node {
             RecoverError::WrongWorld => StartError::OtherWorld(options.data_dir.clone()),
             error => StartError::Recover(error),
         })?;
+        if founds {
+            options.world.claim_founding(id, never_ran)?;
+        }
         let snapshot_store = Arc::new(dir.snapshot_store()?);
         peer.offer_snapshots(snapshot_store.manifests());
 
@@ -250,19 +255,40 @@ impl Node {
         events.into_iter().map(call).collect()
     }
 
+    /// Says what became of this peer's calls with a key, earlier runs' included, and publishes nothing.
+    ///
+    /// `after` is any position that was delivered before the key was first used, such as the last that
+    /// the game had applied then. Zero is always right, but once the peer has forgotten any key it then
+    /// answers [`KeyFate::Unknown`] in place of [`KeyFate::Never`].
+    pub fn look_up(
+        &self,
+        idempotency_key: &[u8],
+        after: Position,
+    ) -> Pending<Result<KeyFate, Stopped>> {
+        let (reply, answer) = Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown)));
+        let request = Request::LookUp(idempotency_key.to_vec(), after, reply);
+        if let Err(TrySendError::Full(Request::LookUp(.., reply))) = self.calls.try_send(request) {
+            let _ = reply.send(Ok(KeyFate::Pending));
+        }
+        answer
+    }
+
     fn call(&self, payload: Bytes, key: Option<Vec<u8>>) -> Pending<Result<Receipt, PublishError>> {
         self.publish_all([(payload, key)]).remove(0)
     }
 
     /// Hands a call to the driver, or else answers it and returns false.
     fn queue(&self, call: Call) -> bool {
-        let (call, error) = match self.calls.try_send(call) {
-            Ok(()) => return true,
-            Err(TrySendError::Full(call)) => {
-                (call, Refused::Busy { retry_after: Duration::from_millis(100) }.into())
+        let error = match self.calls.try_reserve() {
+            Ok(place) => {
+                place.send(Request::Publish(call));
+                return true;
             }
-            Err(TrySendError::Closed(call)) => {
-                (call, self.state.stopped().unwrap_or(Stopped::Shutdown).into())
+            Err(TrySendError::Full(())) => {
+                Refused::Busy { retry_after: Duration::from_millis(100) }.into()
+            }
+            Err(TrySendError::Closed(())) => {
+                self.state.stopped().unwrap_or(Stopped::Shutdown).into()
             }
         };
         let _ = call.reply.send(Err(error));
@@ -332,14 +358,15 @@ impl std::fmt::Debug for Node {
 async fn recover(
     options: Options,
     wrapper: Option<Wrapper<dyn Disk>>,
-) -> Result<(DataDir, Log, Vec<Record>), StartError> {
+) -> Result<(DataDir, Log, Vec<Record>, Provenance), StartError> {
     let read = move || {
-        let dir = DataDir::open(&options.data_dir)?;
+        let mut dir = DataDir::open(&options.data_dir)?;
         let files: Box<dyn Disk> = Box::new(dir.files());
         let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
-        let (log, recovered) = Log::open(disk, options.retention_bytes)?;
+        let (mut log, mut recovered) = Log::open(disk, options.retention_bytes)?;
         dir.claim(&options.world.world, recovered.is_empty())?;
-        Ok((dir, log, recovered))
+        let provenance = dir.vet(&options, &mut log, &mut recovered)?;
+        Ok((dir, log, recovered, provenance))
     };
     tokio::task::spawn_blocking(read).await.map_err(|error| StartError::Thread(error.into()))?
 }

@@ -25,7 +25,8 @@ pub struct Options {
     pub advertise: Option<SocketAddr>,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
-    /// Start the world, as its first peer. Ignored on a restart.
+    /// Start the world, as its first peer. Ignored on a restart. The world's file is marked with the
+    /// founder, and no other can then use it or a copy of it to start a second history.
     pub found: bool,
     /// Members to join through. A restart needs none.
     pub join: Vec<Contact>,
@@ -37,6 +38,13 @@ pub struct Options {
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
     pub follow_only: bool,
+    /// Take the data directory for the latest there is, although it is a [copy](crate::Status::is_copy).
+    /// Set this for one start, after moving a stopped peer to another disk or machine. If a newer copy
+    /// has run, events that it accepted can be lost, and a world that it was in can split.
+    pub trust_folder: bool,
+    /// A small file of this peer's own, on a volume that is not restored along with the data directory.
+    /// With it the peer also notices when a whole file system has been rolled back to a snapshot.
+    pub counter_file: Option<PathBuf>,
     /// How much log to keep. What a restart needs is kept even beyond this, and what follows
     /// the newest snapshot up to twice this.
     pub retention_bytes: u64,
@@ -58,6 +66,8 @@ impl Options {
             join: Vec::new(),
             trust: Trust::default(),
             follow_only: false,
+            trust_folder: false,
+            counter_file: None,
             retention_bytes: 1 << 30,
             publish_timeout: Duration::from_secs(10),
         }

@@ -1,5 +1,7 @@
 //! The file that lets a peer into a world, and the key that rules it.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
@@ -7,7 +9,7 @@ use murmuration_core::{Identity, World, forecast};
 use serde::{Deserialize, Serialize};
 
 use crate::secret_file::{read_key, write_key};
-use crate::{FileError, random, write_secret};
+use crate::{FileError, PeerId, StartError, random, write_secret};
 
 const FORMAT: i64 = 2;
 const PREAMBLE: &str = "\
@@ -16,12 +18,24 @@ const PREAMBLE: &str = "\
 ";
 
 /// A world's settings and its invite secret.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct WorldFile {
     /// The public settings.
     pub world: World,
     pub(crate) invite: [u8; 32],
+    founder: Option<PeerId>,
+    /// Where it was loaded from or created, and so where its founder is to be recorded.
+    path: Option<PathBuf>,
 }
+
+/// Files are equal if they let a peer into the same world.
+impl PartialEq for WorldFile {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.world, self.invite) == (&other.world, other.invite)
+    }
+}
+
+impl Eq for WorldFile {}
 
 /// The file's layout. The settings pass through a table so that the owner's key can be in hex.
 #[derive(Serialize, Deserialize)]
@@ -31,13 +45,24 @@ struct Layout {
     invite: String,
     owner: String,
     settings: toml::Table,
+    founder: Option<Founder>,
+}
+
+/// A table of its own, so that it can be appended.
+#[derive(Serialize, Deserialize)]
+struct Founder {
+    id: String,
 }
 
 impl WorldFile {
+    pub(crate) fn new(world: World, invite: [u8; 32]) -> Self {
+        Self { world, invite, founder: None, path: None }
+    }
+
     /// A new world with the default settings, and its owner's key.
     pub fn generate() -> (Self, OwnerKey) {
         let owner = OwnerKey(random());
-        (Self { world: World::new(owner.identity().id()), invite: random() }, owner)
+        (Self::new(World::new(owner.identity().id()), random()), owner)
     }
 
     /// Makes a new world, and saves it to `path` and its owner's key to [`Self::owner_key_path`].
@@ -52,7 +77,7 @@ impl WorldFile {
         // The key goes first: a world without its key could be used, and regretted much later.
         owner.save(&Self::owner_key_path(path))?;
         file.save(path)?;
-        Ok(file)
+        Ok(Self { path: Some(path.to_owned()), ..file })
     }
 
     /// Where [`Self::create`] puts the owner's key: `PATH.owner-key`.
@@ -68,7 +93,39 @@ impl WorldFile {
     /// Reads a world file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let bytes = fs::read(path).map_err(FileError::at(path))?;
-        Self::from_text(&String::from_utf8_lossy(&bytes)).map_err(invalid(path))
+        let file = Self::from_text(&String::from_utf8_lossy(&bytes)).map_err(invalid(path))?;
+        Ok(Self { path: Some(path.to_owned()), ..file })
+    }
+
+    /// Records in the file that `me` founds the world, unless it has a founder. One that `never_ran`
+    /// may try again, since it has started no history.
+    pub(crate) fn claim_founding(&self, me: PeerId, never_ran: bool) -> Result<(), StartError> {
+        let record = |path: &Path| -> io::Result<Option<PeerId>> {
+            let mut file = File::options().read(true).append(true).open(path)?;
+            file.lock()?;
+            let now = Self::from_text(&io::read_to_string(&file)?).ok().filter(|it| it == self);
+            let founder = now.ok_or_else(|| io::Error::other("it has changed"))?.founder;
+            if founder.is_none() {
+                file.write_all(format!("\n[founder]\nid = \"{me}\"\n").as_bytes())?;
+                file.sync_all()?;
+            }
+            Ok(founder)
+        };
+        let path = self.path.as_deref().filter(|_| self.founder.is_none());
+        let founder = path.map_or(Ok(self.founder), record).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot mark the world's file as founded; use it to found no more");
+            None
+        });
+        if let Some(founder) = founder.filter(|&founder| founder != me || !never_ran) {
+            return Err(StartError::AlreadyFounded(founder));
+        }
+        if path.is_some_and(|path| !Self::owner_key_path(path).exists()) {
+            tracing::warn!(
+                "starting a new history from what looks like a copy of a world's file; \
+                 if that world is already running, delete this data directory and use --join"
+            );
+        }
+        Ok(())
     }
 
     /// The file's contents, secret included.
@@ -76,7 +133,8 @@ impl WorldFile {
         let mut settings = toml::Table::try_from(&self.world).expect("settings are plain values");
         settings.remove("owner");
         let (invite, owner) = (hex::encode(self.invite), self.world.owner.to_string());
-        let layout = Layout { format: FORMAT, invite, owner, settings };
+        let founder = self.founder.map(|id| Founder { id: id.to_string() });
+        let layout = Layout { format: FORMAT, invite, owner, settings, founder };
         format!("{PREAMBLE}{}", toml::to_string(&layout).expect("the layout is plain values"))
     }
 
@@ -99,10 +157,11 @@ impl WorldFile {
     }
 
     fn from_table(table: toml::Table) -> Option<Self> {
-        let Layout { invite, owner, mut settings, .. } = table.try_into().ok()?;
+        let Layout { invite, owner, mut settings, founder, .. } = table.try_into().ok()?;
         settings.insert("owner".into(), hex::decode(owner).ok()?.into());
         let invite = hex::FromHex::from_hex(invite).ok()?;
-        Some(Self { world: settings.try_into().ok()?, invite })
+        let founder = founder.map(|it| it.id.parse()).transpose().ok()?;
+        Some(Self { founder, ..Self::new(settings.try_into().ok()?, invite) })
     }
 
     /// The key that admits a link. It differs if the invite or any setting does.

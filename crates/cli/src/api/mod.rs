@@ -64,6 +64,7 @@ impl Api {
             .route("/v1/history", get(status::history))
             .route("/v1/events", post(publish::one).get(stream::events))
             .route("/v1/batch", post(publish::batch))
+            .route("/v1/keys/{key}", get(publish::look_up))
             .route("/v1/socket", get(socket::upgrade))
             .route("/v1/cursors", get(cursors::list))
             .route(

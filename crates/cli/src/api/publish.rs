@@ -1,17 +1,19 @@
-//! Publishing, singly and in batches.
+//! Publishing, singly and in batches, and asking what became of a key.
 
 use std::time::Instant;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use futures_util::future::join_all;
-use murmuration::{Bytes, MAX_PAYLOAD_BYTES, Pending, PublishError, Receipt, Refused};
+use murmuration::{Bytes, MAX_PAYLOAD_BYTES, Pending, Position, PublishError, Receipt, Refused};
+use serde::Deserialize;
 
 use super::{Api, ApiError, Shared, request};
 use crate::messages::{Batch, Results};
-use crate::{Accepted, Answer, MAX_BATCH_EVENTS, Outcome};
+use crate::{Accepted, Answer, Fate, MAX_BATCH_EVENTS, Outcome};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
 const MAX_KEY_BYTES: usize = 128;
@@ -44,6 +46,23 @@ pub(super) async fn batch(State(api): Shared, body: Body) -> Result<Json<Results
         answers.iter_mut().filter_map(|answer| answer.as_mut().err().filter(|it| is_busy(it)));
     busy.skip(1).for_each(|error| *error = PublishError::Skipped.into());
     Ok(Json(Results { results: answers.into_iter().map(outcome).collect() }))
+}
+
+#[derive(Deserialize)]
+struct Since {
+    #[serde(default)]
+    after: u64,
+}
+
+pub(super) async fn look_up(
+    State(api): Shared,
+    key: Result<Path<String>, PathRejection>,
+    uri: Uri,
+) -> Result<Json<Fate>, ApiError> {
+    let key = key.map_err(ApiError::bad_request)?;
+    check_key(key.as_bytes())?;
+    let after = Position(request::query::<Since>(&uri)?.after);
+    Ok(Json(api.node.look_up(key.as_bytes(), after).await?.into()))
 }
 
 impl Api {

@@ -54,6 +54,7 @@ impl Api {
             TOTALS.iter().map(|(name, _, of)| (name.to_string(), of(&status.counters, &stats)));
         Report {
             state: status.phase,
+            is_copy: status.is_copy,
             contact: status.contact.to_string(),
             members: status.members as u64,
             council: (&status.council).into(),

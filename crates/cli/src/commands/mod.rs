@@ -3,6 +3,7 @@
 pub mod doctor;
 pub mod id;
 pub mod log;
+pub mod lookup;
 mod owner;
 pub mod plan;
 pub mod publish;

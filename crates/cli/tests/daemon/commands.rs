@@ -79,8 +79,11 @@ fn a_flag_beats_a_variable_and_a_variable_beats_the_file() {
         command.env("MURMURATION_DATA", "from-variable").env("MURMURATION_CONFIG", "peer.toml");
         command
     };
-    world.start_with("from-variable", with_variable("run"));
-    world.start_with("from-flag", with_variable("run --data from-flag"));
+    let unfounded = fs::read(world.path("world")).unwrap();
+    for (name, words) in [("from-variable", "run"), ("from-flag", "run --data from-flag")] {
+        world.start_with(name, with_variable(words));
+        fs::write(world.path("world"), &unfounded).unwrap();
+    }
     let peer = world.start_with("from-file", world.command("run --config peer.toml")).live();
     peer.call("GET /v1/status", &[("host", "two.lan")], b"").ok();
     assert!(world.succeeds("--config=peer.toml status").contains(&peer.contact));

@@ -10,6 +10,7 @@ mod commands;
 mod council;
 mod crashes;
 mod demo;
+mod disks;
 mod harness;
 mod openapi;
 mod operating;

@@ -104,7 +104,8 @@ impl Peer {
         // Its votes and parcels for the rounds that were open are forgotten here.
         self.fence.forget_before(own.map_or(Round(0), |(head, _)| head + WINDOW + 1));
         self.publisher.give_up(&mut self.net);
-        if own.is_some() || !self.never_ran {
+        // A new key has no part in what the world has forgotten of others.
+        if own.is_some() || !self.never_ran || !ledger.keys.of(self.me).0.is_empty() {
             self.publisher.keys.skip(after, &ledger.keys);
         }
         self.adopt(ledger);

@@ -51,7 +51,9 @@ impl Peer {
         }
         self.adopt(checkpoint.ledger.clone());
         self.publisher.keys.restore(&checkpoint.keys);
-        if let (Some(gap), []) = (checkpoint.lost, rest) {
+        if let Some(gap) = checkpoint.lost
+            && rest.iter().all(|record| matches!(record, Record::Note(_)))
+        {
             self.log.append(&mut self.net, Record::Gap(gap));
         }
         let replica = self.replica.as_mut().expect("just adopted");

@@ -129,6 +129,7 @@ impl Peer {
         Status {
             phase,
             reason: reason.to_owned(),
+            is_copy: self.fence.is_copy,
             contact: self.membership.contact,
             members: replica.map_or(0, |replica| replica.ledger.roster.staying()),
             council: replica.map(|replica| self.council_status(replica)).unwrap_or_default(),

@@ -97,6 +97,9 @@ pub struct Status {
     pub phase: Phase,
     /// Why, in a sentence for people.
     pub reason: String,
+    /// Its log is known to be a copy, so its votes count only if every seat of the council votes and
+    /// half of them have their own logs. That ends once the world has gone on with it.
+    pub is_copy: bool,
     /// How others reach it.
     pub contact: Contact,
     /// How many members it knows of, itself included.

@@ -23,6 +23,7 @@ pub use self::verify::LogSummary;
 pub(crate) use self::verify::verify;
 use crate::feed::{Batch, Cursor};
 use crate::seam::Disk;
+use crate::stamp::Progress;
 use crate::{Delivery, LogError, random};
 
 /// Retention drops whole segments, so it is met to within an eighth. A start holds one segment in
@@ -118,6 +119,11 @@ impl Log {
     /// The last position that the log reaches.
     pub fn head(&self) -> Position {
         self.head.position
+    }
+
+    /// How far it has been written. This only grows, also across crashes once it is synced.
+    pub fn progress(&self) -> Progress {
+        [self.last().number, self.last().records_end()]
     }
 
     pub fn stats(&self) -> LogStats {

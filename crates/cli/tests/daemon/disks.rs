@@ -1,0 +1,185 @@
+//! Folders that are emptied, copied, restored or used twice, and the keys that outlast them.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Answer, Peer, World, eventually, payload, payloads};
+
+const FAST: &str = "--round-ms 20 --publisher-bytes-per-s 8000000 --capacity-bytes-per-s 8000000";
+
+impl World {
+    /// Runs a shell command in the world's folder.
+    fn shell(&self, line: &str) {
+        let status = Command::new("sh").args(["-c", line]).current_dir(self.path("")).status();
+        assert!(status.unwrap().success(), "{line}");
+    }
+
+    /// Starts a peer again at the address that it had.
+    fn restart(&self, name: &str, flags: &str) -> Peer {
+        let addresses = fs::read(self.path(name).join("addresses.json")).unwrap();
+        let addresses: Value = serde_json::from_slice(&addresses).unwrap();
+        let listen = addresses["contact"].as_str().unwrap().split_once('@').unwrap().1;
+        self.start(name, &format!("--listen {listen} {flags}"))
+    }
+}
+
+impl Peer {
+    /// Publishes the key as the payload too.
+    fn keyed(&self, key: &str) -> Answer {
+        self.call("POST /v1/events", &[("idempotency-key", key)], key.as_bytes())
+    }
+
+    fn fate(&self, key: &str) -> Value {
+        self.get(&format!("/v1/keys/{key}")).ok()
+    }
+
+    fn holds_as_a_copy(&self) {
+        eventually("it says what to do", || {
+            let status = self.status();
+            assert!(status["is_copy"] == true && status["state"] != "live", "{status}");
+            status["reason"].as_str().unwrap().contains("--trust-folder").then_some(())
+        });
+    }
+}
+
+fn delivered(receipt: &Value) -> Value {
+    json!({ "fate": "delivered", "id": receipt["id"], "position": receipt["position"] })
+}
+
+#[test]
+fn a_key_is_looked_up_by_the_api_and_by_the_command() {
+    let world = World::new();
+    let peer = world.found("a");
+    let receipt = peer.keyed("a/b?%").ok();
+    assert_eq!(peer.fate("a%2Fb%3F%25"), delivered(&receipt));
+    assert!(world.succeeds("lookup a/b?% --data a").starts_with("delivered at position 1 as"));
+    assert_eq!(world.succeeds("lookup other --data a --json").trim(), r#"{"fate":"never"}"#);
+    peer.get(&format!("/v1/keys/{}", "k".repeat(129))).is_error(400, "bad_request", "128");
+    assert_eq!(peer.get("/v1/keys/k?after=soon").status, 400);
+    assert_eq!(peer.status()["position"], 1);
+}
+
+#[test]
+fn a_key_is_pending_while_the_world_cannot_agree_and_after_a_restart() {
+    let world = World::new();
+    let a = world.start("a", "--found --publish-timeout-ms 500").live();
+    let b = world.join("b", &a);
+    // The newcomer sits from the term after next, and from then on the founder cannot go on alone.
+    eventually("both sit", || (a.status()["council"]["seats"] == 2).then_some(()));
+    b.process.signal("STOP");
+    assert_eq!(a.keyed("bid").status, 504);
+    assert_eq!([a.fate("bid"), a.fate("other")].map(|it| it["fate"].clone()), ["pending", "never"]);
+    drop(a);
+    let a = world.restart("a", "");
+    assert_eq!((a.fate("bid")["fate"].as_str(), a.keyed("bid").status), (Some("pending"), 504));
+    b.process.signal("CONT");
+    let a = a.live();
+    let receipt = a.keyed("bid").ok();
+    assert_eq!((a.fate("bid"), &receipt["position"]), (delivered(&receipt), &json!(1)));
+}
+
+#[test]
+fn keys_outlast_the_log_in_a_world_too_long_to_replay() {
+    let world = World::with(FAST);
+    let a = world.found("a");
+    let [_b, c] = world.join_all(["b", "c"], &a);
+    let keys = ["first", "second", "third"];
+    let receipts = keys.map(|key| {
+        let receipt = c.keyed(key).ok();
+        a.publish_all(&payloads(160, 16 * 1024));
+        let round = a.status()["round"].as_u64().unwrap();
+        eventually("a checkpoint", || {
+            (a.status()["round"].as_u64() > Some(round + 64)).then_some(())
+        });
+        receipt
+    });
+    drop(c);
+    world.shell("rm -r c/log");
+    let c = world.restart("c", &format!("--join {}", a.contact)).live();
+    for (key, receipt) in keys.into_iter().zip(receipts) {
+        assert_eq!((c.fate(key), c.keyed(key).ok()), (delivered(&receipt), receipt));
+    }
+    assert_eq!(c.keyed("new").ok()["position"], 3 * 161 + 1);
+}
+
+#[test]
+fn a_lone_host_notices_each_way_of_restoring_a_backup_and_goes_on_when_told_to() {
+    for restore in [
+        "rm -r a && cp -a backup a",
+        "rm -r a/log && cp -a backup/log a/log",
+        // As when a file system goes back to a snapshot, even the stamp's file is as it was.
+        "cp backup/log/* a/log && cp backup/stamp a/stamp",
+    ] {
+        let (world, flags) = (World::new(), "--counter-file counter");
+        let host = world.start("a", &format!("--found {flags}")).live();
+        host.publish(b"kept").ok();
+        host.process.signal("STOP");
+        world.shell("sleep 0.2; cp -a a backup");
+        host.process.signal("CONT");
+        host.publish(b"lost").ok();
+        drop(host);
+        world.shell(restore);
+        // The second start has only the log's word for it.
+        (0..2).for_each(|_| world.start("a", flags).holds_as_a_copy());
+        let host = world.start("a", "--trust-folder").live();
+        assert_eq!(host.publish(b"next").ok()["position"], 2, "{restore}");
+        drop(host);
+        assert_eq!(world.start("a", "").live().status()["is_copy"], false);
+    }
+}
+
+#[test]
+fn neither_a_kill_nor_a_new_name_nor_new_permissions_make_a_folder_a_copy() {
+    let world = World::new();
+    world.start("a", "--found --counter-file counter").live().publish(b"first").ok();
+    for _ in 0..10 {
+        assert_eq!(world.start("a", "--counter-file counter").status()["is_copy"], false);
+    }
+    world.shell("mv a b && chmod -R g+r b && touch b/*");
+    assert_eq!(world.start("b", "").live().publish(b"second").ok()["position"], 2);
+}
+
+#[test]
+fn a_restored_backup_loses_no_accepted_event_even_where_no_rollback_is_borne() {
+    let world = World::with("--round-ms 50 --rollbacks 0");
+    let a = world.found("a");
+    let [b, c] = world.join_all(["b", "c"], &a);
+    eventually("all sit", || (c.status()["council"]["seats"] == 3).then_some(()));
+    drop(c);
+    b.process.signal("STOP");
+    world.shell("sleep 0.2; cp -a b backup");
+    b.process.signal("CONT");
+    a.publish(b"accepted").ok();
+    drop((a, b));
+    world.shell("rm -r b && mv backup b");
+    let [b, c] = ["b", "c"].map(|name| world.restart(name, ""));
+    b.holds_as_a_copy();
+    let _a = world.restart("a", "");
+    let [b, _c] = [b, c].map(Peer::live);
+    assert_eq!(payload(&b.events(0).next().unwrap()), b"accepted");
+    assert_eq!(b.status()["is_copy"], false);
+}
+
+#[test]
+fn a_world_is_founded_once() {
+    let world = World::new();
+    let found = |file, data| {
+        format!("run --world {file} --data {data} --listen 127.0.0.1:0 --api 127.0.0.1:0 --found")
+    };
+    world.shell("cp world early");
+    let founder = world.found("a");
+    world.shell("cp world shared");
+    world.fails(&found("world", "b"), "already founded");
+    world.fails(&found("shared", "b"), "pass --join");
+    drop(world.join("b", &founder));
+    // A copy from before the founding cannot know, and warns.
+    let stray = world.start_with("c", world.command(&found("early", "c")));
+    assert!(fs::read_to_string(&stray.log).unwrap().contains("starting a new history"));
+    // The founder may keep its flag, until it loses its log.
+    drop(founder);
+    drop(world.start("a", "--found"));
+    world.shell("rm -r a/log");
+    (0..2).for_each(|_| world.fails(&found("world", "a"), "already founded"));
+}
