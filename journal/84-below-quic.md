@@ -89,3 +89,9 @@ the spread of upload, as the simulator does at this size, where the busiest publ
 A catch: about half of all bytes stayed within a machine, because peers seek near neighbours and those on
 one host are nearest. With few machines, this mode flatters the gossip. Upload is also the peers' own count here,
 since nothing of ours is on the path.
+
+## A bug of the harness's own
+
+One start in a busy run failed with "another peer is using" its folder. The harness had begun to write each
+peer's key itself, under the folder's lock, while another of its threads forked the next peer. The child
+held the inherited lock until it ran its program. Keys are now written without the lock.
