@@ -1,10 +1,12 @@
 //! The council: one history under any timing, handovers, and outages.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use murmuration_core::vote::Step;
-use murmuration_core::wire::{Frame, Header, Message, Statement};
-use murmuration_core::{CouncilSettings, PeerId, Phase};
+use murmuration_core::vote::{Digest, Memory, Step};
+use murmuration_core::wire::{Frame, Header, Message, Signers, Statement, Sum};
+use murmuration_core::{CouncilSettings, Peer, PeerId, Phase, Scheme};
 
 use crate::village::{Village, identity};
 
@@ -115,6 +117,54 @@ fn a_world_goes_on_when_every_collector_is_dead() {
     village.publish(rest[0], "through").unwrap();
     village.run(60.0);
     assert!(rest.iter().all(|&index| village.story(index) == ["through"]));
+}
+
+#[test]
+fn two_conflicting_proofs_stop_a_peer_and_name_the_seats_that_signed_both() {
+    let mut village = Village::of(3);
+    let seen = Rc::new(Cell::new(None));
+    let noted = seen.clone();
+    // Only peer 2 gets the proof, so the round stays open at the other two.
+    village.censor = Some(Box::new(move |_, to, datagram| {
+        let mut precommits = statements(datagram).filter(|it| it.step == Step::Precommit);
+        let precommit = precommits.find(|it| it.digest.0 != [0; 32]);
+        noted.set(noted.get().or(precommit));
+        precommit.is_some() && to != 2
+    }));
+    assert!(village.accepts(2, "true"));
+
+    let statement = Statement { digest: Digest([7; 32]), ..seen.get().unwrap() };
+    let sign = |peer: &mut Peer, _| peer.sign_vote(statement, Memory::Sure).unwrap();
+    let votes = [0, 1].map(|liar| village.with(liar, sign));
+    let signers = votes.iter().flat_map(|vote| vote.signers.unpack(3).unwrap());
+    let signature = Scheme::Insecure.sum(votes.iter().map(|vote| vote.signature)).unwrap();
+    let rival = Sum { statement, signers: Signers::pack(signers).unwrap(), signature };
+    let mut datagram = Vec::new();
+    Frame::Message(Message::Proof(rival.into())).write(&mut datagram);
+    village.with(2, |peer, now| peer.handle_datagram(now, identity(0).id(), &datagram));
+
+    let status = village.with(2, |peer, now| peer.status(now));
+    let (named, liars) = (status.council.equivocators, [0, 1].map(|it| identity(it).id()));
+    assert_eq!(status.phase, Phase::Diverged);
+    assert!(!named.is_empty() && named.iter().all(|id| liars.contains(id)), "{named:?}");
+}
+
+/// A seat that is on the roster with a key that nobody has would stop a world of two for good.
+#[test]
+fn a_newcomer_that_quits_at_any_moment_keeps_a_vote_key_that_the_roster_may_yet_list() {
+    let mut endings = BTreeSet::new();
+    for tenths in 1..40 {
+        let mut village = Village::of(1);
+        let newcomer = village.add(0);
+        village.run(f64::from(tenths) / 10.0);
+        village.with(newcomer, |peer, now| peer.leave(now));
+        village.run(20.0);
+        let members = village.with(0, |peer, now| peer.status(now).members);
+        let off_roster = village.houses[newcomer].off_roster;
+        assert!(members == 1 || !off_roster, "after {tenths} tenths of a second");
+        endings.insert(off_roster);
+    }
+    assert_eq!(endings.len(), 2, "some leave for good, and some too early to know");
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct House {
     /// The answers to its calls for a snapshot.
     pub fetched: Vec<Option<Snapshot>>,
     pub left: bool,
+    /// It was told to erase its vote key as it left.
+    pub off_roster: bool,
     has_run: bool,
     pub bytes_sent: usize,
 }
@@ -294,7 +296,9 @@ impl Village {
                         .handle_snapshot_read(self.now, ticket, bytes);
                 }
                 Output::Snapshot(found) => house.fetched.push(found),
-                Output::Left { .. } => (house.peer, house.left) = (None, true),
+                Output::Left { off_roster } => {
+                    (house.peer, house.left, house.off_roster) = (None, true, off_roster);
+                }
             }
         }
     }
