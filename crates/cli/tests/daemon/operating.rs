@@ -28,7 +28,7 @@ fn the_status_page_asks_for_the_token_and_follows_its_peer() {
     browser.sees("#members", "4");
     browser.sees("#links-note", "3 alive of 3");
     browser.sees("#contact", &a.contact);
-    browser.sees("#council", "3 of 4");
+    browser.sees("#council-note", "quorum 3; this peer sits");
     browser.sees("#checkpoint", "murmuration-checkpoint-1:");
 
     a.publish_all(&payloads(1233, 100));
