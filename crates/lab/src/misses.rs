@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use murmuration_core::CouncilSettings;
 use murmuration_core::forecast::{Conditions, STRAGGLERS};
-use murmuration_core::params::{DEADLINE_ROUNDS, hedge_failure, hedges, wave_rounds};
+use murmuration_core::params::{DEADLINE_ROUNDS, wave_rounds};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -61,8 +61,8 @@ struct Trial {
     allowed_wave_ms: f64,
     /// One peer misses a round, by a deadline that counts from the end of its wave.
     one_peer: Curve,
-    /// The same misses, against the bound's main term alone: one straggler presses for one parcel.
-    pressing: Curve,
+    /// The same misses, against the bound's main term alone: one straggler, round and parcel.
+    main_term: Curve,
     /// Any peer does, by one that counts from its first delivery. No acceptance comes earlier.
     any_peer: Curve,
 }
@@ -105,11 +105,9 @@ impl MissesArgs {
         let slowest = rounds.iter().map(|all| all[self.peers - 1] - all[0]);
         let conditions = self.conditions(loss);
         let after_wave: Vec<Millis> = after_wave.collect();
-        let one_press = hedge_failure(loss).powi(conditions.hedge_width() as i32);
-        let pressing =
-            |rounds| STRAGGLERS * one_press.powf(hedges(rounds, conditions.trip_rounds()));
+        let main_term = |rounds| STRAGGLERS * conditions.repair_failure(rounds, 1.0);
         Ok(Trial {
-            pressing: Curve::new(after_wave.clone(), pressing),
+            main_term: Curve::new(after_wave.clone(), main_term),
             loss,
             dead: self.dead,
             longest_wave_ms: rounds.iter().map(|all| all[most] - all[0]).max().unwrap_or(0),
@@ -189,11 +187,11 @@ impl Curve {
 
 impl Trial {
     fn is_safe(&self) -> bool {
-        self.one_peer.is_safe() && self.pressing.is_safe() && self.any_peer.is_safe()
+        self.one_peer.is_safe() && self.main_term.is_safe() && self.any_peer.is_safe()
     }
 
     fn print(&self) {
-        let Self { loss, dead, longest_wave_ms, allowed_wave_ms, one_peer, pressing, any_peer } =
+        let Self { loss, dead, longest_wave_ms, allowed_wave_ms, one_peer, main_term, any_peer } =
             self;
         let verdict = if self.is_safe() { "safe" } else { "NOT SAFE" };
         println!(
@@ -206,7 +204,7 @@ impl Trial {
         );
         for rounds in (0..any_peer.missed.len()).filter(|&rounds| any_peer.missed[rounds] > 0) {
             let [one, term, any] =
-                [(one_peer, 17), (pressing, 11), (any_peer, 17)].map(|(curve, width)| {
+                [(one_peer, 17), (main_term, 11), (any_peer, 17)].map(|(curve, width)| {
                     format!("{:width$.1e}{:10.1e}", curve.predicted[rounds], curve.observed(rounds))
                 });
             println!("{rounds:8}{one}{term}{any}");

@@ -100,9 +100,16 @@ impl Conditions {
     }
 
     /// At most the chance that one peer has not delivered a round `rounds` after all but
-    /// [`STRAGGLERS`] did. It takes every push to have failed, so the peer must hear from enough
-    /// holders, pull the proof, and then fetch parcels. Each stage may need further rounds.
+    /// [`STRAGGLERS`] did.
     pub fn straggle_chance(&self, rounds: f64) -> f64 {
+        let parcels = (self.rate * self.round.as_secs_f64()).ceil();
+        let one_round = self.repair_failure(rounds, parcels.min(params::HEDGED_PARCELS as f64));
+        (one_round * FOLLOW_ROUNDS as f64).min(1.0)
+    }
+
+    /// The chance that `rounds` are too few for a peer that no push reached to hear from enough
+    /// holders, pull the proof, and fetch so many `parcels`. Each stage may need further rounds.
+    pub fn repair_failure(&self, rounds: f64, parcels: f64) -> f64 {
         let (trip, width) = (self.trip_rounds(), self.hedge_width());
         let (neighbours, holds) = self.holders();
         let unheard = |heartbeats: i32| {
@@ -110,14 +117,11 @@ impl Conditions {
             (0..width).map(|count| binomial(neighbours, count, heard)).sum()
         };
         let unproved = |pulls| params::pull_failure(self.loss).powi(width as i32 * pulls);
-        let parcels = (self.rate * self.round.as_secs_f64()).ceil();
-        let parcels = parcels.min(params::HEDGED_PARCELS as f64);
         let unfetched = |hedges| {
             (parcels * params::hedge_failure(self.loss).powi(width as i32 * hedges)).min(1.0)
         };
         let spare = params::hedges(rounds - params::proof_rounds(trip), trip) as i32;
-        let chance = outlasts(spare, unheard, |spare| outlasts(spare, unproved, unfetched));
-        (chance * FOLLOW_ROUNDS as f64).min(1.0)
+        outlasts(spare, unheard, |spare| outlasts(spare, unproved, unfetched))
     }
 
     /// The one-way delays of both steps of the vote, until the last region has a proof. Each step
