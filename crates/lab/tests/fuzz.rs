@@ -34,6 +34,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[2_001_058],
     // Probes gave up on acknowledgements that waited in a pacer, so a full uplink was never measured.
     &[2_000_344, 2_001_437],
+    // A peer far behind asked for proofs that nobody kept, which left no rate limit for its replay.
+    &[233],
 ];
 
 /// Returns how many of the seeds' worlds recovered.

@@ -16,7 +16,7 @@ use crate::types::{Hash, PeerId, Round, Time};
 use crate::vote::Digest;
 
 /// How many sealed rounds stay in memory for links that are a little behind.
-const RECENT_ROUNDS: usize = 48;
+pub(crate) const RECENT_ROUNDS: usize = 48;
 
 pub(crate) struct Window {
     me: PeerId,

@@ -9,6 +9,7 @@ use super::{Peer, Replica};
 use crate::chain::sum::Sum;
 use crate::gossip::repair::hedged_holders;
 use crate::net::link::LinkId;
+use crate::order::window::RECENT_ROUNDS;
 use crate::params::{PROOF_PUSHES, PROOFS_ASKED};
 use crate::types::{PeerId, Round};
 use crate::wire::{Frame, Message};
@@ -71,8 +72,11 @@ impl Peer {
         };
         let bits = lacking.map(|open| open.round.since(first)).filter(|&bit| bit < PROOFS_ASKED);
         let mask = bits.fold(1, |mask, bit| mask | 1 << bit);
-        let ahead =
-            Vec::from_iter(alive.filter(|(_, it)| it.heartbeat.head >= first).map(|(id, _)| id));
+        // A link that is further on has dropped the proof. Asking would only use up the rate limit
+        // that a replay needs.
+        let keepers = first..first + RECENT_ROUNDS as u64;
+        let ahead = alive.filter(|(_, it)| keepers.contains(&it.heartbeat.head));
+        let ahead = Vec::from_iter(ahead.map(|(id, _)| id));
         let near = Vec::from_iter(ahead.iter().copied().filter(|&id| net[id].source));
         let mut whom = hedged_holders(net, &ahead, ledger.members());
         whom.extend(net.rng.choice(near).filter(|id| !whom.contains(id)));
