@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::draw::{Dice, ambush};
 use crate::scenario::{
-    Amount, Cheat, Cheaters, Fault, FaultKind, Scenario, Scramble, Split, Tactic, Target,
+    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Scenario, Scramble, Split, Tactic, Target,
 };
 
 /// Ranges of sizes, and how often each is drawn. A seed's cost grows faster than its size.
@@ -46,6 +46,9 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
         scenario.seconds = scenario.seconds.max((fault.at_s + fault.for_s.unwrap_or(0.0)).ceil());
         scenario.faults.push(fault);
     }
+    if scenario.cheaters.share > 0.0 && dice.odds(0.5) {
+        scenario.faults.push(even_cuts(round_s, dice));
+    }
     scenario
 }
 
@@ -76,6 +79,21 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     ways.retain(|way| ![Cheat::FloodEvents, Cheat::FloodQuietly].contains(way));
     let count = dice.0.random_range(1..=4);
     ways.choose_multiple(&mut dice.0, count).copied().collect()
+}
+
+/// Liars can make two worlds only if the honest seats are evenly divided, so the cut is tried often.
+fn even_cuts(round_s: f64, dice: &mut Dice) -> Fault {
+    let for_s = dice.scale(10.0, 25.0).round() * round_s;
+    Fault {
+        name: "even cuts".into(),
+        at_s: dice.scale(0.1, 2.0),
+        for_s: Some(for_s),
+        every_s: Some(for_s * 2.0),
+        times: Some(4),
+        redraw: true,
+        on: Target::Random(Amount::Share(0.5)),
+        kind: FaultKind::Partition(Direction::Both),
+    }
 }
 
 fn interception(nth: u32, latest_s: f64, round_s: f64, dice: &mut Dice) -> Fault {
