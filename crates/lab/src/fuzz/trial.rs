@@ -60,8 +60,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     };
     trial.run_for(schedule.end + 1);
     let recovered = trial.recover();
-    let furthest = trial.simulation.furthest().and_then(|(peer, _)| trial.simulation.peer(peer));
-    let has_lost_a_set = furthest.is_some_and(Peer::lacks_a_sealed_set);
+    let has_lost_a_set = has_lost_a_set(&trial.simulation);
     let mut breaches = judge(&trial.recorder.finish(), &Scope::default()).breaches.examples;
     // Progress is judged below, for every running peer and not only for the healthy.
     breaches.remove(&Breach::NoProgress);
@@ -97,6 +96,13 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
             ))
         }
     }
+}
+
+/// Whether the round after the furthest is sealed, and a peer that knows so lacks its set.
+fn has_lost_a_set(simulation: &Simulation) -> bool {
+    let head = simulation.furthest().map(|(_, head)| head);
+    let foremost = simulation.statuses().filter(|(_, status)| Some(status.round) == head);
+    foremost.filter_map(|(peer, _)| simulation.peer(peer)).any(Peer::lacks_a_sealed_set)
 }
 
 impl Trial<'_> {
