@@ -9,7 +9,7 @@ before it can even begin to fetch. It asked one near link and one at random each
 
 | Option | |
 |---|---|
-| One random holder a round (as it was) | Fails once in 15, so 12 tries give 10⁻¹⁴, and 1.2 × 10⁻⁹ over 10,000 peers and 12 rounds, with nothing lost in the fetch |
+| One random holder a round (as it was) | Fails once in 15, so 12 tries give 10⁻¹⁴, and 1.4 × 10⁻⁹ over 10,000 peers and 12 rounds, with nothing lost in the fetch |
 | Proofs in heartbeats | 370 bytes to each of 32 links each round is 0.9 Mbit/s. Not built |
 | **As many holders as it hedges for parcels** | 2 in the reference world, which gives 2 × 10⁻¹⁹. It costs nothing unless a proof is overdue |
 
