@@ -9,6 +9,7 @@ use anyhow::ensure;
 use indicatif::HumanBytes;
 use murmuration::{StartError, WorldFile};
 use murmuration_cli::{Client, ClientError};
+use murmuration_core::forecast::check_council;
 use serde::Serialize;
 
 use super::{Output, log, symptoms};
@@ -129,7 +130,10 @@ fn world(path: &Path) -> Finding {
             let (id, round_ms) = (hex::encode(&file.world.id()[..8]), file.world.round_ms);
             let message =
                 format!("World {id}, with {round_ms} ms rounds. Every peer must show this ID.");
-            Verdict::Ok.on("world", message)
+            match check_council(file.world.council) {
+                Ok(()) => Verdict::Ok.on("world", message),
+                Err(why) => Verdict::Warning.on("world", format!("{message} But {why}.")),
+            }
         }
         Err(error) => Verdict::Problem.on("world", error),
     }

@@ -16,6 +16,9 @@ fn the_councils_settings_reach_the_world_file_unless_it_could_not_work() {
     world.fails("world new --out other --liars-percent 25 --rollbacks 200", "bear fewer");
     world.fails("world new --out other --epoch-rounds 5", "at least");
     assert!(!world.path("other").exists());
+    fs::write(world.path("edited"), file.replace("seats = 64", "seats = 2")).unwrap();
+    let (Ok(advice) | Err(advice)) = world.run("doctor --data a --world edited", b"");
+    assert!(advice.contains("lose its quorum too easily"), "{advice}");
 }
 
 #[test]
@@ -28,7 +31,8 @@ fn a_follower_joins_from_the_checkpoint_that_it_trusts_and_from_no_other() {
     let flags = format!("--join {} --trust {true_one} --follow-only", a.contact);
     let follower = world.start("c", &flags).live();
     follower.publish(b"from a follower").ok();
-    assert_eq!(misled.status()["state"], "joining");
+    let reason = || misled.status()["reason"].as_str().unwrap().to_owned();
+    eventually("it says why it waits", || reason().contains("given to trust").then_some(()));
     assert!(misled.status()["checkpoint"].is_null());
 
     let council = "seats 1, quorum 1, liars borne 0; this peer";

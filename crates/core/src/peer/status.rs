@@ -24,8 +24,10 @@ impl End {
 impl Peer {
     /// What it is doing at this corrected time, and why.
     pub(super) fn phase(&self, now: Time) -> (Phase, &'static str) {
+        const UNTRUSTED: &str = "no peer has the checkpoint that it was given to trust, which is too old or from another history; give it a fresh one";
         let Some(replica) = &self.replica else {
             let reason = match (self.catchup.is_stranded, self.catchup.is_busy()) {
+                _ if self.catchup.lacks_trusted(None) => UNTRUSTED,
                 (true, _) => {
                     "its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts"
                 }
@@ -48,6 +50,11 @@ impl Peer {
             && [seats.next(), seats.next()] == [false, true].map(Some);
         match self.end {
             Some(end) => end.phase(),
+            None if self.catchup.lacks_trusted(Some(ledger.head))
+                && stalled > net.patience(30, 100) =>
+            {
+                (Phase::Holding, UNTRUSTED)
+            }
             None if self.catchup.is_stranded => (
                 Phase::Holding,
                 "nobody retains the rounds that it missed, and too few of the members that it knew are left to vouch for a later checkpoint; give it a checkpoint to trust",

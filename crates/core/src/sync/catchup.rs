@@ -93,6 +93,11 @@ impl Catchup {
         self.target.is_some() || self.skip.is_some()
     }
 
+    /// Whether the checkpoint that it was given to trust is after `head`, and was not to be had.
+    pub fn lacks_trusted(&self, head: Option<Round>) -> bool {
+        matches!(self.trust, Trust::Checkpoint(id) if head < Some(id.round) && id.round < self.least_start)
+    }
+
     /// Asks contacts, old members and these `others` where the world is, now and then.
     pub fn look_around(&mut self, net: &mut Net, own: Option<&Ledger>, others: &[Contact]) {
         let least = self.least_start.max(own.map_or(Round(0), |own| own.head + 1));
