@@ -23,11 +23,11 @@ pub mod vote;
 pub mod wire;
 
 pub use chain::block::Block;
+pub use chain::change::Recovery;
 pub use chain::gate::{Barred, Gate};
 pub use chain::memo::Shared;
-pub use chain::recovery::{OwnerCommand, Recovery, Rejected, Survivor};
+pub use chain::recovery::{OwnerCommand, Rejected};
 pub use io::output::{Output, Read};
-pub use members::roll_call::Roll;
 #[cfg(feature = "lab")]
 pub use net::clock::ClockJump;
 pub use peer::Peer;
@@ -40,8 +40,8 @@ pub use sync::trust::Trust;
 pub use types::Scheme;
 pub use types::{
     Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date, Event,
-    EventId, Gap, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE,
-    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
-    ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Round, Signature, Snapshot,
-    Status, Ticket, Time, Timestamp, Validity, VoteSecret, World,
+    EventId, Gap, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES,
+    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId,
+    Phase, Position, Receipt, Refused, Revocation, Roll, Round, Shortfall, Signature, Snapshot,
+    Status, Survivor, Ticket, Time, Timestamp, Validity, VoteSecret, World,
 };

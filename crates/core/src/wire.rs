@@ -8,13 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::chain::change::{Application, Change, Resumption, Slot};
+pub use crate::chain::change::{Application, Change, Slot};
 pub use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
 pub use crate::chain::sum::{Signer, Signers, Statement, Sum};
 use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
 pub use crate::types::{ChainHash, Hash, Malformed, Offers, VoteKey, VoteSignature};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round};
-use crate::vote::Digest;
+use crate::vote::{Digest, Memory};
 
 /// One part of a datagram.
 #[derive(Clone, Debug, PartialEq)]
@@ -78,6 +78,8 @@ pub struct Flags {
     pub full: bool,
     /// It has just seen the world flooded with events.
     pub flooded: bool,
+    /// Its player has quit.
+    pub leaving: bool,
 }
 
 /// Something that can be fetched in chunks.
@@ -147,6 +149,19 @@ pub struct Pong {
     pub clients: u16,
 }
 
+/// What a peer says of itself when the roll is called. None of it is proved.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    /// The last round that it applied.
+    pub head: Round,
+    /// The last position there.
+    pub position: Position,
+    /// How it would vote in the next round, unless it lacks the vote key that the roster lists.
+    pub memory: Option<Memory>,
+    /// After a recovery it could do all that the roster expects of it.
+    pub can_stay: bool,
+}
+
 /// The frames that are in postcard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -193,13 +208,13 @@ pub enum Message {
     AskSnapshots,
     /// The answer.
     Snapshots(Offers),
-    /// How far does your history go? The owner asks this before a recovery.
+    /// How far does your history go, and can you vote?
     CallRoll,
-    /// The answer: the last round, its last position, and the chain.
-    Present(Round, Position, ChainHash),
+    /// The answer.
+    Present(Presence),
     /// The owner has recovered the world with this parcel.
     Recovery(Bytes),
-    /// These members are not where the roster says.
+    /// Where the sender is, and some members that are not where the roster says.
     AddressHints(Vec<Contact>),
     /// Whom are you near?
     AskNeighbours,
@@ -297,7 +312,7 @@ impl Heartbeat {
     }
 
     fn write(&self, out: &mut Vec<u8>) {
-        let Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded } =
+        let Flags { needs_you, serving, on_time, busy, listening, announcing, full, .. } =
             self.flags;
         let bits = [needs_you, serving, on_time, busy, listening, announcing, full];
         let flags =
@@ -308,7 +323,7 @@ impl Heartbeat {
         }
         out.extend(self.chain_hash);
         put_number(out, self.head.0);
-        out.push(flooded.into());
+        out.push(u8::from(self.flags.flooded) | u8::from(self.flags.leaving) << 1);
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
@@ -317,9 +332,19 @@ impl Heartbeat {
             std::array::from_fn(|index| bits << index >= 0x80);
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
         let (chain_hash, head) = (input.array()?, Round(input.number()?));
-        let flooded = input.byte()? != 0;
-        let flags =
-            Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded };
+        let more = input.byte()?;
+        let (flooded, leaving) = (more & 1 != 0, more & 2 != 0);
+        let flags = Flags {
+            needs_you,
+            serving,
+            on_time,
+            busy,
+            listening,
+            announcing,
+            full,
+            flooded,
+            leaving,
+        };
         let echo = echoes.then_some(echo);
         Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink })
     }

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::pack;
 use crate::types::{
-    Certificate, ChainHash, Contact, Date, Hash, Identity, Revocation, Round, Scheme, Signature,
-    VoteKey, VoteSignature,
+    Certificate, ChainHash, Contact, Date, Hash, Identity, PeerId, Revocation, Roll, Round, Scheme,
+    Signature, VoteKey, VoteSignature, World,
 };
 
 /// How long a signed application can be used.
 pub(crate) const APPLICATION_ROUNDS: u64 = 4 * WINDOW;
+/// A recovery has a bit for each of this many slots, which fills its parcel. Survivors in higher slots
+/// join again by themselves.
+const RECOVERED_SLOTS: u32 = 3200;
 
 /// A member's short name. It is given to another once no open round knows the member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ pub enum Change {
     /// The owner has revoked this player's certificate.
     Revoke(Box<Revocation>),
     /// The owner recovers the world. From a member this does nothing.
-    Recovery(Box<Resumption>),
+    Recovery(Box<Recovery>),
     /// This neighbour of mine floods the world.
     Complain(Slot),
     /// I am running, and this is the nonce of this run. It goes in a parcel of its own.
@@ -89,13 +92,46 @@ impl Application {
     }
 }
 
-/// What a recovery says.
+/// The owner's signed order to one peer to go on from its history, with some of the members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resumption {
-    /// Of two recoveries the later stands, so one that came to nothing cannot be used afterwards.
+pub struct Recovery {
+    /// Of two recoveries the later stands.
     pub(crate) issued: Date,
-    /// The chain of the round before.
+    /// The only peer that can put it into effect.
+    pub(crate) peer: PeerId,
+    /// The last round of that history, and its chain.
+    pub(crate) after: Round,
     pub(crate) chain: ChainHash,
     /// A bit for each slot that stays.
-    pub(super) survivors: Vec<u8>,
+    survivors: Vec<u8>,
+    signature: Signature,
+}
+
+impl Recovery {
+    /// Recovers the world at the peer that called the `roll`, with that and its survivors as members.
+    pub fn sign(world: &World, owner: &Identity, roll: &Roll, now: Date) -> Self {
+        let mut survivors = Vec::new();
+        let slots = roll.survivors.iter().filter_map(|survivor| survivor.slot);
+        for slot in slots.filter(|&slot| slot < RECOVERED_SLOTS) {
+            survivors.resize(survivors.len().max(slot as usize / 8 + 1), 0);
+            survivors[slot as usize / 8] |= 1 << (slot % 8);
+        }
+        let (&Roll { caller: peer, head: after, chain, .. }, signature) =
+            (roll, Signature([[0; 32]; 2]));
+        let unsigned = Self { issued: now, peer, after, chain, survivors, signature };
+        Self { signature: owner.sign(&unsigned.statement(&world.id())), ..unsigned }
+    }
+
+    pub(crate) fn is_authentic(&self, world: &Hash, owner: PeerId) -> bool {
+        self.survivors.len() <= RECOVERED_SLOTS as usize / 8
+            && owner.signed(&self.statement(world), &self.signature)
+    }
+
+    pub(crate) fn keeps(&self, Slot(slot): Slot) -> bool {
+        self.survivors.get(slot as usize / 8).is_some_and(|bits| bits >> (slot % 8) & 1 == 1)
+    }
+
+    fn statement(&self, world: &Hash) -> Vec<u8> {
+        pack(&("recover", world, self.issued, self.peer, self.after, self.chain, &self.survivors))
+    }
 }

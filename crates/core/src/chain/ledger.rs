@@ -7,23 +7,24 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
-use crate::chain::change::{Change, Slot};
+use crate::chain::change::{Change, Recovery, Slot};
 use crate::chain::council::{Council, Term};
 use crate::chain::draw::Succession;
 use crate::chain::gate::Gate;
 use crate::chain::keys::RecentKeys;
 use crate::chain::mutes::Mutes;
-use crate::chain::parcel::{HELLO_INDEX, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet};
-use crate::chain::recovery::{OWNER, Recovery};
+use crate::chain::parcel::{HELLO_INDEX, Header, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet};
+use crate::chain::recovery::{Countersigned, OWNER};
 use crate::chain::roster::Roster;
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, CheckpointId, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, PeerId, Position,
-    Round, Scheme, VoteKey, World,
+    Certificate, CheckpointId, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, Position, Round,
+    Scheme, VoteKey, World,
 };
 
 /// Certificates expire, mutes are forgotten and checkpoints are written only at multiples of this.
@@ -121,7 +122,7 @@ pub(crate) struct Ledger {
     pub mutes: Arc<Mutes>,
     pub keys: RecentKeys,
     /// The owner's last recovery.
-    pub recovery: Option<Recovery>,
+    pub recovery: Option<Countersigned>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -179,15 +180,19 @@ impl Ledger {
     /// Checks a decoded ledger far enough that using it cannot panic, and indexes it.
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;
-        for term in &mut self.terms {
-            Arc::make_mut(&mut term.council).index(&self.roster)?;
-        }
-        self.succession.index(&self.roster)?;
+        self.index_councils()?;
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.is_checkpoint();
         self.base = self.fingerprint();
         sound.then_some(self).ok_or(Malformed)
+    }
+
+    fn index_councils(&mut self) -> Result<(), Malformed> {
+        for term in &mut self.terms {
+            Arc::make_mut(&mut term.council).index(&self.roster)?;
+        }
+        self.succession.index(&self.roster)
     }
 
     /// Whether every peer writes a checkpoint now.
@@ -232,10 +237,13 @@ impl Ledger {
         self.accounts.get(slot.0 as usize).copied().unwrap_or_default()
     }
 
-    /// The key that signs for `slot` in the next round.
-    pub fn signer(&self, slot: Slot) -> Option<PeerId> {
-        let member = || Some(self.roster.active(slot, self.head + 1)?.contact.id);
-        if slot == OWNER { Some(self.gate.owner) } else { member() }
+    /// A parcel of the next round, with its author. Its signature is not checked.
+    pub fn parse(&self, bytes: Bytes) -> Option<Arc<Parcel>> {
+        let slot = Header::peek(&bytes).ok()?.name.slot;
+        if slot == OWNER {
+            return Some(Countersigned::try_from(bytes).ok()?.parcel);
+        }
+        Parcel::parse(self.roster.active(slot, self.head + 1)?.contact.id, bytes).ok().map(Arc::new)
     }
 
     fn account_mut(&mut self, slot: Slot) -> &mut Account {
@@ -264,8 +272,7 @@ impl Ledger {
         }
         self.gate.pass_round();
         if let Some(recovery) = self.recovery_in(&set) {
-            Arc::make_mut(&mut self.roster).dismiss_all(round, |slot, _| !recovery.keeps(slot));
-            self.recovery = Some(recovery);
+            self.recover(recovery, scheme);
         }
         self.chain = blake3::keyed_hash(&self.base, set.hash()).into();
         let counted =
@@ -294,13 +301,34 @@ impl Ledger {
         block
     }
 
-    /// The owner's recovery of exactly this history, if that is what `set` is.
-    fn recovery_in(&self, set: &ParcelSet) -> Option<Recovery> {
+    /// Whether a recovery goes on from exactly this history.
+    pub fn fits(&self, recovery: &Recovery) -> bool {
+        (recovery.after, recovery.chain) == (self.head, prefix(&self.chain))
+    }
+
+    /// Whether this history holds a recovery, or a later one.
+    pub fn has_superseded(&self, recovery: &Recovery) -> bool {
+        self.recovery.as_ref().is_some_and(|last| last.terms.issued >= recovery.issued)
+    }
+
+    /// The owner's recovery of this history, if that is what `set` is.
+    fn recovery_in(&self, set: &ParcelSet) -> Option<Countersigned> {
         let [parcel] = set.parcels() else { return None };
-        Recovery::of(parcel).filter(|recovery| {
-            (recovery.after(), recovery.terms.chain) == (self.head, prefix(&self.chain))
-                && recovery.is_authentic(&self.world, self.gate.owner)
-        })
+        let bytes = (parcel.header.name.slot == OWNER).then(|| parcel.bytes.clone())?;
+        let recovery = Countersigned::try_from(bytes).ok()?;
+        (self.fits(&recovery.terms) && recovery.is_authentic(&self.world, self.gate.owner))
+            .then_some(recovery)
+    }
+
+    /// Seats the peer that countersigned a recovery, and dismisses all but that and the survivors.
+    fn recover(&mut self, recovery: Countersigned, scheme: Scheme) {
+        let (round, Countersigned { terms, application, .. }) = (self.head + 1, &recovery);
+        self.change(round, OWNER, &Change::Join(application.clone()), scheme);
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.reinstate(application);
+        roster.dismiss_all(round, |slot, it| it.contact.id != terms.peer && !terms.keeps(slot));
+        self.index_councils().expect("every seat still has a vote key");
+        self.recovery = Some(recovery);
     }
 
     /// Evicts the silent, and fixes the council of the term after next.
@@ -339,20 +367,24 @@ impl Ledger {
         }
         account.sequence = account.sequence.wrapping_add(1);
         for item in parcel.items() {
-            let Item::Change(change) = item else { continue };
-            if let Change::Complain(flooder) = change {
-                Arc::make_mut(&mut self.mutes).complain(&self.roster, round, slot, flooder);
-                continue;
-            }
-            let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
-            let roster = Arc::make_mut(&mut self.roster);
-            if let Some(new) = roster.apply(rules, when, slot, &change) {
-                *self.account_mut(new) = Account::default();
-                self.shrinkage = (self.shrinkage - 1.0).max(0.0);
-                Arc::make_mut(&mut self.mutes).forget(new);
+            match item {
+                Item::Change(Change::Complain(flooder)) => {
+                    Arc::make_mut(&mut self.mutes).complain(&self.roster, round, slot, flooder)
+                }
+                Item::Change(change) => self.change(round, slot, &change, scheme),
+                Item::Event(..) | Item::Piece(_) => {}
             }
         }
         true
+    }
+
+    fn change(&mut self, round: Round, author: Slot, change: &Change, scheme: Scheme) {
+        let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
+        if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change) {
+            *self.account_mut(new) = Account::default();
+            self.shrinkage = (self.shrinkage - 1.0).max(0.0);
+            Arc::make_mut(&mut self.mutes).forget(new);
+        }
     }
 
     fn pass_milestone(&mut self) {

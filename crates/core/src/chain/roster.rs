@@ -31,6 +31,8 @@ pub(crate) const ACCUSATION_ROUNDS: u64 = 300;
 const ACCUSERS_ONE_IN: usize = 4;
 /// Bounds the roster's memory.
 const MAX_MEMBERS: usize = 1 << 20;
+/// How many former members a small world remembers.
+const MAX_FORMER: usize = 8;
 const NEVER: Round = Round(u64::MAX);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,6 +145,8 @@ impl Ring {
 pub(crate) struct Roster {
     members: Vec<Option<Arc<Member>>>,
     rings: Vec<Ring>,
+    /// The last to have gone from a small world, newest first. One of them may be all that is left.
+    former: Vec<Contact>,
     #[serde(skip)]
     slots: BTreeMap<PeerId, Slot>,
     /// The members with an `until`, by when.
@@ -164,6 +168,7 @@ impl Roster {
         let mut roster = Self {
             members: founders.iter().map(|founder| Some(Arc::new(member(founder)))).collect(),
             rings: (0..RINGS).map(ring).collect(),
+            former: Vec::new(),
             slots: BTreeMap::new(),
             departing: Vec::new(),
         };
@@ -201,6 +206,16 @@ impl Roster {
         Some((slot, self.member(slot)?))
     }
 
+    pub fn former(&self) -> &[Contact] {
+        &self.former
+    }
+
+    /// Where a member or a former member was last said to be.
+    pub fn address(&self, id: PeerId) -> Option<Contact> {
+        let former = || self.former.iter().copied().find(|contact| contact.id == id);
+        self.find(id).map(|(_, member)| member.contact).or_else(former)
+    }
+
     /// The member that holds `slot` in `round`.
     pub fn active(&self, slot: Slot, round: Round) -> Option<&Member> {
         self.member(slot).filter(|member| member.is_active(round))
@@ -214,6 +229,11 @@ impl Roster {
     /// How many members there will be once every sealed change has taken effect.
     pub fn staying(&self) -> usize {
         self.slots.len() - self.departing.len()
+    }
+
+    /// Whether any dismissal has yet to take effect.
+    pub fn has_departing(&self) -> bool {
+        !self.departing.is_empty()
     }
 
     /// The neighbours of `slot` in a round. One that is no member has only those of a full mesh.
@@ -328,12 +348,23 @@ impl Roster {
         self.members.resize(self.members.len().max(free + 1), None);
         let slot = Slot(free as u32);
         self.slots.insert(member.contact.id, slot);
+        self.former.retain(|former| former.id != member.contact.id);
         for ring in &mut self.rings {
             let entry = (ring.place(&member), slot);
             ring.order.insert(ring.order.partition_point(|&other| other < entry), entry);
         }
         self.members[free] = Some(Arc::new(member));
         slot
+    }
+
+    /// Gives a member the address and the vote key in its application, and cancels any dismissal.
+    pub fn reinstate(&mut self, application: &Application) {
+        let Some(&slot) = self.slots.get(&application.contact.id) else { return };
+        let member = self.member_mut(slot).expect("it was just found");
+        (member.contact, member.until) = (application.contact, None);
+        member.vote_key = application.vote_key.as_ref().map(|(key, _)| key.clone());
+        self.departing.retain(|&(_, other)| other != slot);
+        self.acquit(slot);
     }
 
     /// Whether `slot` is the only one left that can sit. It stays on the roster for good, so that
@@ -399,11 +430,13 @@ impl Roster {
         for (_, slot) in self.departing.drain(..gone) {
             let member = self.members[slot.0 as usize].take().expect("departing slots are taken");
             self.slots.remove(&member.contact.id);
+            self.former.insert(0, member.contact);
             for ring in &mut self.rings {
                 let entry = (ring.place(&member), slot);
                 ring.order.remove(ring.order.partition_point(|&other| other < entry));
             }
         }
+        self.former.truncate(if self.staying() <= FULL_MESH { MAX_FORMER } else { 0 });
         self.rings.retain(|ring| ring.until > round);
         if round.0.is_multiple_of(RING_RENEWAL_ROUNDS) && self.rings.len() == RINGS {
             let since = round + WINDOW;

@@ -279,7 +279,6 @@ impl Exchange {
         for batch in self.mail.chunk_by(|a, b| a.0 == b.0) {
             let to = batch[0].0;
             let route = ledger.roster.find(to).map(|(_, member)| member.contact);
-            let route = net.find(to).and_then(|id| net[id].route).or(route);
             net.send_messages(to, route, batch.iter().map(|(_, message)| message.clone()));
         }
         self.mail.clear();

@@ -10,8 +10,9 @@ use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId};
 use crate::chain::roster::ACCUSATION_ROUNDS;
 use crate::council::fence::Fence;
 use crate::net::Net;
-use crate::params::WINDOW;
+use crate::params::{self, FULL_MESH, WINDOW};
 use crate::types::{Contact, Identity, Round, Scheme, Time, VoteKey};
+use crate::vote::Thresholds;
 use crate::wire::Message;
 
 /// How long a neighbour must be silent to be accused, in rounds of at least 100 ms. With the window
@@ -25,6 +26,22 @@ const IDLE_ROUNDS: u32 = 600;
 const ACCUSING_ROUNDS: u8 = 16;
 /// When a whole world starts again, its hellos are spread out to about this many a round.
 const HELLOS_PER_ROUND: usize = 256;
+/// Every running neighbour is heard within this many rounds, even in an idle world. Peers that quit
+/// within it of each other have quit together.
+const LISTENING_ROUNDS: u32 = 12;
+
+/// What a peer does about its place on the roster, once its player has quit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Exit {
+    /// It listens for who else is leaving or dead.
+    Listen,
+    /// It accuses the silent, among whom those that stay would have no quorum.
+    Evict,
+    /// It takes itself off.
+    Leave,
+    /// Nobody would be left, so it keeps its seat, and any quorum of such peers can reopen the world.
+    Stay,
+}
 
 pub(crate) struct Membership {
     pub contact: Contact,
@@ -32,6 +49,8 @@ pub(crate) struct Membership {
     pub leaving: bool,
     /// It has sent an application since it was last on the roster, which may yet be sealed.
     pub has_applied: bool,
+    quit: Time,
+    pub exit: Exit,
     ask_at: Time,
     /// The round of its last hello.
     greeted: Option<Round>,
@@ -41,8 +60,16 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn new(contact: Contact, vote_key: Option<VoteKey>) -> Self {
-        let (leaving, has_applied, greeted, live_since) = Default::default();
-        Self { contact, vote_key, leaving, has_applied, ask_at: Time(0), greeted, live_since }
+        Self {
+            contact,
+            vote_key,
+            leaving: false, has_applied: false,
+            quit: Time(0),
+            exit: Exit::Listen,
+            ask_at: Time(0),
+            greeted: None,
+            live_since: None,
+        }
     }
 
     /// Whether the roster has the vote key that this peer has, so that it can use its seats.
@@ -53,6 +80,42 @@ impl Membership {
     /// Has the next review ask at once for whatever is needed.
     pub fn hurry(&mut self) {
         self.ask_at = Time(0);
+    }
+
+    pub fn leave(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.leaving, true) {
+            (self.quit, self.ask_at) = (now, Time(0));
+        }
+    }
+
+    /// Chooses a leaving peer's [`Exit`]. In a large world it sees too few of the others to judge.
+    pub fn review_exit(&mut self, net: &Net, ledger: &Ledger) {
+        let (roster, wait) = (&ledger.roster, net.patience(LISTENING_ROUNDS, 50));
+        let Some((slot, me)) = roster.find(self.contact.id) else { return };
+        let link = |id| net.find(id).map(|id| &net[id]);
+        let others = roster.candidates().filter(|&(other, _)| other != slot);
+        let (mut staying, mut heard, mut silent) = (0, 0, 0);
+        for link in others.take(FULL_MESH).map(|(_, member)| link(member.contact.id)) {
+            let stays = link.is_none_or(|link| !link.heartbeat.flags.leaving);
+            let is_silent = link.is_some_and(|link| link.silence(net.now) >= wait);
+            staying += usize::from(stays);
+            heard += usize::from(stays && !is_silent);
+            silent += usize::from(is_silent);
+        }
+        let (seats, settings) = (heard + silent, ledger.succession.settings());
+        let liars = || params::liars_borne(seats, seats, settings.liars_percent);
+        self.exit = match self.exit {
+            _ if roster.is_last(slot) => Exit::Stay,
+            Exit::Leave => Exit::Leave,
+            _ if ledger.members() > FULL_MESH || me.vote_key.is_none() => Exit::Leave,
+            _ if net.now.since(self.quit) < wait => Exit::Listen,
+            _ if staying == 0 && self.has_its_key(ledger) => Exit::Stay,
+            _ if silent == 0 => Exit::Leave,
+            _ if heard < (Thresholds { seats, liars: liars(), rollbacks: 0 }).quorum() => {
+                Exit::Evict
+            }
+            _ => Exit::Leave,
+        };
     }
 
     /// Asks a neighbour to publish this peer's application, unless it is on the roster.
@@ -125,7 +188,9 @@ impl Membership {
             return None;
         }
         // A member changes its vote key by leaving and joining again.
-        let change = if self.leaving || !self.has_its_key(ledger) {
+        let change = if self.leaving {
+            (self.exit == Exit::Leave).then_some(Change::Leave)
+        } else if !self.has_its_key(ledger) {
             (!ledger.roster.is_last(slot)).then_some(Change::Leave)
         } else if let Some(certificate) = identity.certificate()
             && me.validity.is_some_and(|old| old.issued < certificate.validity.issued)
@@ -141,9 +206,14 @@ impl Membership {
     /// The accusations that this peer should publish now.
     pub fn accusations(&mut self, net: &mut Net, ledger: &Ledger, live: bool) -> Vec<Change> {
         self.live_since = live.then(|| self.live_since.unwrap_or(net.now));
-        let (silent, idle) = (net.patience(SILENT_ROUNDS, 100), net.patience(IDLE_ROUNDS, 100));
+        let (is_hurried, idle) = (self.exit == Exit::Evict, net.patience(IDLE_ROUNDS, 100));
+        let silent = if is_hurried {
+            net.patience(LISTENING_ROUNDS, 50)
+        } else {
+            net.patience(SILENT_ROUNDS, 100)
+        };
         let live_for = net.now.since(self.live_since.unwrap_or(net.now));
-        if live_for < silent || net.rng.u8(..ACCUSING_ROUNDS) != 0 {
+        if live_for < silent || (!is_hurried && net.rng.u8(..ACCUSING_ROUNDS) != 0) {
             return Vec::new();
         }
         let (me, mut changes) = (ledger.roster.find(self.contact.id), Vec::new());

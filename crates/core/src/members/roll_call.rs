@@ -1,80 +1,62 @@
-//! A roll call: asking every member how far its history goes, before a recovery.
+//! A roll call: asking every member how far its history goes, and whether it can vote.
+//!
+//! It tells a peer that holds whom it is waiting for, and the owner what a recovery would do.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use crate::chain::change::Slot;
 use crate::chain::ledger::Ledger;
-use crate::chain::recovery::Survivor;
-use crate::net::Net;
+use crate::net::poll::Poll;
 use crate::types::codec::prefix;
-use crate::types::{PeerId, Time};
-use crate::wire::Message;
+use crate::types::{PeerId, Roll, Shortfall, Survivor};
+use crate::vote::Memory;
+use crate::wire::{Message, Presence};
 
-/// Most questions need a dial, and a transport has room for only so many at once.
-const BATCH: usize = 20;
-const BATCH_GAP: Duration = Duration::from_millis(100);
-/// How often the silent are asked, and how long each pass waits for answers.
-const PASSES: u8 = 3;
-const PASS_GAP: Duration = Duration::from_millis(1500);
-
-/// Who answered a roll call.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Roll {
-    /// How many members the caller knows of.
-    pub members: usize,
-    /// Those that answered, and the caller if it is a member.
-    pub survivors: Vec<Survivor>,
+/// Asks everyone on the roster, and those who have lately left it.
+pub(crate) fn begin(ledger: &Ledger, me: PeerId) -> Poll<Presence> {
+    let members = ledger.roster.members().map(|(_, member)| member.contact);
+    let all = members.chain(ledger.roster.former().iter().copied());
+    Poll::new(Message::CallRoll, all.filter(|peer| peer.id != me))
 }
 
-#[derive(Default)]
-pub(crate) struct RollCall {
-    answers: BTreeMap<PeerId, Survivor>,
-    passes: u8,
-    next: u32,
-    ask_at: Time,
+/// What the answers, and this peer's `own`, add up to.
+pub(crate) fn count(poll: &Poll<Presence>, ledger: &Ledger, me: PeerId, own: Presence) -> Roll {
+    let answer = |id| if id == me { Some(&own) } else { poll.answer(id) };
+    let place = |id| ledger.roster.find(id).filter(|(_, member)| member.until.is_none());
+    let survivor = |id, presence: &Presence| Survivor {
+        id,
+        position: presence.position,
+        slot: place(id).filter(|_| presence.can_stay).map(|(slot, _)| slot.0),
+    };
+    let members = ledger.roster.members().map(|(_, member)| member.contact);
+    Roll {
+        caller: me,
+        is_member: place(me).is_some(),
+        head: ledger.head,
+        position: ledger.position,
+        chain: prefix(&ledger.chain),
+        survivors: poll.answers().map(|(peer, presence)| survivor(peer.id, presence)).collect(),
+        missing: members.filter(|member| answer(member.id).is_none()).collect(),
+        shortfall: shortfall(ledger, |id| answer(id).map(|presence| presence.memory)),
+    }
 }
 
-impl RollCall {
-    /// What a peer says when it is called.
-    pub fn answer(ledger: &Ledger) -> Message {
-        Message::Present(ledger.head, ledger.position, prefix(&ledger.chain))
-    }
-
-    pub fn on_message(&mut self, ledger: &Ledger, id: PeerId, message: &Message) {
-        if let Message::Present(head, position, chain) = *message
-            && let Some((Slot(slot), member)) = ledger.roster.find(id)
-            && member.until.is_none()
-            // No honest history is longer than a ledger allows, and this one must fit a parcel.
-            && head.0 < 1 << 40
-        {
-            self.answers.insert(id, Survivor { id, slot, head, position, chain });
-        }
-    }
-
-    /// Asks the next few members. Returns the roll once everyone has had their chances.
-    pub fn advance(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId) -> Option<Roll> {
-        if net.now < self.ask_at {
-            return None;
-        }
-        self.on_message(ledger, me, &Self::answer(ledger));
-        if self.passes == PASSES {
-            let survivors = self.answers.values().copied().collect();
-            return Some(Roll { members: ledger.roster.staying(), survivors });
-        }
-        let silent = ledger.roster.members().filter(|(slot, member)| {
-            slot.0 >= self.next && !self.answers.contains_key(&member.contact.id)
-        });
-        let batch: Vec<_> = silent.take(BATCH).collect();
-        for (_, member) in batch.iter().filter(|(_, member)| member.contact.id != me) {
-            net.ask(member.contact, Message::CallRoll);
-        }
-        match batch.get(BATCH - 1) {
-            Some((last, _)) => (self.next, self.ask_at) = (last.0 + 1, net.now + BATCH_GAP),
-            None => {
-                (self.next, self.passes, self.ask_at) = (0, self.passes + 1, net.now + PASS_GAP)
-            }
-        }
-        None
+/// `answer` gives nothing for a seat that is absent, and no memory for one that cannot vote.
+fn shortfall(ledger: &Ledger, answer: impl Fn(PeerId) -> Option<Option<Memory>>) -> Shortfall {
+    let council = &ledger.term(ledger.head + 1).council;
+    let seats = council.slots().iter().filter_map(|&slot| ledger.roster.member(slot));
+    let seats = seats.map(|member| member.contact);
+    let present = Vec::from_iter(seats.clone().filter_map(|seat| answer(seat.id)));
+    let absent = Vec::from_iter(seats.filter(|seat| answer(seat.id).is_none()));
+    let with = |memory| present.iter().filter(|&&its| its == memory).count();
+    let needed = |memory| {
+        let votes = |more| present.iter().flatten().copied().chain(vec![memory; more]);
+        (0..=absent.len()).find(|&more| council.thresholds().is_quorum(votes(more)))
+    };
+    Shortfall {
+        seats: council.len(),
+        restarted: with(Some(Memory::Restarted)),
+        blank: with(Some(Memory::Blank)),
+        keyless: with(None),
+        needed: needed(Memory::Restarted),
+        needed_if_running: needed(Memory::Sure),
+        absent,
     }
 }

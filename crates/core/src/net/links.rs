@@ -1,6 +1,6 @@
 //! A peer's links, its uplink and its outputs: what each part of the protocol sends through.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub(crate) struct Net {
     pub nearby: Duration,
     /// The links to this peer's sample of the world.
     pub neighbours: Vec<LinkId>,
+    /// Where to dial the peers that are said to have moved.
+    pub detours: BTreeMap<PeerId, Contact>,
     pub uplink: Uplink,
     pacer: Pacer,
     pub cpu_lag: CpuLag,
@@ -69,6 +71,7 @@ impl Net {
             rng: Rng::with_seed(seed),
             nearby: Duration::ZERO,
             neighbours: Vec::new(),
+            detours: BTreeMap::new(),
             uplink: Uplink::new(now),
             pacer: Pacer::default(),
             cpu_lag: CpuLag::default(),
@@ -324,6 +327,7 @@ impl Net {
         self.counters.bytes_sent += datagram.len() as u64;
         // With no spare capacity, `Bytes` needs no allocation of its own.
         let datagram = datagram.into_boxed_slice().into();
+        let route = route.map(|listed| *self.detours.get(&to).unwrap_or(&listed));
         Output::Send { to, route, datagram }
     }
 }

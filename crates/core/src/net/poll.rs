@@ -10,10 +10,15 @@ use crate::wire::Message;
 const ASK_AGAIN: Duration = Duration::from_millis(700);
 /// How often a silent peer is asked.
 const ASKS: u8 = 3;
+/// Most questions need a dial, and a transport has room for only so many at once.
+const BATCH: usize = 32;
+const BATCH_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) struct Poll<T> {
     question: Message,
     asked: Vec<(Contact, Option<T>)>,
+    /// Where the next batch begins, and when.
+    next: usize,
     ask_at: Time,
     asks_left: u8,
 }
@@ -23,14 +28,21 @@ impl<T> Poll<T> {
         let mut asked = Vec::from_iter(peers.map(|peer| (peer, None)));
         asked.sort_by_key(|(peer, _)| peer.id);
         asked.dedup_by_key(|(peer, _)| peer.id);
-        Self { question, asked, ask_at: Time(0), asks_left: ASKS }
+        Self { question, asked, next: 0, ask_at: Time(0), asks_left: ASKS }
     }
 
-    /// Takes an answer, if it is the first of a peer that was asked.
-    pub fn on_answer(&mut self, from: PeerId, answer: T) {
-        if let Some((_, known)) = self.asked.iter_mut().find(|(peer, _)| peer.id == from) {
-            known.get_or_insert(answer);
-        }
+    fn place(&self, id: PeerId) -> Option<usize> {
+        self.asked.binary_search_by_key(&id, |(peer, _)| peer.id).ok()
+    }
+
+    /// Takes an answer, if it is the first of a peer that was asked. Returns whether it was.
+    pub fn on_answer(&mut self, from: PeerId, answer: T) -> bool {
+        let unanswered = self.place(from).filter(|&place| self.asked[place].1.is_none());
+        unanswered.map(|place| self.asked[place].1 = Some(answer)).is_some()
+    }
+
+    pub fn answer(&self, from: PeerId) -> Option<&T> {
+        self.asked[self.place(from)?].1.as_ref()
     }
 
     /// Asks the silent, when that is due. Returns whether the poll is over.
@@ -40,10 +52,15 @@ impl<T> Poll<T> {
             return true;
         }
         if due {
-            (self.ask_at, self.asks_left) = (net.now + ASK_AGAIN, self.asks_left - 1);
-            for &(peer, _) in self.asked.iter().filter(|(_, answer)| answer.is_none()) {
+            let rest = self.asked.iter().enumerate().skip(self.next);
+            let mut silent = rest.filter(|(_, (_, answer))| answer.is_none());
+            for (_, &(peer, _)) in silent.by_ref().take(BATCH) {
                 net.ask(peer, self.question.clone());
             }
+            (self.next, self.ask_at, self.asks_left) = match silent.next() {
+                Some((next, _)) => (next, net.now + BATCH_GAP, self.asks_left),
+                None => (0, net.now + ASK_AGAIN, self.asks_left - 1),
+            };
         }
         false
     }

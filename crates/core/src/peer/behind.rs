@@ -20,10 +20,10 @@ const REPLAY_TICK_US: u64 = 20_000;
 impl Peer {
     /// Sees how far the world has got, and starts or ends a replay.
     pub(super) fn look_ahead(&mut self) {
-        let (is_new, helpers) = (self.fence.is_new(), self.recovery_servers());
+        let is_new = self.fence.is_new();
         let (net, catchup) = (&mut self.net, &mut self.catchup);
         let Some(replica) = &mut self.replica else {
-            catchup.look_around(net, None, &[]);
+            catchup.look_around(net, None);
             return catchup.pursue(net, None, is_new);
         };
         let ledger = &*replica.ledger;
@@ -34,7 +34,7 @@ impl Peer {
         let lag = replica.head_elsewhere.since(ledger.head);
         let is_stuck = self.times.is_stalled(net);
         if is_stuck || (by_links.is_none() && !self.has_been_live && !self.fence.is_known()) {
-            catchup.look_around(net, Some(ledger), &helpers);
+            catchup.look_around(net, Some(ledger));
         }
         let is_cold = !self.has_been_live || self.replayed == ledger.head;
         if is_stuck

@@ -3,6 +3,7 @@
 use super::{End, Peer, Replica};
 use crate::gossip::neighbours;
 use crate::io::output::Output;
+use crate::members::membership::Exit;
 use crate::net::link::Link;
 use crate::order::round::Timing;
 use crate::params;
@@ -30,7 +31,7 @@ impl Peer {
     fn review_links(&mut self) {
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let (now, ledger) = (net.now, &replica.ledger);
-        let stalled = now.since(self.times.progress);
+        let is_stalled = self.times.is_stalled(net);
         neighbours::choose(net, ledger, self.me, self.sample_seed);
         // A link is taken for dead once it has missed about five heartbeats, or four if it is idle.
         let (busy_wait, idle_wait) =
@@ -46,7 +47,7 @@ impl Peer {
                 net.close(id);
             }
         }
-        self.address_hints.review(net, &ledger.roster, self.membership.contact, stalled);
+        self.address_hints.review(net, &ledger.roster, self.membership.contact, is_stalled);
         self.gossip.review(net, ledger.head);
         self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
         self.admission.review(net, self.gossip.bytes_per_s());
@@ -113,6 +114,7 @@ impl Peer {
         let live = self.phase(self.net.now).0 == Phase::Live;
         self.has_been_live |= live;
         if self.membership.leaving {
+            self.replica.iter().for_each(|it| self.membership.review_exit(&self.net, &it.ledger));
             self.finish_leaving();
         }
         self.greet();
@@ -174,12 +176,12 @@ impl Peer {
         self.log.then(&mut self.net, Output::Left { off_roster });
     }
 
-    /// Whether the roster still counts on this peer. The last member stays on it for good, and so
-    /// only finishes its calls.
+    /// Whether the roster still counts on this peer. One that stays on it only sees the others
+    /// off, and finishes its calls.
     fn has_duties(&self) -> bool {
         let Some(Replica { ledger, .. }) = &self.replica else { return false };
-        let Some((slot, me)) = ledger.roster.find(self.me) else { return false };
-        let is_last = ledger.roster.is_last(slot) && ledger.councils().all(|it| it.len() == 1);
+        let Some((_, me)) = ledger.roster.find(self.me) else { return false };
+        let is_last = self.membership.exit == Exit::Stay && !ledger.roster.has_departing();
         match me.until {
             // It waits for the first round without it, unless nobody is left to seal that.
             Some(until) => until > ledger.head + u64::from(self.times.is_stalled(&self.net)),

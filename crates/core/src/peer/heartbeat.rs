@@ -61,6 +61,7 @@ impl Peer {
             busy: self.is_busy(),
             flooded: self.flood_guard.was_just_flooded(),
             full: self.gossip.is_full(),
+            leaving: self.membership.leaving,
             ..Flags::default()
         };
         Heartbeat {

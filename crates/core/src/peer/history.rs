@@ -110,7 +110,8 @@ impl Peer {
     /// Delivers every round at the head that is sealed and here in full.
     pub(super) fn deliver_sealed(&mut self) {
         while !self.log.is_backed_up() {
-            let dictated = self.commanded_set().map(|set| (set, None));
+            let dictated = self.replica.as_ref().filter(|it| it.ledger.is_recovering());
+            let dictated = dictated.map(|_| (Arc::default(), None));
             let voted = || {
                 let next = self.replica.as_ref()?.window.next();
                 Some((next.outcome()?.clone(), next.proof.clone()))

@@ -289,6 +289,11 @@ impl Peer {
             }
             Message::Pong(pong) => return self.exchange.on_pong(&self.net, from, pong),
             Message::Bootstrap(info) => {
+                // Whoever answers may be the meeting point of peers that have moved.
+                if self.replica.is_some() && self.times.is_stalled(&self.net) {
+                    let hints = Message::AddressHints(vec![self.membership.contact]);
+                    self.net.send_message(from, None, hints);
+                }
                 self.catchup.bootstrap.on_info(&mut self.net, self.me, from, info)
             }
             Message::Checkpoint(..)
@@ -300,10 +305,13 @@ impl Peer {
                 }
                 self.catchup.on_message(&mut self.net, from, &message);
             }
-            Message::Present(..) => self.on_present(from, &message),
-            Message::Recovery(parcel) => self.on_recovery(from, parcel),
+            Message::Present(presence) => self.on_present(from, presence),
+            Message::Recovery(parcel) => self.on_recovery(parcel),
             Message::AddressHints(contacts) => {
-                self.address_hints.on_hints(&self.net, from, &contacts)
+                if let Some(replica) = &self.replica {
+                    let when = (self.net.now, self.times.is_stalled(&self.net));
+                    self.address_hints.on_hints(when, &replica.ledger.roster, from, &contacts)
+                }
             }
             Message::Neighbours(peers) => {
                 if let Some(replica) = &self.replica {

@@ -138,7 +138,7 @@ impl Replica {
 enum End {
     /// It holds a certificate that conflicts with its history.
     Diverged,
-    /// The owner restarted the world from another history.
+    /// The owner recovered the world from another history.
     Overruled,
     Left,
 }
@@ -181,7 +181,7 @@ impl Peer {
             rate_limits: RateLimits::new(),
             publisher: Publisher::new(identity.clone(), IdempotencyKeys::new(me, &world)),
             membership: Membership::new(Contact { id: me, addr, relay }, vote_key.clone()),
-            address_hints: AddressHints::new(&contacts),
+            address_hints: AddressHints::default(),
             catchup: Catchup::new(me, contacts, trust),
             replayed: Round(u64::MAX),
             outrun: None,
@@ -290,11 +290,13 @@ impl Peer {
     }
 
     /// Starts to leave. The peer finishes its open calls and votes until it is off the roster, which
-    /// takes 40 to 80 rounds; then comes [`Output::Left`].
+    /// takes 40 to 80 rounds; then comes [`Output::Left`]. In a small world it first listens for 12
+    /// rounds. If all the others are leaving too, it stays on the roster. If those that stay would
+    /// have no quorum, it first sees the silent evicted.
     pub fn leave(&mut self, now: Time) {
         self.wake(now);
-        self.membership.leaving = true;
-        self.membership.hurry();
+        self.membership.leave(self.net.now);
+        self.times.note_traffic(&self.net);
         self.times.hurry(self.net.now);
     }
 

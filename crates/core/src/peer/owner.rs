@@ -1,7 +1,4 @@
-//! Putting the owner's commands into effect: revocations, and the recovery of a holding world.
-//!
-//! A peer passes a recovery on only once it has applied it, and so can serve the history that it
-//! names. One that names a history which nobody has thus goes no further than the owner's own peer.
+//! Calling the roll, and putting the owner's commands into effect: revocations and recoveries.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,40 +6,35 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{End, Peer, Replica};
-use crate::chain::change::Change;
+use crate::chain::change::{Application, Change, Recovery};
 use crate::chain::gate::Gate;
-use crate::chain::parcel::ParcelSet;
-use crate::chain::recovery::{OwnerCommand, Recovery, Rejected};
+use crate::chain::ledger::Ledger;
+use crate::chain::recovery::{Countersigned, OwnerCommand, Rejected};
 use crate::gossip::push::ANSWER_BACKLOG;
-use crate::members::roll_call::{Roll, RollCall};
-use crate::params::WINDOW;
-use crate::types::codec::prefix;
-use crate::types::{Contact, PeerId, Phase, Revocation, Time};
-use crate::wire::{Heartbeat, Message};
+use crate::members::roll_call;
+use crate::net::poll::Poll;
+use crate::params::{FULL_MESH, NEIGHBOURS, WINDOW};
+use crate::types::{PeerId, Phase, Revocation, Roll, Time};
+use crate::vote::Memory;
+use crate::wire::{Heartbeat, Message, Presence};
 
-/// A recovery whose history cannot be fetched in this time is forgotten, until it is heard of
-/// again.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
-const MAX_SERVERS: usize = 8;
 const MAX_REVOCATIONS: usize = 64;
+/// A roll call waits for a longer history that a peer claims, unless none of it has come for this long.
+const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The owner's business that is under way at this peer.
 #[derive(Default)]
 pub(super) struct Errands {
-    roll_call: Option<RollCall>,
+    roll_call: Option<Poll<Presence>>,
+    /// When that began, or the last one did.
+    called: Time,
+    /// The driver waits for its result.
+    is_awaited: bool,
     /// The last roll call's result.
-    roll: Option<Roll>,
+    pub roll: Option<Roll>,
     /// Published again now and then, until the ledger has them.
     revocations: Vec<Revocation>,
     publish_at: Time,
-    recovery: Option<Impending>,
-}
-
-/// An authentic recovery that this peer's history has yet to reach.
-struct Impending {
-    recovery: Recovery,
-    servers: Vec<Contact>,
-    until: Time,
 }
 
 impl Peer {
@@ -54,17 +46,24 @@ impl Peer {
         }
     }
 
-    /// Starts asking every member how far its history goes, unless that is under way. It takes
-    /// 5 s, and 15 ms more for each member that does not answer.
-    pub fn call_roll(&mut self, now: Time) {
+    /// Starts asking every member how far its history goes, and fetching the longest, unless that is
+    /// under way. Asking takes 2 s, and 10 ms more for each member that does not answer.
+    pub fn call_roll(&mut self, now: Time) -> Result<(), Rejected> {
         self.wake(now);
-        self.errands.roll = None;
-        self.errands.roll_call.get_or_insert_default();
+        let replica = self.replica.as_ref().ok_or(Rejected::NoHistory)?;
+        if self.end.is_some() {
+            return Err(Rejected::NotHolding);
+        }
+        if !std::mem::replace(&mut self.errands.is_awaited, true) {
+            self.errands.roll_call = Some(roll_call::begin(&replica.ledger, self.me));
+            self.errands.called = self.net.now;
+        }
+        Ok(())
     }
 
     /// The result of the last [`call_roll`](Self::call_roll), once it is over.
     pub fn roll(&self) -> Option<&Roll> {
-        self.errands.roll.as_ref()
+        self.errands.roll.as_ref().filter(|_| !self.errands.is_awaited)
     }
 
     /// Starts to put an owner command into effect. [`has_enacted`](Self::has_enacted) says when it
@@ -73,7 +72,7 @@ impl Peer {
         self.wake(now);
         let (phase, world) = (self.phase(self.net.now).0, self.world.id());
         match command {
-            _ if self.has_enacted(command) => {}
+            _ if self.holds(command) => {}
             OwnerCommand::Revoke(_) if !self.world.certified => {
                 return Err(Rejected::NoCertificates);
             }
@@ -86,17 +85,8 @@ impl Peer {
                 self.errands.revocations.push(*revocation);
                 self.errands.publish_at = Time(0);
             }
-            OwnerCommand::Recovery(recovery) if recovery.is_authentic(&world, self.world.owner) => {
-                let ledger = self.replica.as_ref().map(|replica| &replica.ledger);
-                let fits = ledger.is_some_and(|ledger| ledger.head <= recovery.after());
-                if phase != Phase::Holding || self.end.is_some() || !fits || !self.is_news(recovery)
-                {
-                    return Err(Rejected::NotHolding);
-                }
-                let survivors = self.errands.roll.iter().flat_map(|roll| &roll.survivors);
-                let longest = survivors.filter(|survivor| survivor.chain == recovery.terms.chain);
-                let servers: Vec<_> = longest.map(|survivor| survivor.id).collect();
-                self.expect(recovery.clone(), &servers);
+            OwnerCommand::Recovery(terms) if terms.is_authentic(&world, self.world.owner) => {
+                self.countersign(terms)?
             }
             _ => return Err(Rejected::Forged),
         }
@@ -104,31 +94,65 @@ impl Peer {
         Ok(())
     }
 
-    /// Whether this peer's history holds an owner command.
+    /// Whether this peer's history holds an owner command, and a recovery is on its disk.
     pub fn has_enacted(&self, command: &OwnerCommand) -> bool {
-        self.replica.as_ref().is_some_and(|replica| match (command, &replica.ledger.recovery) {
-            (OwnerCommand::Revoke(revocation), _) => replica.ledger.gate.has_revoked(revocation),
-            (OwnerCommand::Recovery(recovery), Some(last)) => {
-                last.parcel.hash == recovery.parcel.hash
-            }
-            (OwnerCommand::Recovery(_), None) => false,
+        self.holds(command)
+            && !matches!(command, OwnerCommand::Recovery(it) if self.log.delivered().0 <= it.after)
+    }
+
+    fn holds(&self, command: &OwnerCommand) -> bool {
+        self.replica.as_ref().is_some_and(|Replica { ledger, .. }| match command {
+            OwnerCommand::Revoke(revocation) => ledger.gate.has_revoked(revocation),
+            OwnerCommand::Recovery(it) => ledger.recovery.iter().any(|last| *last.terms == *it),
         })
     }
 
-    /// Moves the roll call along, publishes revocations until they are sealed, and ends a stale
-    /// recovery.
-    pub(super) fn run_errands(&mut self) {
-        let (errands, net) = (&mut self.errands, &mut self.net);
-        let Some(replica) = &self.replica else {
-            if errands.roll_call.take().is_some() {
-                errands.roll = Some(Roll::default());
-            }
-            return;
-        };
-        let ledger = &replica.ledger;
-        if let Some(roll) = errands.roll_call.as_mut().and_then(|c| c.advance(net, ledger, self.me))
+    /// Recovers the world from this peer's history.
+    fn countersign(&mut self, terms: &Recovery) -> Result<(), Rejected> {
+        let ledger = &self.replica.as_ref().ok_or(Rejected::NoHistory)?.ledger;
+        self.identity.vote_secret().ok_or(Rejected::FollowsOnly)?;
+        let is_holding =
+            self.times.is_stalled(&self.net) && self.end.is_none() && !self.membership.leaving;
+        if !is_holding
+            || ledger.has_superseded(terms)
+            || terms.peer != self.me
+            || !ledger.fits(terms)
         {
-            (errands.roll_call, errands.roll) = (None, Some(roll));
+            return Err(Rejected::NotHolding);
+        }
+        let (rules, contact) = ((&ledger.world, self.notary.scheme), self.membership.contact);
+        let own = Application::new(rules, &self.identity, contact, ledger.head, self.fence.nonce);
+        let recovery = Countersigned::new(&ledger.world, &self.identity, terms.clone(), own);
+        // The survivors that are dismissed may have no link to anyone who stays.
+        let survivors = self.errands.roll.iter().flat_map(|roll| &roll.survivors);
+        for survivor in survivors.filter(|it| it.slot.is_none()).take(NEIGHBOURS) {
+            self.net.send_message(survivor.id, None, Message::Recovery(recovery.clone().into()));
+        }
+        self.deliver(Arc::new(vec![recovery.parcel].into()), None);
+        Ok(())
+    }
+
+    /// Moves the roll call along, and publishes revocations until they are sealed.
+    pub(super) fn run_errands(&mut self) {
+        let Some(replica) = &self.replica else { return };
+        let (ledger, own) = (&replica.ledger, self.presence(&replica.ledger));
+        let (errands, net) = (&mut self.errands, &mut self.net);
+        // Where everyone is linked to everyone, it costs little to know at all times who is missing.
+        if errands.roll_call.is_none()
+            && ledger.members() <= FULL_MESH
+            && self.times.is_stalled(net)
+            && net.now.since(errands.called) >= net.time_to_seal()
+        {
+            (errands.roll_call, errands.called) =
+                (Some(roll_call::begin(ledger, self.me)), net.now);
+        }
+        let may_fetch = net.now.since(self.times.progress.max(errands.called)) < FETCH_PATIENCE;
+        if let Some(poll) = &mut errands.roll_call
+            && poll.advance(net)
+            && !(may_fetch && poll.answers().any(|(_, it)| it.head > ledger.head))
+        {
+            errands.roll = Some(roll_call::count(poll, ledger, self.me, own));
+            (errands.roll_call, errands.is_awaited) = (None, false);
         }
         errands.revocations.retain(|revocation| !ledger.gate.has_revoked(revocation));
         if !errands.revocations.is_empty() && net.now >= errands.publish_at {
@@ -138,12 +162,25 @@ impl Peer {
                     .change(replica.clock.read(net.now), Change::Revoke(Box::new(revocation)));
             }
         }
-        errands.recovery.take_if(|impending| impending.until <= net.now);
     }
 
-    pub(super) fn on_present(&mut self, from: PeerId, message: &Message) {
-        if let (Some(call), Some(replica)) = (&mut self.errands.roll_call, &self.replica) {
-            call.on_message(&replica.ledger, from, message);
+    /// What this peer says when the roll is called.
+    pub(super) fn presence(&self, ledger: &Ledger) -> Presence {
+        let (has_key, sits) = (self.membership.has_its_key(ledger), self.identity.vote_secret());
+        let memory = (has_key && sits.is_some()).then(|| self.fence.memory(ledger.head + 1));
+        let can_stay = has_key && memory != Some(Memory::Blank) && !self.membership.leaving;
+        Presence { head: ledger.head, position: ledger.position, memory, can_stay }
+    }
+
+    /// Takes an answer to the roll call. One who is ahead is asked for its history.
+    pub(super) fn on_present(&mut self, from: PeerId, presence: Presence) {
+        if let (Some(poll), Some(Replica { ledger, .. })) =
+            (&mut self.errands.roll_call, &self.replica)
+            && poll.on_answer(from, presence)
+            && presence.head > ledger.head
+            && let Some(contact) = ledger.roster.address(from)
+        {
+            self.catchup.bootstrap.request(&mut self.net, &[contact]);
         }
     }
 
@@ -151,7 +188,7 @@ impl Peer {
     pub(super) fn proclaim(&mut self, to: PeerId, heartbeat: &Heartbeat) {
         let Some(Replica { ledger, window, .. }) = &self.replica else { return };
         let Some(recovery) = &ledger.recovery else { return };
-        let unaware = heartbeat.head <= recovery.after()
+        let unaware = heartbeat.head <= recovery.terms.after
             || match window.chain(heartbeat.head) {
                 Some(chain_hash) => chain_hash[..2] != heartbeat.chain_hash,
                 None => !(ledger.head..ledger.head + WINDOW).contains(&heartbeat.head),
@@ -161,61 +198,23 @@ impl Peer {
         }
     }
 
-    pub(super) fn on_recovery(&mut self, from: PeerId, bytes: Bytes) {
-        let Some(recovery) = Recovery::parse(self.world.owner, bytes) else {
+    /// Applies a recovery of this peer's history, or stops if the owner chose another. One that is
+    /// further ahead comes with the rounds before it, as the peer catches up.
+    pub(super) fn on_recovery(&mut self, bytes: Bytes) {
+        let Some(Replica { ledger, .. }) = &self.replica else { return };
+        let Ok(recovery) = Countersigned::try_from(bytes) else {
             self.net.counters.dropped_malformed += 1;
             return;
         };
-        if !self.is_news(&recovery) {
+        if ledger.head < recovery.terms.after || ledger.has_superseded(&recovery.terms) {
             return;
         }
-        if !recovery.is_authentic(&self.world.id(), self.world.owner) {
+        if !recovery.is_authentic(&ledger.world, self.world.owner) {
             self.net.counters.dropped_forged += 1;
-            return;
-        }
-        self.expect(recovery, &[from]);
-    }
-
-    /// Whether a recovery is later than the last that was applied, and no older than the next.
-    fn is_news(&self, recovery: &Recovery) -> bool {
-        let Some(replica) = &self.replica else { return false };
-        let (issued, next) = (recovery.terms.issued, self.errands.recovery.as_ref());
-        replica.ledger.recovery.as_ref().is_none_or(|last| last.terms.issued < issued)
-            && next.is_none_or(|next| next.recovery.terms.issued <= issued)
-    }
-
-    fn expect(&mut self, recovery: Recovery, servers: &[PeerId]) {
-        let Some(replica) = &self.replica else { return };
-        let (next, until) = (&mut self.errands.recovery, self.net.now + RECOVERY_PATIENCE);
-        next.take_if(|next| next.recovery.parcel.hash != recovery.parcel.hash);
-        let next = next.get_or_insert(Impending { recovery, servers: Vec::new(), until });
-        for (_, member) in servers.iter().filter_map(|&id| replica.ledger.roster.find(id)) {
-            if member.contact.id != self.me && !next.servers.contains(&member.contact) {
-                next.servers.insert(0, member.contact);
-            }
-        }
-        next.servers.truncate(MAX_SERVERS);
-    }
-
-    /// Whom to fetch an impending recovery's history from, if this peer lacks some of it.
-    pub(super) fn recovery_servers(&self) -> Vec<Contact> {
-        self.errands.recovery.as_ref().map_or(Vec::new(), |impending| impending.servers.clone())
-    }
-
-    /// The next round's set, if the owner has decided it. A peer whose history is not the one that
-    /// the owner chose stops here.
-    pub(super) fn commanded_set(&mut self) -> Option<Arc<ParcelSet>> {
-        let ledger = &self.replica.as_ref()?.ledger;
-        let due = |next: &mut Impending| next.recovery.after() <= ledger.head;
-        if let Some(Impending { recovery, .. }) = self.errands.recovery.take_if(due)
-            && self.is_news(&recovery)
-        {
-            if recovery.after() == ledger.head && recovery.terms.chain == prefix(&ledger.chain) {
-                return Some(Arc::new(vec![recovery.parcel].into()));
-            }
+        } else if ledger.fits(&recovery.terms) {
+            self.deliver(Arc::new(vec![recovery.parcel].into()), None);
+        } else {
             self.stop(End::Overruled);
-            return None;
         }
-        ledger.is_recovering().then(Arc::default)
     }
 }

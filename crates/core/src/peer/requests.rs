@@ -7,7 +7,6 @@ use crate::chain::sum::Sum;
 use crate::gossip::proximity;
 use crate::gossip::push::ANSWER_BACKLOG;
 use crate::gossip::repair;
-use crate::members::roll_call::RollCall;
 use crate::net::Net;
 use crate::params::FOLLOW_ROUNDS;
 use crate::sync::bootstrap;
@@ -91,8 +90,9 @@ impl Peer {
                     self.publisher.change(clock, Change::Join(application));
                 }
             }
-            Message::CallRoll if !self.membership.leaving => {
-                net.send_message(to, None, RollCall::answer(ledger))
+            Message::CallRoll => {
+                let presence = self.presence(ledger);
+                self.net.send_message(to, None, Message::Present(presence))
             }
             Message::AskNeighbours => proximity::answer(net, to),
             Message::AskBootstrap(least) => {
@@ -103,7 +103,9 @@ impl Peer {
                     start: bootstrap::start(ledger, snapshots.max(), least),
                     peers,
                 };
-                net.send_message(to, None, Message::Bootstrap(info));
+                // The asker may be all that is left of a history that the owner has given up.
+                let recovery = ledger.recovery.clone().map(|it| Message::Recovery(it.into()));
+                net.send_messages(to, None, recovery.into_iter().chain([Message::Bootstrap(info)]));
             }
             Message::AskCheckpoint(round) => {
                 let mut all = ledger.checkpoints();

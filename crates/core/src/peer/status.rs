@@ -3,7 +3,7 @@
 use super::{End, Peer, Replica};
 use crate::net::link::Link;
 use crate::params::{self, FULL_MESH, WINDOW};
-use crate::types::{CouncilStatus, LinkStatus, Phase, Status, Time};
+use crate::types::{CouncilStatus, LinkStatus, Phase, Roll, Status, Time};
 
 impl End {
     fn phase(self) -> (Phase, &'static str) {
@@ -14,7 +14,7 @@ impl End {
             ),
             Self::Overruled => (
                 Phase::Diverged,
-                "the owner restarted the world without some of what this peer delivered; keep its data directory as evidence, and join again with a new one",
+                "the owner recovered the world from a history that lacks this peer's last rounds; keep its data directory as evidence, and join again with a new one",
             ),
             Self::Left => (Phase::Holding, "it has left the world"),
         }
@@ -65,7 +65,7 @@ impl Peer {
             ),
             None if self.outrun.is_some() && stalled > net.patience(10, 100) => (
                 Phase::Holding,
-                "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner restart the world",
+                "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner recover the world",
             ),
             None if replica.head_elsewhere > ledger.head + WINDOW => {
                 (Phase::CatchingUp, "replaying rounds that it missed")
@@ -133,9 +133,14 @@ impl Peer {
         };
         let replica = self.replica.as_ref();
         let (round, position) = self.log.delivered();
+        let is_current = |roll: &&Roll| {
+            phase == Phase::Holding && replica.is_some_and(|it| it.ledger.head == roll.head)
+        };
+        let roll = self.errands.roll.as_ref().filter(is_current).filter(|_| self.end.is_none());
         Status {
             phase,
-            reason: reason.to_owned(),
+            reason: roll.map_or(reason.to_owned(), |roll| format!("{reason}. {}", roll.shortfall)),
+            shortfall: roll.map(|roll| roll.shortfall.clone()),
             is_copy: self.fence.is_copy,
             contact: self.membership.contact,
             members: replica.map_or(0, |replica| replica.ledger.roster.staying()),

@@ -18,9 +18,10 @@ use crate::wire::{BootstrapInfo, Message};
 
 /// How many peers an answer names.
 const NAMED_PEERS: usize = 12;
-/// How many contacts, and how many members, are asked at a time.
+/// How many contacts, members and former members are asked at a time.
 const CONTACTS_ASKED: usize = 8;
 const MEMBERS_ASKED: usize = 2;
+const FORMER_MEMBERS_ASKED: usize = 4;
 /// The pause between requests grows from the first to the second while they bring nothing.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(3));
 /// Bounds the requests and the answers that are remembered.
@@ -55,14 +56,8 @@ impl Bootstrap {
         }
     }
 
-    /// Asks some peers and these `others`, if that is due, for a checkpoint from round `least` on.
-    pub fn ask(
-        &mut self,
-        net: &mut Net,
-        (me, ledger): (PeerId, Option<&Ledger>),
-        others: &[Contact],
-        least: Round,
-    ) {
+    /// Asks some peers, if that is due, for a checkpoint from round `least` on.
+    pub fn ask(&mut self, net: &mut Net, (me, ledger): (PeerId, Option<&Ledger>), least: Round) {
         if net.now < self.ask_at {
             return;
         }
@@ -70,16 +65,19 @@ impl Bootstrap {
         let mut whom = net.rng.choose_multiple(self.contacts.iter().copied(), CONTACTS_ASKED);
         if let Some(ledger) = ledger {
             whom.extend(neighbours::sample(ledger, me, net.rng.u64(..)).take(MEMBERS_ASKED));
+            let former = ledger.roster.former().iter().copied().filter(|it| it.id != me);
+            whom.extend(net.rng.choose_multiple(former, FORMER_MEMBERS_ASKED));
             // A peer that called this one may be all that is left of its world.
             let ahead = net.links().filter(|(_, it)| it.alive && it.heartbeat.head > ledger.head);
             let ahead = Vec::from_iter(ahead.map(|(_, it)| it.route.unwrap_or(unrouted(it.peer))));
             whom.extend(net.rng.choice(ahead));
         }
         self.least = least;
-        self.request(net, &[&whom, others].concat());
+        self.request(net, &whom);
     }
 
-    fn request(&mut self, net: &mut Net, peers: &[Contact]) {
+    /// Asks these peers now.
+    pub fn request(&mut self, net: &mut Net, peers: &[Contact]) {
         for &peer in peers {
             net.ask(peer, Message::AskBootstrap(self.least));
             self.asked.retain(|asked| asked.id != peer.id);

@@ -98,10 +98,10 @@ impl Catchup {
         matches!(self.trust, Trust::Checkpoint(id) if head < Some(id.round) && id.round < self.least_start)
     }
 
-    /// Asks contacts, old members and these `others` where the world is, now and then.
-    pub fn look_around(&mut self, net: &mut Net, own: Option<&Ledger>, others: &[Contact]) {
+    /// Asks contacts and old members where the world is, now and then.
+    pub fn look_around(&mut self, net: &mut Net, own: Option<&Ledger>) {
         let least = self.least_start.max(own.map_or(Round(0), |own| own.head + 1));
-        self.bootstrap.ask(net, (self.me, own), others, least);
+        self.bootstrap.ask(net, (self.me, own), least);
     }
 
     /// All who claim to be past `head`, the best first.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::council::{Notary, Verdict, would_seal};
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
-use crate::chain::parcel::{Header, Parcel, ParcelSet};
+use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Sum;
 use crate::net::Net;
 use crate::params::WINDOW;
@@ -149,10 +149,7 @@ impl Rounds {
             self.remove(old);
         }
         let (server, ServedRound { parcels, proof }) = self.remove(round)?;
-        let parse = |bytes: Bytes| {
-            let author = ledger.signer(Header::peek(&bytes).ok()?.name.slot)?;
-            Parcel::parse(author, bytes).ok().map(Arc::new)
-        };
+        let parse = |bytes| ledger.parse(bytes);
         let Some(parcels) = parcels.into_iter().map(parse).collect::<Option<Vec<_>>>() else {
             return Some(Checked::False(server));
         };

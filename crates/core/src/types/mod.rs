@@ -7,6 +7,7 @@ mod event;
 mod identity;
 mod key;
 pub(crate) mod rng;
+mod roll;
 pub(crate) mod snapshot;
 pub(crate) mod stats;
 mod status;
@@ -20,6 +21,7 @@ pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
 pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
 pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
+pub use self::roll::{Roll, Shortfall, Survivor};
 pub use self::snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Offers, Snapshot};
 pub use self::status::{
     CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,

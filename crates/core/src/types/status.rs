@@ -8,6 +8,7 @@ use crate::types::codec::{ChainHash, text_form};
 use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
+use crate::types::roll::Shortfall;
 use crate::types::units::{Position, Round};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
@@ -106,6 +107,9 @@ pub struct Status {
     pub members: usize,
     /// The council, as far as it knows.
     pub council: CouncilStatus,
+    /// Who is needed, if it is holding and has called the roll. In a world of up to 48 members it does
+    /// that by itself.
+    pub shortfall: Option<Shortfall>,
     /// Its latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
     /// The last position that it delivered.

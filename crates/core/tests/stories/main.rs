@@ -5,6 +5,7 @@ mod disks;
 mod keys;
 mod liars;
 mod owner;
+mod reopening;
 mod snapshots;
 mod village;
 

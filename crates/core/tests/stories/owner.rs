@@ -1,9 +1,13 @@
-//! What the owner's key can do: certify, revoke and restart.
+//! What the owner's key can do: certify, revoke and recover.
 
 use std::time::Duration;
 
+use murmuration_core::wire::{
+    Application, Change, Frame, Header, Item, Message, Parcel, ParcelId, Slot,
+};
 use murmuration_core::{
-    Barred, Certificate, Date, OwnerCommand, Phase, Recovery, Rejected, Revocation, Roll, Round,
+    Barred, Certificate, Date, MAX_DATAGRAM_BYTES, OwnerCommand, Phase, Record, Recovery, Rejected,
+    Revocation, Roll, Scheme, Survivor,
 };
 
 use crate::village::{Village, identity};
@@ -39,26 +43,30 @@ fn standing(village: &mut Village, index: usize) -> Result<(), Barred> {
     village.with(0, |peer, _| peer.gate().admits(certificate.player, Some(&certificate)))
 }
 
-fn call_roll(village: &mut Village, index: usize) -> Roll {
-    village.with(index, |peer, now| peer.call_roll(now));
+pub fn call_roll(village: &mut Village, index: usize) -> Roll {
+    village.with(index, |peer, now| peer.call_roll(now)).unwrap();
     village.run(7.0);
     village.with(index, |peer, _| peer.roll().expect("it is over").clone())
 }
 
 fn recovery_by(village: &Village, signer: usize, roll: &Roll) -> OwnerCommand {
-    let longest = roll.survivors.iter().max_by_key(|survivor| survivor.head).unwrap();
     let (owner, now) = (identity(signer), Date(village.now.0));
-    OwnerCommand::Recovery(Recovery::sign(&village.world, &owner, longest, &roll.survivors, now))
+    OwnerCommand::Recovery(Recovery::sign(&village.world, &owner, roll, now))
 }
 
 fn enact(village: &mut Village, index: usize, command: &OwnerCommand) -> Result<(), Rejected> {
     village.with(index, |peer, now| peer.enact(now, command))
 }
 
-fn restart(village: &mut Village, index: usize) {
+fn begin_recovery(village: &mut Village, index: usize) -> OwnerCommand {
     let roll = call_roll(village, index);
     let command = recovery_by(village, OWNER, &roll);
     enact(village, index, &command).unwrap();
+    command
+}
+
+pub fn recover(village: &mut Village, index: usize) {
+    let command = begin_recovery(village, index);
     village.settle();
     assert!(village.with(index, |peer, _| peer.has_enacted(&command)));
 }
@@ -105,7 +113,7 @@ fn most_members_can_expire_at_once_and_one_that_renews_stays() {
 }
 
 #[test]
-fn a_restart_goes_on_from_the_longest_surviving_history() {
+fn a_recovery_goes_on_from_the_longest_surviving_history() {
     let mut village = Village::of(30);
     village.cut_power(0);
     village.publish(1, "only one survivor has this").unwrap();
@@ -116,7 +124,7 @@ fn a_restart_goes_on_from_the_longest_surviving_history() {
     // One survivor's proof is enough, so they are level even though the world holds.
     assert_eq!((village.phase(0), village.story(0).len()), (Phase::Holding, 1));
 
-    restart(&mut village, 0);
+    recover(&mut village, 0);
     village.publish(0, "again").unwrap();
     village.run(2.0);
     village.cut_power(1);
@@ -131,12 +139,12 @@ fn a_restart_goes_on_from_the_longest_surviving_history() {
 }
 
 #[test]
-fn a_call_that_was_open_while_the_world_held_is_delivered_once_after_the_restart() {
+fn a_call_that_was_open_while_the_world_held_is_delivered_once_after_the_recovery() {
     let mut village = Village::of(3);
     (1..3).for_each(|index| village.cut_power(index));
     village.publish(0, "open").unwrap();
     village.run(5.0);
-    restart(&mut village, 0);
+    recover(&mut village, 0);
     assert_eq!(village.story(0), ["open"]);
 }
 
@@ -148,7 +156,7 @@ fn a_peer_that_returns_with_a_longer_history_says_so_and_stops() {
     village.run(3.0);
     (2..5).for_each(|index| village.cut_power(index));
     village.cut.clear();
-    restart(&mut village, 0);
+    recover(&mut village, 0);
     village.publish(1, "instead").unwrap();
 
     (2..5).for_each(|index| village.start(index, index));
@@ -158,12 +166,12 @@ fn a_peer_that_returns_with_a_longer_history_says_so_and_stops() {
 }
 
 #[test]
-fn a_world_too_large_for_everyone_to_be_linked_restarts_too_and_can_restart_again() {
+fn a_world_too_large_for_everyone_to_be_linked_recovers_too_and_can_do_so_again() {
     let mut village = Village::of(110);
     for (left, event) in [(55, "first"), (3, "second")] {
         (left..110).for_each(|index| village.cut_power(index));
         village.run(5.0);
-        restart(&mut village, 2);
+        recover(&mut village, 2);
         village.publish(0, event).unwrap();
         village.run(2.0);
         assert_eq!(members(&mut village, 0), left);
@@ -172,7 +180,7 @@ fn a_world_too_large_for_everyone_to_be_linked_restarts_too_and_can_restart_agai
 }
 
 #[test]
-fn only_the_owner_restarts_and_only_a_holding_world() {
+fn only_the_owner_recovers_and_only_a_holding_world() {
     let mut village = Village::of(3);
     let roll = call_roll(&mut village, 0);
     let early = recovery_by(&village, OWNER, &roll);
@@ -180,23 +188,22 @@ fn only_the_owner_restarts_and_only_a_holding_world() {
     village.cut_power(1);
     village.cut_power(2);
     let roll = call_roll(&mut village, 0);
-    assert_eq!((roll.members, roll.survivors.len()), (3, 1));
+    assert_eq!((roll.missing.len(), roll.survivors.len()), (2, 0));
     let forged = recovery_by(&village, 1, &roll);
     assert_eq!(enact(&mut village, 0, &forged), Err(Rejected::Forged));
     assert_eq!(enact(&mut village, 0, &early), Err(Rejected::NotHolding));
 }
 
 #[test]
-fn a_restart_from_a_history_that_nobody_has_does_no_harm() {
+fn a_recovery_from_a_history_that_nobody_has_does_no_harm() {
     let mut village = Village::of(5);
     (2..5).for_each(|index| village.cut_power(index));
     let mut roll = call_roll(&mut village, 0);
-    let liar = roll.survivors.iter_mut().find(|survivor| survivor.id != identity(0).id()).unwrap();
-    (liar.head, liar.chain) = (Round(liar.head.0 + 10), [7; 16]);
+    (roll.head, roll.chain) = (roll.head + 10, [7; 16]);
     let hopeless = recovery_by(&village, OWNER, &roll);
-    enact(&mut village, 0, &hopeless).unwrap();
+    assert_eq!(enact(&mut village, 0, &hopeless), Err(Rejected::NotHolding));
     village.run(5.0);
-    restart(&mut village, 1);
+    recover(&mut village, 1);
     assert_eq!([village.phase(0), village.phase(1)], [Phase::Live; 2]);
 }
 
@@ -213,5 +220,148 @@ fn a_founder_that_knows_its_disk_is_old_waits_for_the_owner_if_the_rest_is_lost(
     village.cut_power(1);
     village.run(30.0);
     assert_eq!(village.phase(0), Phase::Holding);
-    restart(&mut village, 0);
+    recover(&mut village, 0);
+}
+
+#[test]
+fn a_recovery_that_was_signed_and_abandoned_is_of_no_use_to_a_liar() {
+    let mut village = Village::of(4);
+    (2..4).for_each(|index| village.cut_power(index));
+    let roll = call_roll(&mut village, 0);
+    let abandoned = recovery_by(&village, OWNER, &roll);
+    assert_eq!(enact(&mut village, 1, &abandoned), Err(Rejected::NotHolding));
+
+    // The liar countersigns it itself, in its own name or in that of the peer that it is for.
+    let OwnerCommand::Recovery(terms) = &abandoned else { unreachable!() };
+    let (world, liar) = (village.world.id(), identity(1));
+    let forgeries = [1, 0].map(|named| {
+        let contact = village.with(named, |peer, now| peer.status(now).contact);
+        let application =
+            Application::new((&world, Scheme::Insecure), &liar, contact, roll.head, 0);
+        let (mut items, mut datagram) = (Vec::new(), Vec::new());
+        Item::Change(Change::Recovery(Box::new(terms.clone()))).write(&mut items);
+        Item::Change(Change::Join(Box::new(application))).write(&mut items);
+        let name = ParcelId { slot: Slot(u32::MAX), index: 0 };
+        let header = Header { round: roll.head + 1, name, sequence: 0, fraction: 0 };
+        let parcel = Parcel::sign(&world, &liar, header, &items);
+        Frame::Message(Message::Recovery(parcel.bytes)).write(&mut datagram);
+        datagram
+    });
+    let show = |village: &mut Village| {
+        for datagram in &forgeries {
+            village.with(0, |peer, now| peer.handle_datagram(now, liar.id(), datagram));
+        }
+    };
+    show(&mut village);
+    (2..4).for_each(|index| village.start(index, index));
+    village.settle();
+    show(&mut village);
+    assert_eq!(village.with(0, |peer, now| peer.status(now).counters.dropped_forged), 4);
+    assert_eq!(enact(&mut village, 0, &abandoned), Err(Rejected::NotHolding));
+    assert!(village.accepts(0, "as before"));
+    assert_eq!(members(&mut village, 0), 4);
+}
+
+/// Three friends who each published once, and then quit in turn.
+fn quit_in_turn() -> Village {
+    let mut village = Village::of(3);
+    for (index, event) in ["first", "second", "third"].into_iter().enumerate() {
+        assert!(village.accepts(index, event));
+        village.with(index, |peer, now| peer.leave(now));
+        village.run(12.0);
+        assert!(village.houses[index].left);
+    }
+    village
+}
+
+#[test]
+fn the_owner_recovers_from_the_folder_of_one_who_left_and_erased_its_vote_key() {
+    let mut village = quit_in_turn();
+    village.start(0, 0);
+    let roll = call_roll(&mut village, 0);
+    assert_eq!((roll.is_member, roll.position.0, roll.missing.len()), (false, 1, 2));
+    recover(&mut village, 0);
+    let newcomer = village.add(0);
+    village.settle();
+    assert!(village.accepts(newcomer, "instead"));
+    assert_eq!(village.story(newcomer), ["first", "instead"]);
+    assert_eq!(members(&mut village, 0), 2);
+}
+
+#[test]
+fn those_who_left_pool_their_histories_and_each_learns_of_the_others_recovery() {
+    for owner in [0, 1] {
+        let mut village = quit_in_turn();
+        (0..2).for_each(|index| village.start(index, index));
+        // The survivor must find out for itself.
+        village.censor = Some(Box::new(|_, _, datagram| {
+            Frame::parse(datagram).all(|it| matches!(it, Ok(Frame::Message(Message::Recovery(_)))))
+        }));
+        recover(&mut village, owner);
+        assert!(village.accepts(1 - owner, "instead"));
+        assert_eq!(village.story(1 - owner), ["first", "second", "instead"]);
+
+        // The last one out is a quorum by itself, but hears of the recovery before it goes on alone.
+        village.start(2, 2);
+        village.run(1.0);
+        assert_eq!(village.phase(2), Phase::Diverged);
+    }
+}
+
+#[test]
+fn the_owner_recovers_when_every_survivor_has_lost_its_log_or_its_vote_key() {
+    for (blank, rekeyed, owner) in [(1..3, 0..0, 1), (0..0, 1..3, 2), (1..2, 1..3, 1)] {
+        let mut village = Village::of(5);
+        assert!(village.accepts(0, "kept"));
+        village.run(1.0);
+        (1..5).for_each(|index| village.cut_power(index));
+        blank.for_each(|index| village.swap_disk(index, Vec::new()));
+        village.rekeyed.extend(rekeyed);
+        (1..3).for_each(|index| village.start(index, 0));
+        village.run(10.0);
+        village.cut_power(0);
+        recover(&mut village, owner);
+        assert!(village.accepts(3 - owner, "again"));
+        assert_eq!(village.story(3 - owner), ["kept", "again"]);
+        assert_eq!(village.with(owner, |peer, now| peer.status(now).council.seats), 2);
+    }
+}
+
+#[test]
+fn when_only_followers_survive_one_of_them_takes_a_vote_key_to_recover() {
+    let mut village = Village::with_settings(3, |it| it.followers.extend([1, 2]));
+    village.cut_power(0);
+    let roll = call_roll(&mut village, 1);
+    let command = recovery_by(&village, OWNER, &roll);
+    assert_eq!(enact(&mut village, 1, &command), Err(Rejected::FollowsOnly));
+    village.cut_power(1);
+    village.followers.remove(&1);
+    village.start(1, 1);
+    recover(&mut village, 1);
+    assert!(village.accepts(2, "again"));
+    assert_eq!(members(&mut village, 1), 2);
+}
+
+#[test]
+fn the_largest_recovery_fits_a_datagram() {
+    let mut village = certified(&[HOUR; 2]);
+    village.cut_power(1);
+    let far = "[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535".parse().unwrap();
+    village.with(0, |peer, now| peer.set_address(now, far, Some(far)));
+    let mut roll = call_roll(&mut village, 0);
+    let survivor = |slot| Survivor { id: roll.caller, position: roll.position, slot: Some(slot) };
+    roll.survivors = (2..10_000).map(survivor).collect();
+    let command = recovery_by(&village, OWNER, &roll);
+    enact(&mut village, 0, &command).unwrap();
+    village.run(1.0);
+    let blocks = village.houses[0].disk.iter().filter(|it| matches!(it, Record::Block(_)));
+    let size = |record: &Record| {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        bytes.len()
+    };
+    // The record has 100 bytes besides the parcel, and an old world's numbers take 20 more.
+    assert!((1000..MAX_DATAGRAM_BYTES + 60).contains(&blocks.map(size).max().unwrap()));
+    village.start(1, 1);
+    village.settle();
 }

@@ -56,6 +56,11 @@ pub struct Village {
     pub counterfeit: bool,
     /// The peers that have no vote key.
     pub followers: BTreeSet<usize>,
+    /// The peers whose vote keys were lost or erased, and that have made new ones.
+    pub rekeyed: BTreeSet<usize>,
+    /// The peers that start at another address. Only a dial there, or theirs, opens a connection.
+    pub moved: BTreeSet<usize>,
+    connections: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
     serial: u64,
@@ -66,10 +71,10 @@ pub fn identity(index: usize) -> Identity {
     Identity::from_secret([index as u8; 32])
 }
 
-fn contact(index: usize) -> Contact {
+fn contact(index: usize, moved: &BTreeSet<usize>) -> Contact {
     Contact {
         id: identity(index).id(),
-        addr: ([127, 0, 0, 1], 1 + index as u16).into(),
+        addr: ([127, 0, 0, 1 + u8::from(moved.contains(&index))], 1 + index as u16).into(),
         relay: None,
     }
 }
@@ -92,6 +97,9 @@ impl Village {
             censor: None,
             counterfeit: false,
             followers: BTreeSet::new(),
+            rekeyed: BTreeSet::new(),
+            moved: BTreeSet::new(),
+            connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
             serial: 0,
@@ -107,7 +115,7 @@ impl Village {
     pub fn add(&mut self, via: usize) -> usize {
         let index = self.houses.len();
         self.houses.push(House::default());
-        self.addresses.insert(contact(index).id, index);
+        self.addresses.insert(identity(index).id(), index);
         self.start(index, via);
         index
     }
@@ -115,7 +123,7 @@ impl Village {
     /// Starts a peer from whatever its disk holds.
     pub fn start(&mut self, index: usize, via: usize) {
         let mut identity = identity(index).with_certificate(self.certificates.get(&index).copied());
-        if self.counterfeit {
+        if self.counterfeit || self.rekeyed.contains(&index) {
             identity = identity.with_vote_secret(Some(VoteSecret([index as u8; 32])));
         }
         if self.followers.contains(&index) {
@@ -124,15 +132,16 @@ impl Village {
         let config = Config {
             world: self.world.clone(),
             identity,
-            addr: contact(index).addr,
+            addr: contact(index, &self.moved).addr,
             relay: None,
-            contacts: vec![contact(via)],
+            contacts: vec![contact(via, &self.moved)],
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
             trust: self.trusts.get(&index).copied().unwrap_or_default(),
             shared: self.shared.clone(),
         };
         self.serial += 1;
+        self.connections.retain(|&(a, b)| a != index && b != index);
         let house = &mut self.houses[index];
         let last = house.disk.iter().rposition(|record| matches!(record, Record::Checkpoint(_)));
         let reread = |record: &Record| {
@@ -263,13 +272,17 @@ impl Village {
         let house = &mut self.houses[index];
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
-                Output::Send { to, datagram, .. } => {
+                Output::Send { to, route, datagram } => {
+                    let to = self.addresses[&to];
+                    let pair = (index.min(to), index.max(to));
+                    if route == Some(contact(to, &self.moved)) {
+                        self.connections.insert(pair);
+                    } else if !self.moved.is_empty() && !self.connections.contains(&pair) {
+                        continue;
+                    }
                     self.serial += 1;
                     house.bytes_sent += datagram.len() + 66;
-                    self.in_flight.insert(
-                        (self.now + DELAY, self.serial),
-                        (index, self.addresses[&to], datagram),
-                    );
+                    self.in_flight.insert((self.now + DELAY, self.serial), (index, to, datagram));
                 }
                 Output::Append(record) => {
                     house.unsynced.push(record);
@@ -298,6 +311,7 @@ impl Village {
                 Output::Snapshot(found) => house.fetched.push(found),
                 Output::Left { off_roster } => {
                     (house.peer, house.left, house.off_roster) = (None, true, off_roster);
+                    self.rekeyed.extend(off_roster.then_some(index));
                 }
             }
         }
