@@ -213,7 +213,7 @@ async def retention(world):
 
 
 async def owner(world):
-    """The API's walls. Then a majority dies for good, and the owner restarts the world."""
+    """The API's walls. Then a majority dies for good, and the owner recovers the world."""
     world.certified = True
     await world.form(5)
     await walls.probe(world, world.some(1)[0])
@@ -224,12 +224,12 @@ async def owner(world):
     for peer in dead:
         peer.retire()
     at = ("--world", world.file, "--data", world.peers[0].data)
-    _, output = await world.command("world", "restart", "--yes", *at)
-    kept = re.search(r"Restarted after position (\d+)", output)
-    world.expect("recovers", f"the owner's restart: {output[-300:]}", bool(kept), True)
+    _, output = await world.command("world", "recover", "--yes", *at)
+    kept = re.search(r"Recovered after position (\d+)", output)
+    world.expect("recovers", f"the owner's recovery: {output[-300:]}", bool(kept), True)
     world.top = int(kept[1]) if kept else world.top
     world.note("forfeit", peers=[peer.index for peer in dead], after=world.top)
-    await world.recover(world.peers, "the owner's restart")
+    await world.recover(world.peers, "the owner's recovery")
 
     outcast, _ = await world.arrive(2)
     world.strike([outcast], "revoked")

@@ -369,47 +369,71 @@ paths:
   /v1/roll-call:
     post:
       operationId: callRoll
-      summary: Ask every member how far its history goes
+      summary: Find out who is there, who is needed, and what a recovery would lose
       description: |
-        The first step of `murmuration world restart`. It takes 5 s, and 15 ms more for each member
-        that does not answer. Each answer is that member's own word.
+        The peer asks every member, and fetches the longest history that anyone proves. Asking takes
+        2 s, and 10 ms more for each member that does not answer. Nothing else changes.
       responses:
         "200":
-          description: Those that answered, this peer included if it is a member.
+          description: The result.
           content:
             application/json:
-              schema:
-                type: object
-                required: [members, survivors]
-                properties:
-                  members: { type: integer }
-                  survivors:
-                    type: array
-                    items:
-                      type: object
-                      required: [id, slot, round, position, chain]
-                      properties:
-                        id: { type: string, description: Its key. }
-                        slot: { type: integer, description: Its place on the roster. }
-                        round: { type: integer, description: The last round that it sealed. }
-                        position: { $ref: "#/components/schemas/Position" }
-                        chain: { type: string, description: The hash of its history. }
+              schema: { $ref: "#/components/schemas/Roll" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
-        "503":
-          description: "`stopped`."
+        "409":
+          description: "`no_history`: it has yet to learn the roster. `not_holding`: it has diverged."
+          content: *error
+        "504":
+          description: "`unknown`: the peer stopped meanwhile."
           content: *error
 
-  /v1/decrees:
+  /v1/recovery:
     post:
-      operationId: enactDecree
-      summary: Put a revocation or a restart into effect
+      operationId: recover
+      summary: Go on without the members that were missing from a roll call
+      description: |
+        **This can lose accepted events**, so first show the owner the roll's `summary`. The peer uses
+        the key once, and does not keep it. To keep the key from the peer altogether, use
+        `murmuration world recover`, which signs by itself.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [roll, owner_key]
+              properties:
+                roll: { $ref: "#/components/schemas/Roll" }
+                owner_key: { type: string, description: The contents of the owner's key file. }
+      responses:
+        "204":
+          description: The recovery is on this peer's disk, and the world goes on.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: |
+            Nothing changed. `not_holding`: the world has moved since the roll call, or that was
+            another peer's. `follows_only`: this peer has no vote key. `no_history`: it has no log.
+          content: *error
+        "413":
+          description: "`too_large`."
+          content: *error
+        "504":
+          description: "`unknown`: the peer stopped meanwhile."
+          content: *error
+
+  /v1/commands:
+    post:
+      operationId: enactCommand
+      summary: Put a signed revocation or recovery into effect
       description: It must be signed by the world's owner. Sending one twice does no harm.
       requestBody:
         required: true
         content:
           text/plain:
-            schema: { type: string, pattern: "^murmuration-decree-1:" }
+            schema: { type: string, pattern: "^murmuration-command-1:" }
       responses:
         "204":
           description: This peer's history holds it.
@@ -417,7 +441,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_holding`: a restart, at a peer that does not need one."
+          description: A recovery is refused, as in `/v1/recovery`.
           content: *error
         "503":
           description: "`not_live`: a revocation, at a peer that cannot publish."
@@ -657,9 +681,9 @@ components:
 
     Status:
       type: object
-      required: [state, reason, is_copy, contact, members, council, checkpoint, position, retained_after,
-        retained_bytes, round, rounds_behind, round_ms, clock_error_us, uplink_bytes_per_s, links,
-        gaps, snapshots, totals, uptime_s, version]
+      required: [state, reason, is_copy, contact, members, council, shortfall, checkpoint, position,
+        retained_after, retained_bytes, round, rounds_behind, round_ms, clock_error_us,
+        uplink_bytes_per_s, links, gaps, snapshots, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
         reason: { type: string, description: "Why, in a sentence for people." }
@@ -669,6 +693,11 @@ components:
         contact: { type: string, description: What `--join` takes. }
         members: { type: integer, description: This peer included. }
         council: { $ref: "#/components/schemas/Council" }
+        shortfall:
+          description: |
+            Who is needed, while it is holding. A peer with more than 48 members knows only after a
+            roll call.
+          oneOf: [$ref: "#/components/schemas/Shortfall", type: "null"]
         checkpoint: { type: [string, "null"], description: "The latest, as `--trust` takes it." }
         position: { type: integer, description: The last one delivered. }
         retained_after: { type: integer, description: The log holds what follows this position. }
@@ -702,6 +731,51 @@ components:
           additionalProperties: { type: integer }
         uptime_s: { type: integer }
         version: { type: string }
+
+    Roll:
+      type: object
+      required: [summary, caller, is_member, round, position, chain, survivors, missing, shortfall]
+      properties:
+        summary: { type: string, description: "What a recovery would do and lose, for people." }
+        caller: { $ref: "#/components/schemas/PeerId" }
+        is_member: { type: boolean, description: Whether the caller is on the roster. }
+        round: { type: integer, description: The last of the caller's history. }
+        position: { type: integer, description: "A recovery keeps every event up to here." }
+        chain: { type: string, description: The hash of that history. }
+        survivors:
+          description: The others that answered.
+          type: array
+          items:
+            type: object
+            required: [id, position, slot]
+            properties:
+              id: { $ref: "#/components/schemas/PeerId" }
+              position: { type: integer, description: How far it says that its history goes. }
+              slot: { type: [integer, "null"], description: "Its place; null if it must join again." }
+        missing:
+          description: The contacts of the members that did not answer.
+          type: array
+          items: { type: string }
+        shortfall: { $ref: "#/components/schemas/Shortfall" }
+
+    Shortfall:
+      type: object
+      required: [seats, restarted, blank, keyless, absent, needed, needed_if_running]
+      properties:
+        seats: { type: integer, description: The size of the next round's council. }
+        restarted: { type: integer, description: "Seats that answered and have restarted." }
+        blank: { type: integer, description: "Those that lost their logs. They count only if all vote." }
+        keyless: { type: integer, description: Those that lost their vote keys. They never count. }
+        absent:
+          description: The contacts of the seats that did not answer.
+          type: array
+          items: { type: string }
+        needed:
+          description: How many of those must start again with their logs. Null if all are too few.
+          type: [integer, "null"]
+        needed_if_running:
+          description: How many would do if they are still running, and were only cut off.
+          type: [integer, "null"]
 
     Council:
       description: The members that vote on the next round. All is zero until the peer has the roster.

@@ -36,7 +36,7 @@ const REQUESTS: &[[&str; 3]] = &[
     ["GET /v1/snapshot?at_least=1", "", ""],
     ["GET /v1/status", "Origin: http://localhost:1\r\n", ""],
     ["GET /v1/history?after=1", "", ""],
-    ["POST /v1/decrees", "", "murmuration-decree-1:00"],
+    ["POST /v1/commands", "", "murmuration-command-1:00"],
     ["GET /metrics", "", ""],
 ];
 

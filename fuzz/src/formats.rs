@@ -27,16 +27,17 @@ pub fn frames(input: &[u8]) {
     }
 }
 
-/// What people paste: world files, contacts, event IDs, certificates and decrees. Each is a real one, edited.
+/// What people paste: world files, contacts, event IDs, certificates and the owner's commands. Each is a real one, edited.
 pub fn text(input: &[u8]) {
     let id = PeerId([7; 32]);
     let world = murmuration::lab::world_file(World::new(id), [9; 32]).to_text();
     let contact = format!("{id}@127.0.0.1:7700~[::1]:7700");
     let (settings, owner) = (World::new(id), Identity::from_secret([8; 32]));
     let certificate = Certificate::sign(&settings, &owner, id, Date(1), Duration::MAX).to_string();
-    let decree = OwnerCommand::Revoke(Revocation::sign(&settings, &owner, id, Date(1))).to_string();
-    let texts = [world, contact, format!("12-{id}-3"), certificate, decree];
-    let [world, contact, event, certificate, decree] = texts.map(|text| {
+    let command =
+        OwnerCommand::Revoke(Revocation::sign(&settings, &owner, id, Date(1))).to_string();
+    let texts = [world, contact, format!("12-{id}-3"), certificate, command];
+    let [world, contact, event, certificate, command] = texts.map(|text| {
         let mut bytes = text.into_bytes();
         steps::<Edit>(input, 16).for_each(|edit| edit.apply(&mut bytes));
         String::from_utf8_lossy(&bytes).into_owned()
@@ -47,7 +48,7 @@ pub fn text(input: &[u8]) {
     round_trip::<Contact>(&contact);
     round_trip::<EventId>(&event);
     round_trip::<Certificate>(&certificate);
-    round_trip::<OwnerCommand>(&decree);
+    round_trip::<OwnerCommand>(&command);
 }
 
 fn round_trip<T: FromStr + ToString>(text: &str) {

@@ -35,7 +35,7 @@ enum Step<'a> {
         kilobytes: u8,
     },
     CallRoll(u8),
-    /// The owner restarts the world from the last roll call at this peer.
+    /// The owner recovers the world from the last roll call at this peer.
     OwnerCommand(u8),
     /// From now on, edit the cheater's frames of this kind.
     Tamper {
@@ -166,8 +166,8 @@ impl<'a> Swarm<'a> {
             Step::Crash(host) => self.hosts[index(host)].peer = None,
             Step::Leave(host) => self.drive(index(host), |peer| peer.leave(now)),
             Step::Snapshot { asker, kilobytes } => self.share_snapshot(index(asker), kilobytes),
-            Step::CallRoll(host) => self.drive(index(host), |peer| peer.call_roll(now)),
-            Step::OwnerCommand(host) => self.decree(index(host)),
+            Step::CallRoll(host) => self.drive(index(host), |peer| _ = peer.call_roll(now)),
+            Step::OwnerCommand(host) => self.recover(index(host)),
             Step::Tamper { kind, edit } => self.cheat.edits.push((kind, edit)),
             Step::Garble { kinds, seed } => self.cheat.garble(kinds, seed),
             Step::Deafen(host) => self.hosts[index(host)].deaf ^= true,
@@ -205,13 +205,12 @@ impl<'a> Swarm<'a> {
         self.drive(asker, |peer| peer.fetch_snapshot(now, position));
     }
 
-    fn decree(&mut self, index: usize) {
+    fn recover(&mut self, index: usize) {
         let (now, world) = (self.now, self.world.clone());
         self.drive(index, |peer| {
-            let survivors = peer.roll().map_or(&[][..], |roll| &roll.survivors);
-            let Some(longest) = survivors.iter().max_by_key(|it| it.head) else { return };
-            let restart = Recovery::sign(&world, &owner(), longest, survivors, Date(now.0));
-            let _ = peer.enact(now, &OwnerCommand::Recovery(restart));
+            let Some(roll) = peer.roll() else { return };
+            let recovery = Recovery::sign(&world, &owner(), roll, Date(now.0));
+            let _ = peer.enact(now, &OwnerCommand::Recovery(recovery));
         });
     }
 

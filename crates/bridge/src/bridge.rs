@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bytes, Node, Position, PublishError, Refused, Subscription};
+use murmuration::{Bytes, Node, OwnerKey, Position, PublishError, Refused, Subscription};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::request::{Request, bad_request, create_world, failed};
-use crate::{Accepted, Fate, Item, Problem};
+use crate::{Accepted, Fate, Item, Problem, RollReport, ShortfallReport};
 
 /// The most items in one answer, which bounds the pause while a script parses it.
 const ITEMS_PER_READ: usize = 1024;
@@ -106,6 +106,16 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
+            Request::Recover { roll, owner_key } => {
+                let node = node?;
+                let roll = roll.parse().ok_or_else(|| bad_request("pass the roll as it came"))?;
+                async move {
+                    let key = OwnerKey::load(&owner_key).map_err(failed)?;
+                    ok(node.recover(&key, &roll).await?)
+                }
+                .boxed()
+            }
             Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
             Request::Stop => node?.stop().map(ok).boxed(),
             Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
@@ -140,6 +150,7 @@ fn status(node: &Node) -> Outcome {
         "contact": status.contact.to_string(),
         "is_copy": status.is_copy,
         "members": status.members,
+        "shortfall": status.shortfall.as_ref().map(ShortfallReport::from),
         "position": status.position.0,
     }))
 }

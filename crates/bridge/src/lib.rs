@@ -18,8 +18,10 @@
 mod bridge;
 mod problem;
 mod request;
+mod roll;
 mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use problem::Problem;
+pub use roll::{RollReport, ShortfallReport};
 pub use stream::{Accepted, Fate, GapItem, Item, Payload};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{PublishError, Refused, SnapshotError, Stopped};
+use murmuration::{CommandError, PublishError, Refused, Rejected, SnapshotError, Stopped};
 use serde::{Deserialize, Serialize};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -66,6 +66,19 @@ impl From<PublishError> for Problem {
             PublishError::Stopped(stopped) => stopped.into(),
             PublishError::Skipped => Self::new("skipped", error),
             PublishError::Unknown => Self::new("unknown", error),
+        }
+    }
+}
+
+impl From<CommandError> for Problem {
+    fn from(error: CommandError) -> Self {
+        let CommandError::Rejected(rejected) = error else { return Self::new("unknown", error) };
+        match rejected {
+            Rejected::Forged | Rejected::NoCertificates => Self::new("bad_request", error),
+            Rejected::NotLive => Self::unavailable("not_live", error),
+            Rejected::NotHolding => Self::new("not_holding", error),
+            Rejected::FollowsOnly => Self::new("follows_only", error),
+            Rejected::NoHistory => Self::new("no_history", error),
         }
     }
 }

@@ -9,7 +9,7 @@ use murmuration::{Options, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::Problem;
+use crate::{Problem, RollReport};
 
 /// One call. `Publish` and `PutSnapshot` also take the bytes that come with it.
 #[derive(Deserialize)]
@@ -44,6 +44,11 @@ pub(crate) enum Request {
     },
     Snapshot {
         at_least: u64,
+    },
+    CallRoll,
+    Recover {
+        roll: RollReport,
+        owner_key: PathBuf,
     },
     Leave,
     Stop,

@@ -145,9 +145,9 @@ impl Client {
         report.parse().ok_or(ClientError::NotAPeer(self.api))
     }
 
-    /// Puts an owner's decree into effect, and waits until the peer's history holds it.
-    pub async fn enact(&self, decree: &OwnerCommand) -> Result<(), ClientError> {
-        self.send(self.request(Method::POST, "/v1/decrees"), decree.to_string().into())
+    /// Puts an owner's command into effect, and waits until the peer's history holds it.
+    pub async fn enact(&self, command: &OwnerCommand) -> Result<(), ClientError> {
+        self.send(self.request(Method::POST, "/v1/commands"), command.to_string().into())
             .await
             .map(drop)
     }

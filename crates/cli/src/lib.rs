@@ -15,7 +15,6 @@ mod client;
 mod daemon;
 mod data_dir;
 mod messages;
-mod roll;
 mod server;
 mod settings;
 
@@ -24,7 +23,6 @@ pub use daemon::{Daemon, init_logging};
 pub use data_dir::Addresses;
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, Fate, GapItem, Item, LinkReport, MAX_BATCH_EVENTS,
-    Outcome, Payload, Problem, Publication, Report, SnapshotReport,
+    Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport, SnapshotReport,
 };
-pub use roll::RollReport;
 pub use settings::{LogFormat, RunArgs};

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use murmuration::{CouncilStatus, Offer, Phase};
-pub use murmuration_bridge::{Accepted, Fate, GapItem, Item, Payload, Problem};
+pub use murmuration_bridge::{
+    Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most events in one `POST /v1/batch`.
@@ -75,6 +77,8 @@ pub struct Report {
     pub members: u64,
     /// The council of the next round.
     pub council: CouncilReport,
+    /// Who is needed, if it is holding and has called the roll.
+    pub shortfall: Option<ShortfallReport>,
     /// Its latest checkpoint, as `--trust` takes it.
     pub checkpoint: Option<String>,
     /// The last position that it delivered.

@@ -40,11 +40,21 @@ fn sum(rng: &mut Rng) -> Sum {
 }
 
 fn heartbeat(rng: &mut Rng) -> Heartbeat {
-    let [needs_you, serving, on_time, busy, listening, announcing, full, flooded] =
+    let [needs_you, serving, on_time, busy, listening, announcing, full, flooded, leaving] =
         [(); 8].map(|()| rng.bool());
     let head = Round(number(rng, 56));
     Heartbeat {
-        flags: Flags { needs_you, serving, on_time, busy, listening, announcing, full, flooded },
+        flags: Flags {
+            needs_you,
+            serving,
+            on_time,
+            busy,
+            listening,
+            announcing,
+            full,
+            flooded,
+            leaving,
+        },
         number: rng.u8(..),
         missed: rng.u8(..),
         sent: rng.u16(..),

@@ -174,7 +174,7 @@ impl Driver {
         self.take_datagrams(peer, cx)?;
         self.take_snapshot_reads(peer, cx);
         self.expire_calls();
-        self.errands.review(peer);
+        self.errands.review(peer, self.state.now());
         if !self.awaiting_live.is_empty() && peer.status(self.now()).phase == Phase::Live {
             self.awaiting_live.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
         }

@@ -163,13 +163,13 @@ pub enum PublishError {
     Skipped,
 }
 
-/// Why an owner's decree is not known to be in effect.
+/// Why an owner's command is not known to be in effect, or a roll call has no result.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum DecreeError {
+pub enum CommandError {
     /// The peer turned it down. Nothing changed.
     #[error(transparent)]
     Rejected(#[from] Rejected),
     /// The peer took it, and then stopped or ran out of time.
-    #[error("the decree has not taken effect yet; look at the peer's status, then try again")]
+    #[error("the command has not taken effect yet; look at the peer's status, then try again")]
     Unknown,
 }

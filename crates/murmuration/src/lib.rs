@@ -55,15 +55,17 @@ pub use murmuration_core::{
     Barred, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
     Event, EventId, Gap, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES,
     MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Receipt, Refused,
-    Rejected, Roll, Round, Snapshot, Status, Survivor, Timestamp, Trust, Validity, World,
+    Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor, Timestamp, Trust, Validity,
+    World,
 };
 
 pub use data_dir::{peer_id, verify_log};
-pub use error::{DecreeError, FileError, LogError, PublishError, StartError, Stopped};
+pub use error::{CommandError, FileError, LogError, PublishError, StartError, Stopped};
 pub use feed::Delivery;
 pub use log::{LogStats, LogSummary};
 pub use node::{Node, Stats};
 pub use options::Options;
+pub use owner::describe_recovery;
 pub use pending::Pending;
 pub use seam::WireStats;
 pub use secret_file::write_secret;

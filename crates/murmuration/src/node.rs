@@ -23,7 +23,7 @@ use crate::snapshot_store::SnapshotStore;
 use crate::stamp::Provenance;
 use crate::{
     Contact, KeyFate, LogStats, Options, PeerId, Pending, Position, PublishError, Receipt, Refused,
-    StartError, Status, Stopped, Subscription, WireStats, lock, random,
+    StartError, Status, Stopped, Subscription, WireStats, World, lock, random,
 };
 
 /// Calls that may wait for the driver's next turn. More are refused as busy.
@@ -54,6 +54,7 @@ type Farewell = Box<dyn FnOnce(Stopped) + Send>;
 
 /// What the driver shares with the handles. No lock here is held across blocking I/O.
 pub(crate) struct State {
+    pub world: World,
     pub peer: Mutex<Peer>,
     pub transport: Mutex<Box<dyn Transport>>,
     pub timer: Box<dyn Timer>,
@@ -185,6 +186,7 @@ impl Node {
         let (peer, farewells) = (Mutex::new(peer), Mutex::default());
         let (snapshot_turn, runtime) = (Default::default(), tokio::runtime::Handle::current());
         let state = Arc::new(State {
+            world: options.world.world.clone(),
             peer,
             transport,
             timer,

@@ -4,16 +4,16 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
-    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Recovery, Revocation, Roll,
-    Survivor, Time, Validity, World,
+    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Phase, Recovery, Revocation, Roll,
+    Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
 use crate::driver::Order;
-use crate::{DecreeError, Node, OwnerKey, Pending, Stopped, lock};
+use crate::{CommandError, Node, OwnerKey, Pending, Stopped, lock};
 
-/// As long as the core keeps trying to fetch the history that a restart names.
-const DECREE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A command that has not taken effect in this time is answered as unknown.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// A peer takes others' word that it is barred once nobody else has spoken to it for this long.
 const SHUNNED: Duration = Duration::from_secs(10);
 
@@ -30,16 +30,46 @@ impl OwnerKey {
         OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
     }
 
-    /// Restarts `world` from the history of `longest`, once [`Node::enact`] is given this. All but
-    /// the `survivors` are dismissed, and whatever only they delivered is lost.
-    pub fn restart(
-        &self,
-        world: &World,
-        longest: &Survivor,
-        survivors: &[Survivor],
-    ) -> OwnerCommand {
-        OwnerCommand::Recovery(Recovery::sign(world, &self.identity(), longest, survivors, today()))
+    /// Recovers `world` at the peer that called the `roll`, once its [`Node::enact`] is given this.
+    /// [`describe_recovery`] says what that does.
+    pub fn recover(&self, world: &World, roll: &Roll) -> OwnerCommand {
+        OwnerCommand::Recovery(Recovery::sign(world, &self.identity(), roll, today()))
     }
+}
+
+/// What a recovery from `roll` would do and what could be lost, in a few lines for the owner.
+pub fn describe_recovery(roll: &Roll) -> String {
+    let Roll { position, survivors, missing, shortfall, .. } = roll;
+    let mut lines = vec![
+        format!("{shortfall}.\n"),
+        format!(
+            "A recovery keeps every event up to position {position}. It goes on with this peer and \
+             {} more that answered, and without {} that did not.\n",
+            survivors.len(),
+            missing.len()
+        ),
+        format!("What could be lost: any event after position {position}, even an accepted one."),
+        if roll.is_member {
+            "- If the missing crashed, that is what they delivered since this peer last heard them."
+        } else {
+            "- This peer is off the roster, so that is all that happened after its history ends."
+        }
+        .into(),
+        "- If they are running behind a network cut, it is also all that they go on to deliver."
+            .into(),
+    ];
+    let ahead = survivors.iter().filter(|survivor| survivor.position > *position);
+    lines.extend(ahead.max_by_key(|survivor| survivor.position).map(|it| {
+        format!(
+            "- {} claims position {}, but has not proved it. If you trust it, recover there instead.",
+            it.id, it.position
+        )
+    }));
+    lines.push(
+        "A peer that returns with a longer history stops as `diverged`. Any other joins again by itself."
+            .into(),
+    );
+    lines.join("\n")
 }
 
 fn today() -> Date {
@@ -47,27 +77,32 @@ fn today() -> Date {
 }
 
 impl Node {
-    /// Asks every member how far its history goes. It takes 5 s, and 15 ms more for each member
-    /// that does not answer.
-    pub fn call_roll(&self) -> Pending<Result<Roll, Stopped>> {
-        let (reply, answer) = Pending::new(Err(Stopped::Shutdown));
+    /// Asks every member how far its history goes and whether it can vote, and fetches the longest
+    /// history. Asking takes 2 s, and 10 ms more for each member that does not answer.
+    pub fn call_roll(&self) -> Pending<Result<Roll, CommandError>> {
+        let (reply, answer) = Pending::new(Err(CommandError::Unknown));
         let _ = self.orders.send(Order::Errand(Errand::CallRoll(reply)));
         answer
     }
 
-    /// Puts an owner's decree into effect, and answers once this peer's history holds it. Call the
-    /// roll at this same peer before a restart, so that it knows who has the history.
-    pub fn enact(&self, decree: OwnerCommand) -> Pending<Result<(), DecreeError>> {
-        let (reply, answer) = Pending::new(Err(DecreeError::Unknown));
-        let _ = self.orders.send(Order::Errand(Errand::Enact(Box::new(decree), reply)));
+    /// Goes on without the members that were missing from this peer's `roll`, if the world still holds
+    /// where that found it. **It can lose accepted events**: first show [`describe_recovery`].
+    pub fn recover(&self, owner: &OwnerKey, roll: &Roll) -> Pending<Result<(), CommandError>> {
+        self.enact(owner.recover(&self.state.world, roll))
+    }
+
+    /// Puts an owner's command into effect, and answers once this peer's history holds it.
+    pub fn enact(&self, command: OwnerCommand) -> Pending<Result<(), CommandError>> {
+        let (reply, answer) = Pending::new(Err(CommandError::Unknown));
+        let _ = self.orders.send(Order::Errand(Errand::Enact(Box::new(command), reply)));
         answer
     }
 }
 
 /// A request that is answered later.
 pub(crate) enum Errand {
-    CallRoll(Sender<Result<Roll, Stopped>>),
-    Enact(Box<OwnerCommand>, Sender<Result<(), DecreeError>>),
+    CallRoll(Sender<Result<Roll, CommandError>>),
+    Enact(Box<OwnerCommand>, Sender<Result<(), CommandError>>),
 }
 
 /// The requests that are under way, each with when it began.
@@ -77,27 +112,26 @@ pub(crate) struct Errands(Vec<(Instant, Errand)>);
 impl Errands {
     pub fn begin(&mut self, peer: &mut Peer, now: Time, errand: Errand) {
         let begun = match &errand {
-            Errand::CallRoll(_) => {
-                peer.call_roll(now);
-                Ok(())
-            }
-            Errand::Enact(decree, _) => peer.enact(now, decree),
+            Errand::CallRoll(_) => peer.call_roll(now),
+            Errand::Enact(command, _) => peer.enact(now, command),
         };
         match (begun, errand) {
             (Err(rejected), Errand::Enact(_, reply)) => drop(reply.send(Err(rejected.into()))),
-            (_, errand) => self.0.push((Instant::now(), errand)),
+            (Err(rejected), Errand::CallRoll(reply)) => drop(reply.send(Err(rejected.into()))),
+            (Ok(()), errand) => self.0.push((Instant::now(), errand)),
         }
     }
 
     /// Answers those that are done.
-    pub fn review(&mut self, peer: &Peer) {
+    pub fn review(&mut self, peer: &Peer, now: Time) {
         for (began, errand) in std::mem::take(&mut self.0) {
             match (errand, peer.roll()) {
                 (Errand::CallRoll(reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
-                (Errand::Enact(decree, reply), _) if peer.has_enacted(&decree) => {
+                (Errand::Enact(command, reply), _) if peer.has_enacted(&command) => {
                     let _ = reply.send(Ok(()));
                 }
-                (Errand::Enact(..), _) if began.elapsed() >= DECREE_TIMEOUT => {}
+                (Errand::CallRoll(_), None) if peer.status(now).phase == Phase::Diverged => {}
+                (Errand::Enact(..), _) if began.elapsed() >= COMMAND_TIMEOUT => {}
                 (errand, _) => self.0.push((began, errand)),
             }
         }

@@ -186,6 +186,15 @@ fn invalid(path: &Path) -> impl FnOnce(String) -> FileError {
 /// The secret key of a world's owner. No peer needs it, so keep it offline.
 pub struct OwnerKey([u8; 32]);
 
+/// Reads the contents of a key file.
+impl std::str::FromStr for OwnerKey {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let key = hex::FromHex::from_hex(text.trim());
+        key.map(Self).map_err(|_| "an owner's key is 64 hex digits, as in its file")
+    }
+}
+
 impl OwnerKey {
     /// Writes a new file with mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {

@@ -1,33 +1,55 @@
-//! The roll call, and the owner's decrees.
+//! The roll call, and the owner's commands.
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use murmuration::{DecreeError, Rejected};
+use murmuration::{CommandError, OwnerKey, Rejected};
+use serde::Deserialize;
 
 use super::{ApiError, Shared, request};
 use crate::RollReport;
 
-/// A restart is one datagram's worth of bytes, in hex.
-const MAX_DECREE_BYTES: usize = 4096;
+/// A recovery is under one datagram's worth of bytes, in hex.
+const MAX_COMMAND_BYTES: usize = 4096;
+/// Room for the roll of 100,000 members.
+const MAX_ROLL_BYTES: usize = 16 << 20;
+
+#[derive(Deserialize)]
+struct Recovery {
+    roll: RollReport,
+    owner_key: String,
+}
 
 pub(super) async fn call_roll(State(api): Shared) -> Result<Json<RollReport>, ApiError> {
-    Ok(Json(api.node.call_roll().await?.into()))
+    Ok(Json((&api.node.call_roll().await?).into()))
+}
+
+pub(super) async fn recover(State(api): Shared, body: Body) -> Result<StatusCode, ApiError> {
+    let Recovery { roll, owner_key } = request::json(body, MAX_ROLL_BYTES).await?;
+    let roll = roll.parse().ok_or_else(|| ApiError::bad_request("pass the roll as it came"))?;
+    let key: OwnerKey = owner_key.parse().map_err(ApiError::bad_request)?;
+    api.node.recover(&key, &roll).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub(super) async fn enact(State(api): Shared, body: Body) -> Result<StatusCode, ApiError> {
-    let bytes = request::bytes(body, MAX_DECREE_BYTES).await?.unwrap_or_default();
-    let decree = String::from_utf8_lossy(&bytes).parse().map_err(ApiError::bad_request)?;
-    let Err(error) = api.node.enact(decree).await else { return Ok(StatusCode::NO_CONTENT) };
-    Err(match error {
-        DecreeError::Rejected(Rejected::Forged | Rejected::NoCertificates) => {
-            ApiError::bad_request(error)
-        }
-        DecreeError::Rejected(Rejected::NotLive) => ApiError::unavailable("not_live", error),
-        DecreeError::Rejected(Rejected::NotHolding) => {
-            ApiError::new(StatusCode::CONFLICT, "not_holding", error)
-        }
-        DecreeError::Unknown => ApiError::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
-    })
+    let bytes = request::bytes(body, MAX_COMMAND_BYTES).await?.unwrap_or_default();
+    let command = String::from_utf8_lossy(&bytes).parse().map_err(ApiError::bad_request)?;
+    api.node.enact(command).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+impl From<CommandError> for ApiError {
+    fn from(error: CommandError) -> Self {
+        let status = match error {
+            CommandError::Rejected(Rejected::Forged | Rejected::NoCertificates) => {
+                StatusCode::BAD_REQUEST
+            }
+            CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
+            CommandError::Rejected(_) => StatusCode::CONFLICT,
+            CommandError::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        };
+        Self { status, problem: error.into() }
+    }
 }

@@ -56,6 +56,7 @@ impl Api {
             state: status.phase,
             is_copy: status.is_copy,
             contact: status.contact.to_string(),
+            shortfall: status.shortfall.as_ref().map(Into::into),
             members: status.members as u64,
             council: (&status.council).into(),
             checkpoint: status.checkpoint.map(|id| id.to_string()),

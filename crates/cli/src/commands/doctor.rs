@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::HumanBytes;
-use murmuration::{StartError, WorldFile};
+use murmuration::{Phase, StartError, WorldFile};
 use murmuration_cli::{Client, ClientError};
 use murmuration_core::forecast::check_council;
 use serde::Serialize;
@@ -85,6 +85,11 @@ impl Args {
     async fn watch(&self) -> Option<Vec<Finding>> {
         let client = Client::open(&self.data, None).ok()?;
         let watch = async {
+            let first = client.status().await?;
+            // A peer of a large world finds out who is needed only when asked.
+            if first.state == Phase::Holding && first.shortfall.is_none() {
+                drop(client.call_roll().await);
+            }
             let before = client.status().await?;
             tokio::time::sleep(WATCH).await;
             Ok(symptoms::diagnose(&before, &client.status().await?, WATCH))

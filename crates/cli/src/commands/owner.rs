@@ -1,4 +1,4 @@
-//! `murmuration world certify`, `revoke` and `restart`: what needs the owner's key.
+//! `murmuration world certify`, `revoke` and `recover`: what needs the owner's key.
 //!
 //! The key is read by this command alone. A peer is only ever given what was signed.
 
@@ -6,12 +6,12 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::value_parser;
 use murmuration::{
-    MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, Survivor, World, WorldFile,
+    MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
 };
-use murmuration_cli::Client;
+use murmuration_cli::{Client, RollReport};
 use serde_json::json;
 
 use super::{Output, Peer};
@@ -53,7 +53,7 @@ pub struct Revoke {
     #[arg(long, value_name = "KEY")]
     player: PeerId,
 
-    /// Only print the signed revocation, to be carried to any peer's POST /v1/decrees
+    /// Only print the signed revocation, to be carried to any peer's POST /v1/commands
     #[arg(long)]
     print: bool,
 
@@ -62,11 +62,11 @@ pub struct Revoke {
 }
 
 #[derive(clap::Args)]
-pub struct Restart {
+pub struct Recover {
     #[command(flatten)]
     owner: Owner,
 
-    /// Treat these members as gone although they answer, such as one that lies about its history
+    /// Treat these members as gone although they answer, such as one that will not vote
     #[arg(long, value_name = "KEY", value_delimiter = ',')]
     ignore: Vec<PeerId>,
 
@@ -110,70 +110,44 @@ impl Certify {
 impl Revoke {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (world, key) = self.owner.load_certified()?;
-        let decree = key.revoke(&world, self.player);
+        let command = key.revoke(&world, self.player);
         if self.print {
-            return Ok(output.print(&json!({ "decree": decree.to_string() }), decree)?);
+            return Ok(output.print(&json!({ "command": command.to_string() }), command)?);
         }
-        self.peer.client()?.enact(&decree).await?;
+        self.peer.client()?.enact(&command).await?;
         let text = "Revoked. The player is off the roster in 32 rounds, and cut off within 128.";
         Ok(output.print(&json!({ "revoked": self.player.to_string() }), text)?)
     }
 }
 
-impl Restart {
+impl Recover {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let ((world, key), client) = (self.owner.load()?, self.peer.client()?);
-        let (mut roll, longest) = self.call_roll(&client).await?;
-        let outlook = json!({
-            "members": roll.members,
-            "survivors": roll.survivors.len(),
-            "round": longest.head.0,
-            "position": longest.position.0,
-        });
-        output.print(&outlook, describe(&roll, &longest))?;
+        let (world, key) = self.owner.load()?;
+        let client = self.peer.client().context("first start a peer that has been a member")?;
+        let mut roll = self.call_roll(&client).await?;
+        output.print(&RollReport::from(&roll), describe_recovery(&roll))?;
         if !self.yes {
-            eprint!("Type \"restart\" to go ahead: ");
+            eprint!("\nType \"recover\" to go ahead: ");
             io::stderr().flush()?;
             let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await?;
-            let confirmed = answer.transpose()?.is_some_and(|line| line.trim() == "restart");
+            let confirmed = answer.transpose()?.is_some_and(|line| line.trim() == "recover");
             ensure!(confirmed, "nothing was changed; confirm, or pass --yes");
             // That may have taken a while, and members may have come or gone.
-            let (again, now) = self.call_roll(&client).await?;
-            ensure!(now.chain == longest.chain, "the longest history has changed; run this again");
+            let again = self.call_roll(&client).await?;
+            ensure!(again.position == roll.position, "the history has grown; run this again");
             roll = again;
         }
-        client.enact(&key.restart(&world, &longest, &roll.survivors)).await?;
-        let text = format!("Restarted after position {}.", longest.position);
-        Ok(output.print(&json!({ "restarted_after": longest.position.0 }), text)?)
+        client.enact(&key.recover(&world, &roll)).await?;
+        let text = format!("Recovered after position {}.", roll.position);
+        Ok(output.print(&json!({ "recovered_after": roll.position.0 }), text)?)
     }
 
-    /// The survivors, and one of them with the longest history.
-    async fn call_roll(&self, client: &Client) -> anyhow::Result<(Roll, Survivor)> {
-        let report = client.status().await?;
-        if report.state != Phase::Holding {
-            bail!("this peer is {}; only a world that is holding needs a restart", report.state);
-        }
-        eprintln!("Calling the roll of {} members...", report.members);
+    async fn call_roll(&self, client: &Client) -> anyhow::Result<Roll> {
+        eprintln!("Calling the roll...");
         let mut roll = client.call_roll().await?;
+        let state = client.status().await?.state;
+        ensure!(state != Phase::Live, "this peer is live; only a world that is holding needs this");
         roll.survivors.retain(|survivor| !self.ignore.contains(&survivor.id));
-        let longest = roll.survivors.iter().copied().max_by_key(|survivor| survivor.head);
-        Ok((roll, longest.context("no member answered; start a peer that was one, and use that")?))
+        Ok(roll)
     }
-}
-
-fn describe(roll: &Roll, longest: &Survivor) -> String {
-    let Survivor { id, head, position, .. } = longest;
-    let (members, survivors) = (roll.members, roll.survivors.len());
-    let missing = members.saturating_sub(survivors);
-    let holders = roll.survivors.iter().filter(|other| other.chain == longest.chain).count();
-    format!(
-        "{survivors} of {members} members answered.\n\
-         The longest history ends at position {position}, in round {head}. It is held by {holders} \
-         of them, such as\n  {id}\n\n\
-         A restart keeps every event up to there, and dismisses the {missing} missing members.\n\n\
-         What could be lost: any event after position {position}, even an accepted one.\n\
-         - If the missing crashed, that is what they delivered in their last moments.\n\
-         - If they are running behind a network cut, it is all that they have delivered since.\n\
-         A peer that returns with such events stops as `diverged`. Any other joins again by itself.\n"
-    )
 }

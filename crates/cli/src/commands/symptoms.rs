@@ -47,16 +47,7 @@ impl Watch<'_> {
                     .into(),
             ),
             Phase::Joining => (Verdict::Warning, "Peers answer but have not let it in. Is the world holding?".into()),
-            Phase::Holding if silent => (
-                Verdict::Problem,
-                "It hears nobody: this machine is cut off, or all its links are down. Check the \
-                 network. If they have all moved, restart with --join and a live contact."
-                    .into(),
-            ),
-            Phase::Holding => (
-                Verdict::Problem,
-                "It hears some members, but too few. It resumes by itself when enough return.".into(),
-            ),
+            Phase::Holding => (Verdict::Problem, self.ways_out(silent)),
             Phase::Diverged => (
                 Verdict::Problem,
                 "Keep the data directory as evidence, and join again with an empty one.".into(),
@@ -74,6 +65,26 @@ impl Watch<'_> {
         };
         let reason = self.now.reason.trim_end_matches('.');
         verdict.on("state", format!("{}: {reason}. {advice}", self.now.state))
+    }
+
+    /// Every seat that a holding peer waits for, and what else can be done.
+    fn ways_out(&self, silent: bool) -> String {
+        let shortfall = self.now.shortfall.as_ref().and_then(|report| report.parse());
+        let mut lines = vec![String::from(match silent {
+            true => {
+                "It hears nobody: the others are down or have moved, or this machine is cut off."
+            }
+            false => {
+                "It hears some members, but too few, and resumes by itself when enough return."
+            }
+        })];
+        let absent = shortfall.iter().flat_map(|shortfall| &shortfall.absent);
+        lines.extend(absent.map(|seat| format!("Absent: {seat}")));
+        lines.push("If they have moved, start this peer with --join and any one's contact.".into());
+        lines.push(
+            "If they are gone for good, the owner can run `murmuration world recover` here.".into(),
+        );
+        lines.join(&format!("\n{:18}", ""))
     }
 
     fn council(&self) -> Option<Finding> {

@@ -22,7 +22,7 @@ pub enum Command {
     /// Throw a player out, through any live peer
     Revoke(owner::Revoke),
     /// Carry on without the members that a holding world has lost for good
-    Restart(owner::Restart),
+    Recover(owner::Recover),
 }
 
 #[derive(clap::Args)]
@@ -91,7 +91,7 @@ impl Command {
             Self::New(new) => new.run(output),
             Self::Certify(certify) => certify.run(output),
             Self::Revoke(revoke) => revoke.run(output).await,
-            Self::Restart(restart) => restart.run(output).await,
+            Self::Recover(recover) => recover.run(output).await,
         }
     }
 }

@@ -16,4 +16,5 @@ mod openapi;
 mod operating;
 mod owner;
 mod refusals;
+mod reopening;
 mod snapshots;

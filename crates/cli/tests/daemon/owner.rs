@@ -1,4 +1,4 @@
-//! Certificates, revocation and the owner's restart.
+//! Certificates, revocation and the owner's recovery.
 
 use std::fs;
 
@@ -12,18 +12,18 @@ fn certify(world: &World, name: &str) -> String {
     id
 }
 
-fn wait_for(peer: &Peer, key: &str, value: impl Into<serde_json::Value>) {
+pub fn wait_for(peer: &Peer, key: &str, value: impl Into<serde_json::Value>) {
     let value = value.into();
     eventually(&format!("{key} is {value}"), || (peer.status()[key] == value).then_some(()));
 }
 
-fn accepted(peer: &Peer, payload: &[u8]) {
+pub fn accepted(peer: &Peer, payload: &[u8]) {
     let call =
         || peer.call("POST /v1/events", &[("idempotency-key", &hex::encode(payload))], payload);
     eventually("it is accepted", || (call().status == 200).then_some(()));
 }
 
-fn story(peer: &Peer, length: usize) -> Vec<Vec<u8>> {
+pub fn story(peer: &Peer, length: usize) -> Vec<Vec<u8>> {
     peer.events(0).take(length).map(|event| payload(&event)).collect()
 }
 
@@ -71,13 +71,13 @@ fn a_certified_world_turns_away_the_uncertified_and_throws_out_the_revoked() {
 }
 
 #[test]
-fn the_owner_restarts_a_world_that_lost_most_of_its_voters() {
+fn the_owner_recovers_a_world_that_lost_most_of_its_voters() {
     let world = World::new();
     let a = world.found("a");
     let [b, c, d, e] = ["b", "c", "d", "e"].map(|name| world.join(name, &a));
     accepted(&e, b"kept");
-    let restart = "world restart --world world --data a";
-    world.fails(restart, "only a world that is holding");
+    let recover = "world recover --world world --data a";
+    world.fails(recover, "only a world that is holding");
 
     // Two are killed, and the other three deliver one more event before they are too.
     [&a, &b].into_iter().for_each(|peer| wait_for(peer, "position", 1));
@@ -89,14 +89,19 @@ fn the_owner_restarts_a_world_that_lost_most_of_its_voters() {
     [&a, &b].into_iter().for_each(|peer| wait_for(peer, "state", "holding"));
 
     world.succeeds("world new --out other");
-    world.fails(&format!("{restart} --owner-key other.owner-key"), "another world's key");
-    let warning = world.run(restart, b"no\n").unwrap_err();
-    for words in ["2 of 5 members", "any event after position 1", "nothing was changed"] {
+    world.fails(&format!("{recover} --owner-key other.owner-key"), "another world's key");
+    let warning = world.run(recover, b"no\n").unwrap_err();
+    for words in [
+        "2 of the council's 5 seats",
+        "without 3",
+        "any event after position 1",
+        "nothing was changed",
+    ] {
         assert!(warning.contains(words), "{warning}");
     }
     assert_eq!(a.status()["state"], "holding");
 
-    assert!(world.run(restart, b"restart\n").unwrap().contains("Restarted after position 1."));
+    assert!(world.run(recover, b"recover\n").unwrap().contains("Recovered after position 1."));
     accepted(&b, b"instead");
     let newcomer = world.join("f", &a);
     for peer in [&a, &b, &newcomer] {
@@ -107,17 +112,21 @@ fn the_owner_restarts_a_world_that_lost_most_of_its_voters() {
 }
 
 #[test]
-fn a_decree_can_be_carried_to_a_peer_and_must_be_the_owners() {
+fn a_command_can_be_carried_to_a_peer_and_must_be_the_owners() {
     let world = World::with("--round-ms 20 --certified");
     certify(&world, "a");
     let (a, player) = (world.found("a"), "07".repeat(32));
     world.succeeds("world new --out other --certified");
     let post = |file: &str| {
-        let decree =
+        let command =
             world.succeeds(&format!("world revoke --world {file} --player {player} --print"));
-        a.call("POST /v1/decrees", &[], decree.as_bytes())
+        a.call("POST /v1/commands", &[], command.as_bytes())
     };
     post("other").is_error(400, "bad_request", "not signed by this world's owner");
     assert_eq!(post("world").status, 204);
-    a.call("POST /v1/decrees", &[], b"please").is_error(400, "bad_request", "murmuration-decree-1");
+    a.call("POST /v1/commands", &[], b"please").is_error(
+        400,
+        "bad_request",
+        "murmuration-command-1",
+    );
 }

@@ -63,7 +63,8 @@ impl Membership {
         Self {
             contact,
             vote_key,
-            leaving: false, has_applied: false,
+            leaving: false,
+            has_applied: false,
             quit: Time(0),
             exit: Exit::Listen,
             ask_at: Time(0),
