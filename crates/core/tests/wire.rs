@@ -41,7 +41,7 @@ fn sum(rng: &mut Rng) -> Sum {
 
 fn heartbeat(rng: &mut Rng) -> Heartbeat {
     let [needs_you, serving, on_time, busy, listening, announcing, full, flooded, leaving] =
-        [(); 8].map(|()| rng.bool());
+        [(); 9].map(|()| rng.bool());
     let head = Round(number(rng, 56));
     Heartbeat {
         flags: Flags {
