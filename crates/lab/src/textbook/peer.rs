@@ -213,6 +213,7 @@ impl Node for Peer {
             reason: reason.into(),
             contact: self.contact(),
             members: self.population,
+            shortfall: None,
             council: Default::default(),
             checkpoint: None,
             position: self.delivered.1,
