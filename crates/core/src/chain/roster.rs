@@ -379,7 +379,9 @@ impl Roster {
         {
             (member.until, member.suspected) = (Some(dismissed_from(round)), None);
             member.accusers = Charges::default();
-            self.departing.push((dismissed_from(round), slot));
+            // In the order that a decoded roster has, since that decides the order of `former`.
+            let entry = (dismissed_from(round), slot);
+            self.departing.insert(self.departing.partition_point(|&other| other < entry), entry);
         }
     }
 
