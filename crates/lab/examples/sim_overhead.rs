@@ -90,6 +90,7 @@ impl Node for Chatterer {
             reason: String::new(),
             contact: self.links[0],
             members: 0,
+            shortfall: None,
             position: Position(0),
             round: Round(0),
             rounds_behind: 0,

@@ -88,7 +88,7 @@ fn councils_hand_over_and_a_peer_that_was_away_follows_the_handovers() {
         councils.insert(sitting(&mut village, 0));
         assert!(councils.len() > tick / 20, "only {} councils in {tick} ticks", councils.len());
     }
-    // Thirteen fair draws seat no more than 15 of 19 members once in 8,000 times.
+    // Thirteen fair draws seat no more than 15 of 19 members once in 11,000 times.
     let seen = BTreeSet::from_iter(councils.into_iter().flatten());
     assert!(seen.len() > 15, "only {} members ever sat", seen.len());
     village.start(19, 19);
