@@ -120,8 +120,11 @@ pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
 }
 
 pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
-/// Up to this many seats, each collects the votes itself, which saves two hops a step.
-pub const LEAST_COLLECTORS: usize = 16;
+/// Up to this many seats, every one is a collector. One whose line can bear it then collects for
+/// itself, which saves two hops and a signature check in each step.
+pub const ALL_COLLECT: usize = 64;
+/// A larger council has at least this many collectors, so that most regions have one.
+const LEAST_COLLECTORS: usize = 16;
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
 pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
@@ -140,7 +143,7 @@ pub(crate) fn check_us(signers: usize) -> u64 {
 /// How many of a council's seats are collectors. A collector talks to each of the others and to its
 /// share of the seats, which is least at √seats. Half as many again allows for weak lines.
 pub fn collectors(seats: usize) -> usize {
-    (seats * 9 / 4).isqrt().max(LEAST_COLLECTORS).min(seats)
+    if seats <= ALL_COLLECT { seats } else { (seats * 9 / 4).isqrt().max(LEAST_COLLECTORS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

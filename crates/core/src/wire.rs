@@ -139,7 +139,7 @@ pub struct BootstrapInfo {
 }
 
 /// What a collector tells a seat that is choosing among collectors.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pong {
     /// The number in the ping.
     pub nonce: u16,

@@ -10,7 +10,7 @@ use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::net::Net;
 use crate::net::uplink::unpack_rate;
-use crate::params::LEAST_COLLECTORS;
+use crate::params::ALL_COLLECT;
 use crate::types::{PeerId, Time};
 use crate::wire::{Message, Pong};
 
@@ -37,7 +37,7 @@ const PACKET_BYTES: f64 = 190.0;
 pub(super) struct Collectors {
     known: BTreeMap<PeerId, Collector>,
     /// This peer's own figures, as it would answer a ping.
-    own: Option<Pong>,
+    own: Pong,
 }
 
 #[derive(Default)]
@@ -70,8 +70,8 @@ impl Collectors {
     fn cost(&self, net: &Net, council: &Council, me: PeerId, id: PeerId) -> Option<Duration> {
         let known = self.known.get(&id);
         let (round_trip, pong) = if id == me {
-            // Collecting for itself alone would cost as many sums as collecting for dozens.
-            (net.nearby, self.own?)
+            // In a large council, collecting for itself alone costs as many sums as for dozens.
+            (if council.len() <= ALL_COLLECT { Duration::ZERO } else { net.nearby }, self.own)
         } else {
             known.filter(|it| it.missed < MISSED_PINGS).and_then(|it| it.round_trip.zip(it.pong))?
         };
@@ -97,10 +97,10 @@ impl Collectors {
     /// The collector for a seat's votes, and the one that also gets those that it sends again.
     pub fn choose(&self, net: &Net, council: &Council, seat: u16) -> [PeerId; 2] {
         let (me, all) = (council.id(seat), council.collectors());
-        if council.len() <= LEAST_COLLECTORS {
+        let ranked = self.ranked(net, council, me);
+        if ranked.first().is_some_and(|&(_, best)| best == me) {
             return [me; 2];
         }
-        let ranked = self.ranked(net, council, me);
         [0, 1].map(|place| {
             let untried = || council.id(all[(usize::from(seat) + place) % all.len()]);
             ranked.get(place).map_or_else(untried, |&(_, id)| id)
@@ -146,10 +146,10 @@ impl Collectors {
 
     /// Pings those that are due. Call this once a round. A `busy` seat expects certificates.
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, own: Pong, busy: bool) {
-        self.own = Some(own);
+        self.own = own;
         let mut councils = Vec::from_iter(ledger.councils());
         councils
-            .retain(|council| council.len() > LEAST_COLLECTORS && council.seat_of(me).is_some());
+            .retain(|council| council.seat_of(me).is_some());
         councils.dedup_by_key(|council| council.seed);
         let collectors =
             councils.iter().flat_map(|it| it.collectors().iter().map(|&seat| it.id(seat)));
@@ -191,9 +191,11 @@ impl Collectors {
     ) -> Vec<PeerId> {
         let others =
             council.collectors().iter().map(|&seat| council.id(seat)).filter(|&id| id != me);
-        let is_collector = others.clone().count() < council.collectors().len();
+        // Collectors keep their connections to each other open, where links do not.
+        let is_collector = council.len() > ALL_COLLECT && others.clone().count() < council.collectors().len();
         let is_good = |&(cost, _): &(Duration, PeerId)| cost <= net.nearby * 5 / 4 + net.round / 5;
-        let searches = !ranked.get(1).is_some_and(is_good);
+        let needed = if ranked.first().is_some_and(|&(_, best)| best == me) { 1 } else { 2 };
+        let searches = !ranked.get(needed - 1).is_some_and(is_good);
         let (mut due, mut untried) = (Vec::new(), Vec::new());
         for id in others {
             let Some(known) = self.known.get(&id) else {
@@ -203,7 +205,7 @@ impl Collectors {
             let place = ranked.iter().position(|&(_, other)| other == id);
             let is_silent =
                 busy && place == Some(0) && net.now.since(known.heard) > net.patience(3, 20);
-            let is_kept = is_collector || place.is_some_and(|place| place < 2);
+            let is_kept = is_collector || place.is_some_and(|place| place < needed);
             // The dead are tried again while there are too few others, ever more rarely.
             let is_stale =
                 net.now.since(known.pinged) > REFRESH * u32::from(known.missed.clamp(1, 8));

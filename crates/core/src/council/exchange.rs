@@ -19,6 +19,9 @@ use crate::wire::{Message, Pong};
 
 /// A collector waits this share of a round for more votes before it sends their sum.
 const GATHER_PARTS: u32 = 5;
+/// Nobody waits for a quiet batch, so its sums go only to this many collectors, in turn. They send
+/// the certificate to the rest.
+const QUIET_ROOTS: usize = 2;
 /// A seat gets a collector's certificates for this many rounds after its last vote.
 const CLIENT_ROUNDS: u32 = QUIET_BATCH as u32 + 4;
 /// A collector passes on the votes for a set only if one in this many of its clients' are.
@@ -210,7 +213,7 @@ impl Exchange {
             count.send_at = Some(count.send_at.map_or(gathered, |at| at.min(gathered)));
         } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again) {
             // The sum may be what was lost. Many seats will say so at about the same time.
-            count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 10)));
+            count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 50)));
         }
         is_new
     }
@@ -245,18 +248,28 @@ impl Exchange {
             let all_votes: usize =
                 self.rivals(statement).map(|count| count.tally.votes.len()).sum();
             let count = self.counts.get_mut(&statement).expect("it is due");
-            if std::mem::take(&mut count.changed) && !count.certified {
-                certificates.extend(count.tally.certificate(council, notary).map(Arc::new));
+            let (me, all) = (self.me, council.collectors().iter().map(|&seat| council.id(seat)));
+            if std::mem::take(&mut count.changed)
+                && !count.certified
+                && let Some(certificate) = count.tally.certificate(council, notary).map(Arc::new)
+            {
+                let others = all.clone().filter(|&id| statement.whole_batch && id != me);
+                self.mail.extend(others.map(|to| (to, Message::Certificate(certificate.clone()))));
+                certificates.push(certificate);
             }
-            let ids = council.collectors().iter().map(|&seat| council.id(seat));
             if count.send_at.take_if(|at| *at <= net.now).is_some()
                 && (count.is_own || MINORITY_ONE_IN * count.tally.votes.len() >= all_votes)
-                && ids.clone().any(|id| id == self.me)
-                && let Some(sum) = count.tally.own_sum(council, notary).map(Arc::new)
+                && all.clone().any(|id| id == me)
+                && let Some(sum) = count.tally.own_sum(council, notary)
             {
                 count.sent_at = net.now;
-                let others =
-                    ids.filter(|&id| id != self.me && !self.collectors.is_idle(net, council, id));
+                let turn = (statement.round.0 / QUIET_BATCH) as usize * QUIET_ROOTS % all.len();
+                let others = if statement.whole_batch {
+                    Vec::from_iter(all.clone().cycle().skip(turn).take(QUIET_ROOTS.min(all.len())))
+                } else {
+                    all.filter(|&id| !self.collectors.is_idle(net, council, id)).collect()
+                };
+                let others = others.into_iter().filter(|&id| id != me);
                 self.mail.extend(others.map(|to| (to, Message::Sum(sum.clone()))));
             }
             for forger in std::mem::take(&mut count.tally.forgers) {

@@ -12,8 +12,8 @@ use crate::store::record::Ballots;
 use crate::types::{Round, Time};
 use crate::vote::{Attempt, Digest, Step, Voter};
 
-/// The pause before votes are sent again grows to this many times the first attempt's patience.
-const LONGEST_PAUSE: u32 = 4;
+/// The pause before votes are sent again grows to this, so that a stopped world costs little.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// A vote that is due, and is yet to be signed.
 pub(crate) type Cast = (Attempt, Step, Digest);
@@ -186,7 +186,7 @@ impl Seat {
 
     /// If it is time to send all its votes again: those, and how often that has now been done.
     pub fn resend(&mut self, now: Time, patience: Duration) -> Option<(Vec<Cast>, u32)> {
-        let pause = patience * self.resends.clamp(1, LONGEST_PAUSE);
+        let pause = (patience * (1 << self.resends.min(8))).min(LONGEST_PAUSE).max(patience);
         (self.has_begun() && now.since(self.sent_at) >= pause).then(|| {
             (self.sent_at, self.resends) = (now, self.resends.saturating_add(1));
             (self.votes(now, patience).collect(), self.resends)

@@ -42,6 +42,8 @@ pub(super) struct Tally {
     pub votes: Vec<Part>,
     /// The largest from each of the other collectors.
     pub sums: Vec<Part>,
+    /// The last sum of `votes`, and how many there were.
+    own_sum: Option<(usize, Arc<Sum>)>,
     /// The seats that sent false parts. The caller takes them from here.
     pub forgers: Vec<u16>,
 }
@@ -57,14 +59,16 @@ impl Tally {
     }
 
     /// The checked sum of the votes, for the other collectors.
-    pub fn own_sum(&mut self, council: &Council, notary: &mut Notary) -> Option<Sum> {
-        loop {
-            let sum =
-                checked_sum(self.votes.iter_mut().collect(), council, notary, &mut self.forgers);
-            if sum.is_some() || !self.drop_forgeries() {
-                return sum;
+    pub fn own_sum(&mut self, council: &Council, notary: &mut Notary) -> Option<Arc<Sum>> {
+        while self.own_sum.as_ref().is_none_or(|&(count, _)| count != self.votes.len()) {
+            let votes = self.votes.iter_mut().collect();
+            match checked_sum(votes, council, notary, &mut self.forgers) {
+                Some(sum) => self.own_sum = Some((self.votes.len(), Arc::new(sum))),
+                None if self.drop_forgeries() => self.own_sum = None,
+                None => return None,
             }
         }
+        self.own_sum.as_ref().map(|(_, sum)| sum.clone())
     }
 
     /// A checked certificate, if the parts make one.

@@ -111,10 +111,10 @@ fn a_world_outlives_a_third_of_its_peers_twice() {
 
 #[test]
 fn a_world_goes_on_when_every_collector_is_dead() {
-    let mut village = Village::of(48);
+    let mut village = Village::of(70);
     let is_collector =
         |village: &mut Village, index| village.with(index, |peer, _| peer.collects());
-    let (dead, rest): (Vec<_>, Vec<_>) = (0..48).partition(|&it| is_collector(&mut village, it));
+    let (dead, rest): (Vec<_>, Vec<_>) = (0..70).partition(|&it| is_collector(&mut village, it));
     assert_eq!(dead.len(), 16);
     dead.into_iter().for_each(|index| village.cut_power(index));
     village.publish(rest[0], "through").unwrap();
