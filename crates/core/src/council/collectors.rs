@@ -148,8 +148,7 @@ impl Collectors {
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, own: Pong, busy: bool) {
         self.own = own;
         let mut councils = Vec::from_iter(ledger.councils());
-        councils
-            .retain(|council| council.seat_of(me).is_some());
+        councils.retain(|council| council.seat_of(me).is_some());
         councils.dedup_by_key(|council| council.seed);
         let collectors =
             councils.iter().flat_map(|it| it.collectors().iter().map(|&seat| it.id(seat)));
@@ -192,7 +191,8 @@ impl Collectors {
         let others =
             council.collectors().iter().map(|&seat| council.id(seat)).filter(|&id| id != me);
         // Collectors keep their connections to each other open, where links do not.
-        let is_collector = council.len() > ALL_COLLECT && others.clone().count() < council.collectors().len();
+        let is_collector =
+            council.len() > ALL_COLLECT && others.clone().count() < council.collectors().len();
         let is_good = |&(cost, _): &(Duration, PeerId)| cost <= net.nearby * 5 / 4 + net.round / 5;
         let needed = if ranked.first().is_some_and(|&(_, best)| best == me) { 1 } else { 2 };
         let searches = !ranked.get(needed - 1).is_some_and(is_good);

@@ -34,6 +34,8 @@ pub(crate) struct Seat {
     timeouts: Option<Arc<Sum>>,
     /// When it began to wait in its attempt.
     began: Option<Time>,
+    /// When it sent its first vote.
+    pub first_sent: Option<Time>,
     /// For each step, the last attempt in which it has sent a vote.
     sent: [Option<Attempt>; 3],
     sent_at: Time,
@@ -54,6 +56,7 @@ impl Seat {
             prevotes: None,
             timeouts: None,
             began: None,
+            first_sent: None,
             sent: [None; 3],
             sent_at: now,
             resends: 0,
@@ -180,6 +183,7 @@ impl Seat {
         });
         if !votes.is_empty() {
             (self.sent_at, self.resends) = (now, 0);
+            self.first_sent.get_or_insert(now);
         }
         votes
     }

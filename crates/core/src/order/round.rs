@@ -24,6 +24,8 @@ use crate::vote::{Attempt, Step};
 
 /// How many of the links that sent a proof are remembered as having its set.
 const MAX_HOLDERS: usize = 8;
+/// A vote that took longer than this waited out a cut, and says nothing about the next. A guess.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct OpenRound {
     pub round: Round,
@@ -50,9 +52,27 @@ pub(crate) struct Timing {
     pub stable_age: Duration,
     /// How long after a seat's prevote a healthy first attempt has surely been certified.
     pub patience: Duration,
+    /// How long first attempts have lately taken to be certified, and the quickest since the last review.
+    usual_wait: Duration,
+    quickest_wait: Option<Duration>,
 }
 
 impl Timing {
+    /// A first attempt was certified this long after this peer's prevote.
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.quickest_wait = Some(self.quickest_wait.map_or(wait, |known| known.min(wait)));
+    }
+
+    /// Sets the waits. Call this once a round. Patience follows what votes really take, as TCP's does:
+    /// in an overloaded world, timeouts that come too soon would only add to the load.
+    pub fn review(&mut self, net: &Net, stable_age: Duration) {
+        if let Some(wait) = self.quickest_wait.take() {
+            self.usual_wait = (self.usual_wait * 3 + wait.min(LONGEST_USUAL_WAIT)) / 4;
+        }
+        let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
+        (self.stable_age, self.patience) = (stable_age, least.max(2 * self.usual_wait));
+    }
+
     /// How long into an attempt a suggester waits, to hear of any set that seats locked on at the
     /// last moment.
     fn suggesting_pause(self, attempt: Attempt) -> Duration {
@@ -193,12 +213,12 @@ impl OpenRound {
         age >= stable_age * if pouring { 3 } else { 1 + u32::from(self.pool.is_waiting()) }
     }
 
-    /// Has this peer's seat prevote, if it is time. Peers are `unsettled` while they may differ on who
+    /// Has this peer's seat prevote if it is time, and says whether it did. Peers are `unsettled` while they may differ on who
     /// is barred.
-    pub fn prevote(&mut self, net: &Net, ledger: &Ledger, timing: Timing, unsettled: bool) {
+    pub fn prevote(&mut self, net: &Net, ledger: &Ledger, timing: Timing, unsettled: bool) -> bool {
         let is_stable = self.is_stable(net.now, timing.stable_age);
         let Some(seat) = self.seat.as_mut().filter(|seat| seat.voter().is_undecided()) else {
-            return;
+            return false;
         };
         let attempt = seat.voter().attempt();
         let suggested = if attempt == 0 {
@@ -209,7 +229,7 @@ impl OpenRound {
             let times = (net.now, waited, timing.stable_age.max(net.patience(1, 20)));
             self.suggestions.choose((seat.voter(), &ranked), times, &self.pool, unsettled)
         };
-        let Some(suggested) = suggested else { return };
+        let Some(suggested) = suggested else { return false };
         let own = || Choice::Set(Arc::new(self.pool.snapshot()));
         match suggested.or(seat.prevotes().cloned().map(Choice::Certified)).unwrap_or_else(own) {
             Choice::Certified(certificate) => seat.prevote_certified(&certificate),
@@ -218,6 +238,7 @@ impl OpenRound {
                 seat.prevote_set(set);
             }
         }
+        true
     }
 
     /// The parcels of this peer's own suggestion, if one is due and the lot has drawn it.

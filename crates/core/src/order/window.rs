@@ -144,12 +144,15 @@ impl Window {
         Some(self.open.iter().skip(first).take(QUIET_BATCH as usize))
     }
 
-    /// Whether the vote on a round waits for the end of its batch, because nothing has happened in
-    /// any round of that. One vote will then do for them all.
+    /// Whether nothing has happened in any round of a round's batch.
+    pub fn is_quiet(&self, round: Round) -> bool {
+        self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
+    }
+
+    /// Whether the vote on a round waits for the end of its quiet batch, when one vote will do for all.
     pub fn is_postponed(&self, round: Round, now: Time, stable_age: Duration) -> bool {
         let last = Round(round.0.next_multiple_of(QUIET_BATCH));
-        self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
-            && !self.open(last).is_some_and(|last| last.is_stable(now, stable_age))
+        self.is_quiet(round) && !self.open(last).is_some_and(|last| last.is_stable(now, stable_age))
     }
 }
 

@@ -5,7 +5,6 @@ use crate::gossip::neighbours;
 use crate::io::output::Output;
 use crate::members::membership::Exit;
 use crate::net::link::Link;
-use crate::order::round::Timing;
 use crate::params;
 use crate::params::WINDOW;
 use crate::types::stats::quantile;
@@ -101,8 +100,7 @@ impl Peer {
             / 2;
         let stable_age = params::stable_age(replica.ledger.members(), net.round, far, near)
             + net.cpu_lag.turns(1);
-        let patience = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
-        self.times.timing = Timing { stable_age, patience };
+        self.times.timing.review(net, stable_age);
         let heads = neighbours.map(|link| link.heartbeat.head);
         self.times.open_elsewhere =
             quantile(heads, 0.2).map_or(Round(u64::MAX), |head| head + WINDOW);

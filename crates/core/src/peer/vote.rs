@@ -7,11 +7,15 @@ use crate::chain::council::{Verdict, equivocators};
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signer, Statement, Sum};
 use crate::council::seat::Cast;
+use crate::gossip::push::ANSWER_BACKLOG;
 use crate::order::window::Window;
 use crate::params::{FOLLOW_ROUNDS, QUIET_BATCH};
 use crate::store::record::{Ballots, NoteKind};
 use crate::types::{PeerId, Round, Time};
 use crate::vote::Step;
+
+/// After a stall the whole window is due, which is more than an uplink should be given at once.
+const ROUNDS_BEGUN_PER_TICK: usize = 2;
 
 /// A vote to sign and send.
 #[derive(Clone, Copy)]
@@ -65,12 +69,16 @@ impl Peer {
             self.times.progress = net.now;
         }
         let is_moving = !self.times.is_stalled(net);
+        // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
+        // does so, the window fills, and the world's clock waits.
+        let mut room = if net.backlog() < ANSWER_BACKLOG { ROUNDS_BEGUN_PER_TICK } else { 0 };
         for round in (ledger.head.0 + 1..=window.last().0).map(Round) {
             let is_wanted =
                 window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
                     && self.fence.may_vote(round)
                     && !(is_moving && round <= *head_elsewhere)
                     && !window.is_postponed(round, net.now, timing.stable_age);
+            let is_quiet = is_wanted && window.is_quiet(round);
             let open = window.open_mut(round).expect("the round is in the window");
             open.gather(net, ledger, &mut self.notary, timing);
             if open.proof.is_some() {
@@ -78,7 +86,9 @@ impl Peer {
                     open.obtain(net, ledger.members());
                 }
             } else if is_wanted {
-                open.prevote(net, ledger, timing, unsettled);
+                if open.attempt() > 0 || room > 0 || round == ledger.head + 1 || is_quiet {
+                    room -= usize::from(open.prevote(net, ledger, timing, unsettled)).min(room);
+                }
                 for parcel in open.suggest(net, (ledger, &self.identity), timing, unsettled) {
                     self.gossip.push(net, &parcel, ledger.members());
                 }
@@ -241,9 +251,14 @@ impl Peer {
     /// Acts on a certificate that has been checked.
     fn learn(&mut self, certificate: &Arc<Sum>) {
         let Some(Replica { ledger, window, .. }) = &mut self.replica else { return };
-        let mut news = None;
-        for round in certificate.statement.rounds() {
+        let (statement, mut news) = (certificate.statement, None);
+        let is_first = (statement.attempt, statement.step) == (0, Step::Prevote);
+        for round in statement.rounds() {
             if let Some(open) = window.open_mut(round).filter(|open| open.lacks(certificate)) {
+                let first_sent = open.seat.as_ref().and_then(|seat| seat.first_sent);
+                if let Some(sent) = first_sent.filter(|_| is_first && !statement.whole_batch) {
+                    self.times.timing.note_wait(self.net.now.since(sent));
+                }
                 open.on_certificate(certificate);
                 news = Some(round);
             }
