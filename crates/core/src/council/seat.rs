@@ -32,8 +32,9 @@ pub(crate) struct Seat {
     /// The latest certificates of prevotes and of timeouts that it knows.
     prevotes: Option<Arc<Sum>>,
     timeouts: Option<Arc<Sum>>,
-    /// When it began to wait in its attempt.
-    began: Option<Time>,
+    /// When it entered its attempt, and when it last sent a prevote or a precommit there.
+    entered: Option<Time>,
+    voted: Option<Time>,
     /// When it sent its first vote.
     pub first_sent: Option<Time>,
     /// For each step, the last attempt in which it has sent a vote.
@@ -55,7 +56,8 @@ impl Seat {
             noted_sets: 0,
             prevotes: None,
             timeouts: None,
-            began: None,
+            entered: None,
+            voted: None,
             first_sent: None,
             sent: [None; 3],
             sent_at: now,
@@ -101,7 +103,9 @@ impl Seat {
             self.voter.on_timeouts(statement.attempt);
             self.timeouts = Some(certificate.clone());
         }
-        self.began.take_if(|_| self.voter.attempt() > before);
+        if self.voter.attempt() > before {
+            (self.entered, self.voted) = (None, None);
+        }
     }
 
     /// Prevotes a set that it has, if its lock allows. The set is synced with the vote.
@@ -155,18 +159,21 @@ impl Seat {
         is_quiet.then_some((self.voter, self.voter == self.synced))
     }
 
-    /// How long it has waited in its attempt. The first attempt begins with its vote.
+    /// How long it has been in its attempt.
     pub fn waited(&mut self, now: Time) -> Duration {
-        if self.has_begun() { now.since(*self.began.get_or_insert(now)) } else { Duration::ZERO }
+        now.since(*self.entered.get_or_insert(now))
     }
 
-    /// Whether its attempt has taken too long, if a healthy first attempt takes under `patience`.
-    /// Later ones wait for a suggestion too, and ever longer, so that they outlast any delay.
+    /// Whether its last vote has gone unanswered for too long, if a healthy step takes under
+    /// `patience`. Later attempts wait ever longer, so that they outlast any delay.
     pub fn is_overdue(&mut self, now: Time, patience: Duration) -> bool {
         let attempt = self.voter.attempt();
-        let times = if attempt == 0 { 1 } else { attempt.saturating_add(3) };
-        let times = times.saturating_add(self.voter.has_precommitted().into());
-        self.waited(now) >= patience.saturating_mul(times)
+        let wait = patience.saturating_mul(attempt.saturating_add(2)) / 2;
+        match self.voted {
+            Some(voted) => now.since(voted) >= wait,
+            // It has waited for a suggestion, and cannot vote even now.
+            None => attempt > 0 && self.waited(now) >= 4 * wait,
+        }
     }
 
     /// The votes that may be sent.
@@ -184,6 +191,12 @@ impl Seat {
         if !votes.is_empty() {
             (self.sent_at, self.resends) = (now, 0);
             self.first_sent.get_or_insert(now);
+        }
+        if votes
+            .iter()
+            .any(|&(attempt, step, _)| attempt == self.voter.attempt() && step != Step::Timeout)
+        {
+            self.voted = Some(now);
         }
         votes
     }

@@ -150,8 +150,7 @@ impl Conditions {
     /// round, the stable age, the vote, and fitted allowances for collectors, followers and repairs.
     pub fn latency(&self) -> Duration {
         let seats = self.draw().fresh().seats;
-        let near_trips =
-            2 * u32::from(seats > params::ALL_COLLECT) + u32::from(seats < self.peers);
+        let near_trips = 2 * u32::from(seats > params::ALL_COLLECT) + u32::from(seats < self.peers);
         let slack = self.near_round_trip * near_trips + self.round * 4 / 5;
         let repairs = self.round_trip.mul_f64(5.0 * self.loss + 5.0 * self.dead);
         self.round + self.stable_age() + self.vote_delay() + slack + repairs

@@ -36,8 +36,8 @@ pub(crate) struct OpenRound {
     pub ended: Option<Time>,
     /// This peer's seat, if it is on the round's council.
     pub seat: Option<Seat>,
-    /// The last attempt for which it has considered making a suggestion.
-    suggested: Attempt,
+    /// The last attempt for which it has considered making a suggestion, and when.
+    suggested: (Attempt, Time),
     pub proof: Option<Arc<Sum>>,
     /// Links that have said that they have the proof and its set.
     holders: Vec<LinkId>,
@@ -60,14 +60,16 @@ pub(crate) struct Timing {
 impl Timing {
     /// A first attempt was certified this long after this peer's prevote.
     pub fn note_wait(&mut self, wait: Duration) {
-        self.quickest_wait = Some(self.quickest_wait.map_or(wait, |known| known.min(wait)));
+        if wait < self.quickest_wait.unwrap_or(LONGEST_USUAL_WAIT) {
+            self.quickest_wait = Some(wait);
+        }
     }
 
     /// Sets the waits. Call this once a round. Patience follows what votes really take, as TCP's does:
     /// in an overloaded world, timeouts that come too soon would only add to the load.
     pub fn review(&mut self, net: &Net, stable_age: Duration) {
         if let Some(wait) = self.quickest_wait.take() {
-            self.usual_wait = (self.usual_wait * 3 + wait.min(LONGEST_USUAL_WAIT)) / 4;
+            self.usual_wait = (self.usual_wait * 3 + wait) / 4;
         }
         let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
         (self.stable_age, self.patience) = (stable_age, least.max(2 * self.usual_wait));
@@ -89,7 +91,7 @@ impl OpenRound {
             suggestions: Suggestions::default(),
             ended: None,
             seat: seat.map(|number| Seat::new(number, net.now)),
-            suggested: 0,
+            suggested: (0, net.now),
             proof: None,
             holders: Vec::new(),
             gossiped: false,
@@ -213,10 +215,22 @@ impl OpenRound {
         age >= stable_age * if pouring { 3 } else { 1 + u32::from(self.pool.is_waiting()) }
     }
 
+    /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
+    /// to censor anyone, but seats differ on who was punctual after a cut, and while bars are
+    /// spreading, that is while they are `unsettled`. Publishers that are left out stamp again.
+    fn excused_share(&self, net: &Net, unsettled: bool) -> f64 {
+        match self.ended.map(|ended| net.now.since(ended)) {
+            Some(age) if age > 2 * net.time_to_seal() => 1.0,
+            _ if unsettled => 1.0 / 3.0,
+            _ => 0.0,
+        }
+    }
+
     /// Has this peer's seat prevote if it is time, and says whether it did. Peers are `unsettled` while they may differ on who
     /// is barred.
     pub fn prevote(&mut self, net: &Net, ledger: &Ledger, timing: Timing, unsettled: bool) -> bool {
         let is_stable = self.is_stable(net.now, timing.stable_age);
+        let excused = self.excused_share(net, unsettled);
         let Some(seat) = self.seat.as_mut().filter(|seat| seat.voter().is_undecided()) else {
             return false;
         };
@@ -227,7 +241,7 @@ impl OpenRound {
             let ranked = suggestion::suggesters(ledger, self.round, attempt);
             let waited = seat.waited(net.now).saturating_sub(timing.suggesting_pause(attempt));
             let times = (net.now, waited, timing.stable_age.max(net.patience(1, 20)));
-            self.suggestions.choose((seat.voter(), &ranked), times, &self.pool, unsettled)
+            self.suggestions.choose((seat.voter(), &ranked), times, &self.pool, excused)
         };
         let Some(suggested) = suggested else { return false };
         let own = || Choice::Set(Arc::new(self.pool.snapshot()));
@@ -249,24 +263,31 @@ impl OpenRound {
         timing: Timing,
         unsettled: bool,
     ) -> Vec<Arc<Parcel>> {
+        let excused = self.excused_share(net, unsettled);
         let Some(seat) = &mut self.seat else { return Vec::new() };
         // The first suggestion travels while the timeouts are collected.
         let attempt = seat.voter().attempt().max(seat.is_overdue(net.now, timing.patience).into());
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
-        if attempt <= self.suggested || !has_waited {
+        // One made long before its attempt began, as during a cut, may have reached few.
+        let began = net.now.since(self.suggested.1).saturating_sub(seat.waited(net.now));
+        let is_stale = attempt == seat.voter().attempt() && began > 2 * timing.patience;
+        if (attempt <= self.suggested.0 && !is_stale) || attempt == 0 || !has_waited {
             return Vec::new();
         }
-        self.suggested = attempt;
+        self.suggested = (attempt, net.now);
         let slot = ledger.term(self.round).council.slots()[usize::from(seat.number)];
         if !suggestion::suggesters(ledger, self.round, attempt).contains(&slot) {
             return Vec::new();
         }
         let listed =
-            || Choice::Set(self.suggestions.worth_suggesting(attempt, &self.pool, unsettled));
+            || Choice::Set(self.suggestions.worth_suggesting(attempt, &self.pool, excused));
         let choice = seat.prevotes().cloned().map_or_else(listed, Choice::Certified);
-        let mut parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
-        // One from before a restart may have come back.
-        parcels.retain(|parcel| self.pool.versions(parcel.header.name).next().is_none());
+        let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
+        // It stands by a suggestion that it has made already, in this run or before.
+        let made = Vec::from_iter(suggestion::parts(&self.pool, slot, attempt).cloned());
+        if !made.is_empty() {
+            return made;
+        }
         for parcel in &parcels {
             self.pool.insert(net, parcel.clone(), None);
             self.suggestions.on_parcel(parcel.header.name);

@@ -32,14 +32,9 @@ const PART_BYTES: usize = ITEM_ROOM - 8;
 const MAX_ENTRIES: usize = MAX_PARTS as usize * PART_BYTES / 6 - 8;
 /// With a fifth of the seats hostile, dead or behind, none is any good in one attempt of 600.
 const SUGGESTERS: usize = 4;
-/// From this attempt on a seat takes a suggestion whatever it leaves out. Such a parcel has been in
-/// dispute twice, or else three liars were drawn in a row.
-const UNCRITICAL_ATTEMPT: Attempt = 3;
 /// From this attempt on the empty set is suggested, which nobody has to fetch. Publishers then stamp
 /// the round's events again.
 const EMPTY_ATTEMPT: Attempt = 5;
-/// The share of the punctual publishers that a suggestion may leave out while bars are spreading.
-const EXCUSED_SHARE: f64 = 1.0 / 3.0;
 /// How many parcels a peer asks for at a time on the word of one suggestion. A liar's may not exist.
 const MAX_FETCHED: usize = 32;
 /// How often it asks for parcels in vain before it gives that suggestion up.
@@ -137,15 +132,23 @@ pub(crate) fn sign(
     bytes.chunks(PART_BYTES).zip(0..MAX_PARTS).map(sign).collect()
 }
 
+/// The parcels of a suggestion that are in the pool, up to the first that is lacking.
+pub(crate) fn parts(
+    pool: &Pool,
+    author: Slot,
+    attempt: Attempt,
+) -> impl Iterator<Item = &Arc<Parcel>> {
+    (0..MAX_PARTS).map_while(move |part| pool.versions(name_of(author, attempt, part)).next())
+}
+
 /// What a suggestion says: nothing while a part is lacking, and `Some(None)` if it is malformed.
 fn read(pool: &Pool, author: Slot, attempt: Attempt) -> Option<Option<Content>> {
-    let part = |index| {
-        let parcel = pool.versions(name_of(author, attempt, index)).next()?;
-        let Item::Piece(bytes) = parcel.items().next()? else { return None };
-        bytes.split_first()
-    };
-    let parts = (0..u32::from(*part(0)?.0).min(MAX_PARTS)).map(|index| Some(part(index)?.1));
-    Some(unpack(&parts.collect::<Option<Vec<_>>>()?.concat()).ok())
+    let pieces = parts(pool, author, attempt).map_while(|parcel| match parcel.items().next()? {
+        Item::Piece(bytes) => bytes.split_first(),
+        _ => None,
+    });
+    let (counts, pieces): (Vec<u8>, Vec<&[u8]>) = pieces.unzip();
+    Some(unpack(&pieces.get(..usize::from(*counts.first()?))?.concat()).ok())
 }
 
 impl Suggestions {
@@ -216,15 +219,10 @@ impl Suggestions {
 
     /// What a suggester that knows no certificate should suggest. One that is late seconds another,
     /// or seats would differ on whether its own came in time.
-    pub fn worth_suggesting(
-        &self,
-        attempt: Attempt,
-        pool: &Pool,
-        unsettled: bool,
-    ) -> Arc<ParcelSet> {
+    pub fn worth_suggesting(&self, attempt: Attempt, pool: &Pool, excused: f64) -> Arc<ParcelSet> {
         let mut heard = self.heard.iter().filter(|it| it.attempt == attempt);
         let seconded = heard.find_map(|it| match &it.state {
-            State::Whole(Choice::Set(set)) if is_fair(attempt, set, pool, unsettled) => Some(set),
+            State::Whole(Choice::Set(set)) if pool.slighted_share(set) <= excused => Some(set),
             _ => None,
         });
         let most = if attempt < EMPTY_ATTEMPT { MAX_ENTRIES } else { 0 };
@@ -239,7 +237,7 @@ impl Suggestions {
         (voter, ranked): (&Voter, &[Slot]),
         (now, waited, spread): (Time, Duration, Duration),
         pool: &Pool,
-        unsettled: bool,
+        excused: f64,
     ) -> Option<Option<Choice>> {
         let attempt = voter.attempt();
         let is_whole =
@@ -261,7 +259,7 @@ impl Suggestions {
                 Some(State::Whole(choice @ Choice::Set(set)))
                     if voter.accepts(set.digest(), None) =>
                 {
-                    if is_fair(attempt, set, pool, unsettled) {
+                    if pool.slighted_share(set) <= excused {
                         return Some(Some(choice.clone()));
                     }
                     unfair.push(choice);
@@ -276,10 +274,4 @@ impl Suggestions {
         // If two slight someone, it is more likely this peer that is mistaken.
         Some((unfair.len() > 1).then(|| unfair[0].clone()))
     }
-}
-
-/// Peers are `unsettled` while they may differ on who is barred.
-fn is_fair(attempt: Attempt, set: &ParcelSet, pool: &Pool, unsettled: bool) -> bool {
-    let excused = if unsettled { EXCUSED_SHARE } else { 0.0 };
-    attempt >= UNCRITICAL_ATTEMPT || pool.slighted_share(set) <= excused
 }
