@@ -22,7 +22,8 @@ const PEER_PACKET_BYTES: u16 = 1200;
 /// To and from a relay, room for one of those in an envelope.
 pub const RELAY_PACKET_BYTES: u16 = 1252;
 /// Every packet carries one, and four bytes tell a few thousand connections apart.
-const CONNECTION_ID_BYTES: usize = 4;
+/// On 32 bits, quinn-proto 0.11 overflows when it counts IDs of four bytes, and never connects.
+const CONNECTION_ID_BYTES: usize = if usize::BITS > 32 { 4 } else { 3 };
 
 impl Path {
     /// What QUIC takes for the far end's address. It tells connections apart by their IDs, so all
