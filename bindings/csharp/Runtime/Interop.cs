@@ -83,6 +83,7 @@ namespace Murmuration
             Id = Key(status->id),
             Contact = Text(status->contact),
             IsCopy = status->is_copy,
+            Checkpoint = Text(status->checkpoint),
             Members = status->members,
             Position = status->position,
         };

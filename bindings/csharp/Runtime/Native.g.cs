@@ -119,6 +119,10 @@ namespace Murmuration
         /// </summary>
         public byte* join;
         /// <summary>
+        ///  A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+        /// </summary>
+        public byte* trust;
+        /// <summary>
         ///  The owner's certificate for this peer's key, if the world asks for one.
         /// </summary>
         public byte* certificate;
@@ -143,6 +147,10 @@ namespace Murmuration
         ///  a move. If a newer copy has run, events that it accepted can be lost.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool trust_folder;
+        /// <summary>
+        ///  Publish and deliver, but never sit on the council: for a weak line or machine.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool follow_only;
     }
 
     /// <summary>
@@ -215,6 +223,10 @@ namespace Murmuration
         ///  What other peers put in `join`.
         /// </summary>
         public fixed byte contact[256];
+        /// <summary>
+        ///  What other peers may put in `trust`. Empty until it has one.
+        /// </summary>
+        public fixed byte checkpoint[256];
         /// <summary>
         ///  Why it is in this state, in a sentence for people.
         /// </summary>

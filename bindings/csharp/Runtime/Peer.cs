@@ -31,6 +31,7 @@ namespace Murmuration
                 dataDir = Interop.CString(options.DataDir),
                 listen = Interop.CString(options.Listen),
                 contacts = Interop.CString(string.Join(" ", options.Join ?? new string[0])),
+                trust = Interop.CString(options.Trust),
                 certificate = Interop.CString(options.Certificate))
             {
                 var native = new NativeOptions
@@ -39,6 +40,8 @@ namespace Murmuration
                     data_dir = dataDir,
                     listen = listen,
                     join = contacts,
+                    trust = trust,
+                    follow_only = options.FollowOnly,
                     certificate = certificate,
                     retention_bytes = options.RetentionBytes,
                     relay_bytes_per_s = options.RelayBytesPerSecond,

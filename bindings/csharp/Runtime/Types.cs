@@ -16,6 +16,10 @@ namespace Murmuration
         public bool TrustFolder { get; set; }
         /// <summary>The <see cref="Status.Contact"/> of some members.</summary>
         public string[] Join { get; set; }
+        /// <summary>A member's <see cref="Status.Checkpoint"/>, to believe no other history; or "members" (the default) or "contacts".</summary>
+        public string Trust { get; set; }
+        /// <summary>Publish and deliver, but never sit on the council: for a weak line or machine.</summary>
+        public bool FollowOnly { get; set; }
         /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
         public string Listen { get; set; }
         /// <summary>The owner's certificate for this peer's key, if the world asks for one.</summary>
@@ -60,6 +64,8 @@ namespace Murmuration
         public string Contact { get; internal set; }
         /// <summary>Its directory is a copy, and the world has not gone on with it yet.</summary>
         public bool IsCopy { get; internal set; }
+        /// <summary>What other peers may put in <see cref="PeerOptions.Trust"/>. Empty until it has one.</summary>
+        public string Checkpoint { get; internal set; }
         /// <summary>How many members it knows of, itself included.</summary>
         public ulong Members { get; internal set; }
         /// <summary>The last position that it delivered.</summary>

@@ -49,6 +49,9 @@ static class Contract
         Throws<RefusedException>("only what it delivered", () => Finish(peer.PutSnapshotAsync(999, new byte[0])));
         Throws<MurmurationException>("another peer is using", () => Enter("ann"));
         Throws<ArgumentException>("data_dir", () => Enter(null));
+        var wary = Options("wary", peer);
+        wary.Trust = "anyone";
+        Throws<ArgumentException>("trust", () => new Peer(wary));
 
         Peer.CreateWorld("other.toml");
         var options = Options("lost", peer);

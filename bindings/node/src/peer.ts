@@ -20,6 +20,10 @@ export interface PeerOptions {
   trustFolder?: boolean;
   /** A small file on another volume, by which to notice that `dataDir` was rolled back. */
   counterFile?: string;
+  /** A member's `checkpoint`, to believe no other history; or `members` (the default) or `contacts`. */
+  trust?: string;
+  /** Publish and deliver, but never sit on the council: for a weak line or machine. */
+  followOnly?: boolean;
   /** The UDP address to use, as `IP:PORT`. Any, by default. */
   listen?: string;
   /** The address that others should dial, when a forwarded port makes it differ from `listen`. */

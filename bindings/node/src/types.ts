@@ -58,6 +58,8 @@ export interface Status {
   is_copy: boolean;
   members: number;
   position: number;
+  /** What another peer can be given to `trust`. */
+  checkpoint: string | null;
 }
 
 /** A call failed. `code` is the API's error code, or `unreachable`. */

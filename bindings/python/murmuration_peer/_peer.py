@@ -47,7 +47,8 @@ class Peer:
     """A peer of the world in the file `world`, with its key and its log in `data_dir`.
 
     The world's first peer passes `found=True`, and the others `join` a member's `status().contact`.
-    A restart needs neither. It runs on threads of its own, and threads may share it.
+    A restart needs neither. `trust` takes a member's `status().checkpoint`, and `follow_only` keeps
+    a weak machine off the council. It runs on threads of its own, and threads may share it.
 
     If `data_dir` was copied and the world cannot go on without it, the peer holds. Start it once
     with `trust_folder=True` if no newer copy has run.
@@ -65,6 +66,8 @@ class Peer:
         join: str | Sequence[str] = (),
         trust_folder: bool = False,
         counter_file: _Path | None = None,
+        trust: str | None = None,
+        follow_only: bool = False,
         listen: str | None = None,
         advertise: str | None = None,
         certificate: str | None = None,
@@ -78,6 +81,8 @@ class Peer:
             "join": [join] if isinstance(join, str) else list(join),
             "trust_folder": trust_folder,
             "counter_file": counter_file and os.fspath(counter_file),
+            "trust": trust,
+            "follow_only": follow_only,
             "listen": listen,
             "advertise": advertise,
             "certificate": certificate,

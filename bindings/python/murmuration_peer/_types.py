@@ -99,6 +99,7 @@ class Status:
     is_copy: bool
     members: int
     position: int
+    checkpoint: str | None
 
     def __str__(self) -> str:
         return f"the peer is {self.state} ({self.reason})"

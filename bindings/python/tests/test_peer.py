@@ -79,6 +79,26 @@ def test_a_publish_stays_pending_until_the_world_can_seal_it(peers: list[Daemon]
     peer.stop()
 
 
+def test_a_follower_enters_by_a_checkpoint_and_is_not_needed_to_seal(tmp_path: Path) -> None:
+    create_world(world := tmp_path / "world.toml", round_ms=25, epoch_rounds=64)
+    assert "epoch_rounds = 64" in world.read_text()
+    host = enter(tmp_path, "host")
+    wait_until(lambda: host.status().checkpoint)
+    door = host.status()
+    guest = Peer(
+        world,
+        tmp_path / "g",
+        join=door.contact,
+        trust=door.checkpoint,
+        follow_only=True,
+        listen=HERE,
+    )
+    guest.wait_until_live(120)
+    assert guest.publish("hello").result(120).position == 1
+    guest.stop()
+    assert host.publish("alone").result(120).position == 2
+
+
 def test_a_restart_resumes_after_its_snapshot(tmp_path: Path) -> None:
     peer = enter(tmp_path, "game")
     first = peer.publish("first")
@@ -119,6 +139,8 @@ def test_mistakes_are_explained(tmp_path: Path) -> None:
         enter(tmp_path, "game")
     with pytest.raises(Refused, match="`join`"):
         enter(tmp_path, "other", "nobody")
+    with pytest.raises(Refused, match="`trust`"):
+        Peer(tmp_path / "world.toml", tmp_path / "other", trust="anyone")
     with pytest.raises(Refused, match="no setting `round`"):
         create_world(tmp_path / "other.toml", round=10)
     ignored = peer.publish(bytes(20_000))

@@ -152,6 +152,7 @@ fn status(node: &Node) -> Outcome {
         "members": status.members,
         "shortfall": status.shortfall.as_ref().map(ShortfallReport::from),
         "position": status.position.0,
+        "checkpoint": status.checkpoint.map(|id| id.to_string()),
     }))
 }
 

@@ -68,6 +68,9 @@ pub(crate) struct Start {
     #[serde(default)]
     trust_folder: bool,
     counter_file: Option<PathBuf>,
+    #[serde(default)]
+    follow_only: bool,
+    trust: Option<String>,
     listen: Option<String>,
     advertise: Option<String>,
     certificate: Option<String>,
@@ -82,6 +85,8 @@ impl Start {
         options.found = self.found;
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
+        options.follow_only = self.follow_only;
+        options.trust = self.trust.map_or(Ok(options.trust), |it| parse("trust", &it))?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
@@ -93,11 +98,14 @@ impl Start {
     }
 }
 
-/// Writes a new world's file. `settings` are fields of [`World`], so a new one needs no code here.
+/// Writes a new world's file. `settings` are fields of [`World`] or of its council, so a new one
+/// needs no code here.
 pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
     let mut world = serde_json::to_value(WorldFile::generate().0.world).map_err(failed)?;
     for (name, value) in settings {
-        let setting = world.get_mut(&name).filter(|_| name != "owner");
+        let in_council = world["council"].get(&name).is_some();
+        let table = if in_council { &mut world["council"] } else { &mut world };
+        let setting = table.get_mut(&name).filter(|_| name != "owner");
         *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
     }
     let chosen: World = serde_json::from_value(world).map_err(bad_request)?;

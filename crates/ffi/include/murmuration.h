@@ -119,6 +119,8 @@ typedef struct {
   const char *listen;
   // Contacts of peers in the world, with spaces between. A restart needs none.
   const char *join;
+  // A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+  const char *trust;
   // The owner's certificate for this peer's key, if the world asks for one.
   const char *certificate;
   // How much log to keep. 0 means 1 GiB.
@@ -132,6 +134,8 @@ typedef struct {
   // Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
   // a move. If a newer copy has run, events that it accepted can be lost.
   bool trust_folder;
+  // Publish and deliver, but never sit on the council: for a weak line or machine.
+  bool follow_only;
 } MurmurationOptions;
 
 // Something that happened. Numbers that its kind does not name are zero.
@@ -168,6 +172,8 @@ typedef struct {
   uint8_t id[32];
   // What other peers put in `join`.
   char contact[256];
+  // What other peers may put in `trust`. Empty until it has one.
+  char checkpoint[256];
   // Why it is in this state, in a sentence for people.
   char reason[256];
 } MurmurationStatus;

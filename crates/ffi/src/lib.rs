@@ -49,6 +49,9 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         for contact in optional_text(given.join, "join")?.unwrap_or("").split_whitespace() {
             options.join.push(parse(contact, "join")?);
         }
+        if let Some(trust) = optional_text(given.trust, "trust")? {
+            options.trust = parse(trust, "trust")?;
+        }
         let certificate = optional_text(given.certificate, "certificate")?;
         options.certificate = certificate.map(|text| parse(text, "certificate")).transpose()?;
         if given.retention_bytes > 0 {
@@ -57,6 +60,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         options.relay_bytes_per_s = Some(given.relay_bytes_per_s).filter(|&rate| rate > 0);
         options.found = given.found;
         options.trust_folder = given.trust_folder;
+        options.follow_only = given.follow_only;
         peer.write(Box::into_raw(Box::new(Peer::start(options, Position(given.after))?)));
         Ok(Code::Ok)
     })

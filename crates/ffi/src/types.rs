@@ -33,6 +33,8 @@ pub struct Options {
     pub listen: *const c_char,
     /// Contacts of peers in the world, with spaces between. A restart needs none.
     pub join: *const c_char,
+    /// A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+    pub trust: *const c_char,
     /// The owner's certificate for this peer's key, if the world asks for one.
     pub certificate: *const c_char,
     /// How much log to keep. 0 means 1 GiB.
@@ -46,6 +48,8 @@ pub struct Options {
     /// Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
     /// a move. If a newer copy has run, events that it accepted can be lost.
     pub trust_folder: bool,
+    /// Publish and deliver, but never sit on the council: for a weak line or machine.
+    pub follow_only: bool,
 }
 
 /// What an item is.
@@ -128,6 +132,8 @@ pub struct Status {
     pub id: [u8; 32],
     /// What other peers put in `join`.
     pub contact: [c_char; 256],
+    /// What other peers may put in `trust`. Empty until it has one.
+    pub checkpoint: [c_char; 256],
     /// Why it is in this state, in a sentence for people.
     pub reason: [c_char; 256],
 }
@@ -154,6 +160,7 @@ impl From<murmuration::Status> for Status {
             position: status.position.0,
             id: status.contact.id.0,
             contact: c_text(&status.contact.to_string()),
+            checkpoint: c_text(&status.checkpoint.map(|id| id.to_string()).unwrap_or_default()),
             reason: c_text(&status.reason),
         }
     }
