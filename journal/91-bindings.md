@@ -15,7 +15,8 @@ repeats will have to be changed again and again.
 
 Python and Node.js each have **one native call**: JSON and some bytes in, the same out. `crates/bridge` answers it,
 in the JSON that the HTTP API already spoke, so each package parses the stream once for its embedded peer and its
-client. A new call is an arm of one `match`, and a line in each language.
+client. A new call is an arm of one `match`, and a method in each language. Looking up a key was added that way, with no
+change to either native file.
 
 Considered, and not built:
 
@@ -54,7 +55,7 @@ Python 3.10 and 3.13 with 300 calls open, and 80 each of `process.exit` and of t
 
 `murmuration` is taken on PyPI and npm, so the packages are `murmuration-peer`, and Python's module is
 `murmuration_peer`. We had not looked at crates.io. `cargo package` then checked our bridge against somebody's
-screensaver of that name, so the Rust package is `murmuration-peer` too. Its library is still `murmuration`.
+terminal animation of that name, so the Rust package is `murmuration-peer` too. Its library is still `murmuration`.
 
 ## What the other platforms found
 
