@@ -35,7 +35,7 @@ The stricter lab also fails three scenarios that had passed, for hung calls: `st
 
 ## The fuzzer's excuses
 
-They now follow from the faults and from who sits, by [a stated bound](../docs/guarantees.md#the-bound-that-the-lab-holds-it-to).
+They now follow from the faults and from who sits, by [a stated bound](../docs/guarantees.md#the-bound).
 `fuzz --seeds 4000 --max-peers 12 --max-failures 999`, which is 2,709 worlds:
 
 | | Before | Now |

@@ -148,6 +148,10 @@ impl Search {
         let choices = self.machine.size.choices();
         let mut stories = VecDeque::from([Vec::new()]);
         while let Some(story) = stories.pop_front() {
+            // Step 3 of the proof, which the check of progress also relies on.
+            let is_single =
+                story.iter().all(|a: &Choice| story.iter().all(|b| a == b || a.0 != b.0));
+            assert!(is_single || !case.is_borne(), "split: {case:?} certifies {story:?}");
             let proofs =
                 Vec::from_iter(choices.clone().filter(|&it| self.is_possible(case, &story, &[it])));
             for pair in proofs.iter().flat_map(|&a| proofs.iter().map(move |&b| [a, b])) {
@@ -221,10 +225,6 @@ fn no_case_within_the_bound_splits(size: Size, most: Thresholds) {
     }
     let stories =
         search.parts.keys().filter(|(_, to_the_end, worst)| *to_the_end && *worst == Disk::Intact);
-    // The check of progress takes it that no attempt has certified two sets.
-    for (story, ..) in stories.clone() {
-        assert!(story.iter().all(|a| story.iter().all(|b| a == b || a.0 != b.0)), "{story:?}");
-    }
     let (states, stories) = (search.machine.next.len(), stories.count());
     let (cases, visited) = (borne.len(), search.visited);
     println!(
