@@ -5,12 +5,17 @@
 //! sealed while an earlier run lasted, and no peer acts more than a window past what is sealed. One
 //! window after that round is therefore the *fence*, past which all is new.
 //!
+//! A peer that skips to a checkpoint takes two terms on trust, and a false checkpoint can give them the
+//! true anchors and false councils. Its votes in those terms are blank. Every later anchor is a hash
+//! of the checkpoint itself, so a peer that was misled casts no vote that the true world relies on.
+//!
 //! Before the fence a peer publishes no events. It votes there only if the world stalls, and its
 //! votes then say that they may come from a faulty [`Memory`], which makes the quorum grow.
 
 use crate::chain::block::Block;
 use crate::chain::change::Change;
 use crate::chain::parcel::Item;
+use crate::chain::roster::dismissed_from;
 use crate::params::WINDOW;
 use crate::store::record::NoteKind;
 use crate::types::{PeerId, Round};
@@ -103,11 +108,11 @@ impl Fence {
         self.memory(head + 1) == Memory::Sure
     }
 
-    /// This peer has dropped its votes in the rounds before `round`.
-    pub fn forget_before(&mut self, round: Round) {
-        for from in [&mut self.sure_from, &mut self.logged_from].into_iter().flatten() {
-            *from = round.max(*from);
-        }
+    /// This peer has dropped its votes and skipped to a checkpoint at `head`. Its nonce must be sealed
+    /// again, since the history in which it found it may not be this one.
+    pub fn on_skip(&mut self, head: Round) {
+        self.sure_from = None;
+        self.logged_from = self.logged_from.map(|from| from.max(dismissed_from(head + 1)));
     }
 
     /// Looks for the nonces in a block. Returns a note to append if a blank log finds its fence.
@@ -126,7 +131,11 @@ impl Fence {
             })
         });
         let own = Vec::from_iter(nonces.filter(|nonce| self.nonces.contains(nonce)));
-        let fence = block.round() + WINDOW;
+        let fence = match self.logged_from.filter(|_| !self.is_copy) {
+            Some(logged_from) => logged_from.max(block.round() + WINDOW),
+            // It may have just skipped, so it waits for a term whose anchor covers this block.
+            None => dismissed_from(block.round()),
+        };
         self.sure_from = own.contains(&self.nonce).then_some(fence);
         (self.is_blank() && !own.is_empty())
             .then_some(NoteKind::Memory(fence))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{End, Peer};
 use crate::chain::ledger::Ledger;
-use crate::params::{QUIET_BATCH, WINDOW};
+use crate::params::QUIET_BATCH;
 use crate::sync::catchup::Progress;
 use crate::types::stats::quantile;
 use crate::types::{Gap, Position, Round};
@@ -102,7 +102,7 @@ impl Peer {
         let lost =
             (ledger.position > after).then_some(Gap::Lost { after, through: ledger.position });
         // Its votes and parcels for the rounds that were open are forgotten here.
-        self.fence.forget_before(own.map_or(Round(0), |(head, _)| head + WINDOW + 1));
+        self.fence.on_skip(ledger.head);
         self.publisher.give_up(&mut self.net);
         // A new key has no part in what the world has forgotten of others.
         if own.is_some() || !self.never_ran || !ledger.keys.of(self.me).0.is_empty() {

@@ -1,8 +1,8 @@
 //! Every life of one seat across rounds: does its [`Fence`] tell the truth about its memory?
 //!
 //! The seat votes in all its open rounds side by side, delivers rounds, writes checkpoints and skips
-//! to them, and restarts from its own disk, from a copy, recognised or not, or from nothing. The world seals the nonce of
-//! any of its runs at any time, again or never, along with forgeries by others.
+//! to them, and restarts from its own disk, from a copy, recognised or not, or from nothing. The
+//! world seals the nonce of any of its runs at any time, again or never, along with forgeries by others.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,8 +16,11 @@ use crate::store::record::NoteKind;
 use crate::types::{Identity, PeerId, Position, Round, Scheme};
 use crate::vote::Memory;
 
+/// The search begins after this round, so that a term ends within it.
+const START: Round = Round(WINDOW - 1);
+
 /// A bit for each round.
-type Rounds = u64;
+type Rounds = u128;
 /// Counts the seat's runs from one, and is their nonce.
 type Run = u8;
 
@@ -38,6 +41,8 @@ struct Log {
     /// The rounds in which the seat has sent a vote that is not in here.
     lacks: Rounds,
     is_old_copy: bool,
+    /// The last round whose term came with a checkpoint that the seat skipped to.
+    on_trust: Round,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +81,9 @@ impl State {
 
     fn check(&self) {
         let (log, mut last) = (self.log(), Memory::Blank);
-        for round in self.open_rounds() {
+        for round in
+            log.head.into_iter().flat_map(|head| head.0 + 1..Rounds::BITS.into()).map(Round)
+        {
             let (memory, has) =
                 (self.fence.memory(round), |rounds: Rounds| rounds >> round.0 & 1 == 1);
             let is_true = match memory {
@@ -85,6 +92,10 @@ impl State {
                 Memory::Blank => true,
             };
             assert!(is_true, "false memory: {memory:?} in {round:?}, {log:?}, {:?}", self.sealed);
+            assert!(
+                memory == Memory::Blank || round > log.on_trust,
+                "on trust: {round:?}, {log:?}"
+            );
             // Until it is needed, it casts only votes that no rollback can spoil.
             assert_eq!(self.fence.may_vote(round), memory == Memory::Sure);
             // One vote speaks for a whole quiet batch, with the memory of its first round.
@@ -114,7 +125,7 @@ impl State {
     }
 
     fn show(&mut self, round: u8, Blocks(me, blocks): &Blocks) -> Option<NoteKind> {
-        let index = usize::from(round) - 1;
+        let index = Round(round.into()).since(START) as usize - 1;
         self.fence.on_block(&blocks[index][usize::from(self.sealed[index])], *me)
     }
 
@@ -126,7 +137,8 @@ impl State {
         });
         let note = self.show(round.0 as u8, blocks);
         self.append(|log| log.entries.extend(note.map(entry)));
-        let is_greeted = u64::from(self.sealed[round.0 as usize - 1]) == self.fence.nonce;
+        let is_greeted =
+            u64::from(self.sealed[round.since(START) as usize - 1]) == self.fence.nonce;
         assert!(self.fence.is_known() || !is_greeted, "stuck: it missed its own nonce");
     }
 
@@ -138,8 +150,10 @@ impl State {
 
     /// As `Peer::skip_to`.
     fn skip_to(&mut self, head: Round) {
-        self.fence.forget_before(self.log().head.map_or(Round(0), |own| own + WINDOW + 1));
+        self.fence.on_skip(head);
         self.write_checkpoint(head, self.voted);
+        Arc::make_mut(self.logs.last_mut().unwrap()).on_trust =
+            Round((head.0 / WINDOW + 2) * WINDOW);
     }
 
     /// As `Peer::new` and `Peer::recover`.
@@ -179,11 +193,13 @@ impl State {
         next.extend(
             (0..=run).filter(|_| sealed < rounds).map(|of| self.with(|it| it.sealed.push(of))),
         );
-        let ahead = (0..=sealed).map(Round).filter(|&round| Some(round) > head);
+        let ahead = (0..=sealed).map(|it| START + it).filter(|&round| Some(round) > head);
         next.extend(ahead.map(|round| self.with(|it| it.skip_to(round))));
         if let Some(head) = head {
             next.push(self.with(|it| it.write_checkpoint(head, self.log().lacks)));
-            next.extend((head.0 < sealed).then(|| self.with(|it| it.deliver(head + 1, blocks))));
+            next.extend(
+                (head < START + sealed).then(|| self.with(|it| it.deliver(head + 1, blocks))),
+            );
         }
         // The last run can neither crash nor use a copy.
         for state in next.iter_mut().filter(|it| it.fence.nonce == runs.into()) {
@@ -209,7 +225,7 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
         let parcels = (1..=runs).map(|run| greeting(other, run)).chain([greeting(me, run)]);
         Block::assemble(round, Position(0), Arc::new(Vec::from_iter(parcels).into()), Vec::new())
     };
-    let versions = |round| (0..=runs).map(|run| block(Round(round), run)).collect();
+    let versions = |round| (0..=runs).map(|run| block(START + round, run)).collect();
     Blocks(me.id(), (1..=rounds).map(versions).collect())
 }
 
@@ -220,7 +236,7 @@ fn every_vote_tells_the_truth(size: (u64, Run)) {
         State { sealed: Vec::new(), fence, logs, backup: None, voted: 0, voted_before: 0 };
     let founder = newcomer.with(|it| {
         it.fence.lift();
-        it.write_checkpoint(Round(0), 0);
+        it.write_checkpoint(START, 0);
     });
     for is_joining in [false, true] {
         let blocks = blocks(size, is_joining);
