@@ -48,12 +48,18 @@ the latest certified set. That composes to any connected quorum. It says nothing
 The last column was a surprise. Where n + f is odd, a certificate that every seat signed still has a quorum with logs, so emptied disks alone never split it. The stated bound does
 not need the rule that such a certificate has n + f + 1 − q logs, and that rule is what buys this. It has a test of its own.
 
-**Planted bugs.** `scripts/plant-vote-bugs` edits the shipped source, so the searches have no switches for bugs. They catch all 30: five in the lock and the prevote, six in the quorums, two in
-sync and recovery, two in progress, five in the fence, and ten in the handover, the judge and eviction. One of them, two prevotes in an attempt, at first ran for over three minutes without an answer:
+**Planted bugs.** `scripts/plant-vote-bugs` edits the shipped source, so the searches have no switches for bugs. They catch all 32: five in the lock and the prevote, six in the quorums, two in
+sync and recovery, two in progress, seven in the fence, and ten in the handover, the judge and eviction. One of them, two prevotes in an attempt, at first ran for over three minutes without an answer:
 it makes far more orders possible, and none splits a lone seat. The search now stops as soon as one attempt certifies two sets.
+
+Two bugs were missed as first written, and we changed the bugs, not the search. Moving every term's edge by one round is no bug: all peers still agree. And refilling a seat *from the roster that was drawn from*
+is harmless at these sizes, where f covers every liar in it. The planted bug now seats a newcomer. So the search does not show that liars cannot pile up in a large council; that is arithmetic.
 
 **Two things outside the bound**, found by reading while writing down what the searches assume:
 
 - A vote signs its term's hash of history, and a checkpoint brings two terms. A false checkpoint can put the true hashes beside a false council. A peer that believes it can then be shown
-  false certificates, and its precommits count in the true world. So a lying contact does not only mislead a newcomer: it gains that newcomer's seat.
+  false certificates, and its precommits count in the true world. So a lying contact does not only mislead a newcomer: it gains that newcomer's seat, by passing its application on to the true world.
+  We did not run the attack. The cure is that votes in those two terms are blank, since every later anchor hashes the checkpoint. The search of restarts now checks it, and fails on the old rule.
+  It costs a peer with a blank log up to 31 rounds more before it is live, since its fence moves to the start of a term. Ordinary restarts pay nothing. Signing a hash of the council instead would have
+  left a false first term free to seal a false fence.
 - Answering protects a member from eviction, but nothing answers a mute. Without certificates, a gang can rejoin until it is most of a victim's neighbours.
