@@ -228,7 +228,7 @@ pub struct LinkFault {
 pub struct Cheaters {
     /// Their share of the peers.
     pub share: f64,
-    /// What they do. The default is everything.
+    /// What they do. The default is every way that does not rule out the others.
     pub behaviours: Vec<Cheat>,
 }
 
@@ -299,6 +299,10 @@ impl Amount {
 
 impl Default for Cheaters {
     fn default() -> Self {
-        Self { share: 0.0, behaviours: <Cheat as clap::ValueEnum>::value_variants().to_vec() }
+        let mut behaviours = <Cheat as clap::ValueEnum>::value_variants().to_vec();
+        behaviours.retain(|way| {
+            !matches!(way, Cheat::Twins | Cheat::LyingContact | Cheat::Rejoin | Cheat::Resign)
+        });
+        Self { share: 0.0, behaviours }
     }
 }
