@@ -24,6 +24,8 @@ pub enum Weight {
     /// Votes that may add up to a quorum.
     Some,
     Quorum,
+    /// An earlier quorum, as the ground for a suggestion.
+    Suggested,
 }
 
 impl Claim {
@@ -39,7 +41,7 @@ impl Claim {
         Some(match frame {
             Frame::Ball(_, parcel) => match (Header::peek(parcel).ok()?, parcel) {
                 (Header { name, .. }, parcel) if name.is_suggestion() => {
-                    of_votes(&*Peer::certificate_in(parcel)?, Weight::Quorum)
+                    of_votes(&*Peer::certificate_in(parcel)?, Weight::Suggested)
                 }
                 (Header { round, name, .. }, _) => of_round(round, None, name.slot.0, Weight::Some),
             },

@@ -71,10 +71,12 @@ impl Plan {
             // A collector seldom has a quorum of clients, and needs their votes to make its sum.
             _ if attempt >= attempts || weight == Weight::FirstVote => 0.0,
             // Before the last of them, often nobody locks, and the quorum turns up in the next attempt.
+            // Whoever then suggests its set is heard at once.
             Some(Step::Prevote)
                 if attempt + 1 < attempts && self.draw(("nobody", round, attempt)) < 0.7 =>
             {
-                split.delay_ms * 0.1f64.powf(self.draw(("stale", round, attempt)))
+                let delay_ms = split.delay_ms * 0.1f64.powf(self.draw(("stale", round, attempt)));
+                if weight == Weight::Suggested { 0.0 } else { delay_ms }
             }
             Some(Step::Prevote) if !is_one_of(1, split.locking) => split.delay_ms,
             Some(Step::Precommit) if !is_one_of(2, split.sealing) => split.delay_ms,
