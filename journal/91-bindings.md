@@ -68,6 +68,8 @@ clang built every target at the first try, `blst` included. Running is what foun
   wants more than 15 members to have sat, and that run seated 15. `types/rng.rs` draws 64 bits everywhere,
   and leaves 64-bit runs as they were.
 - **A round 2³² ahead was taken for an open one** on 32 bits, by a cast in `order/window.rs`. Found by reading every cast.
+- **Under Wine every restart looked like a copied folder.** The stamp knew a file on Windows by its time of birth, which
+  Wine moves with each write. It now uses the file's index, as it uses the inode elsewhere.
 - **Wine 8** lacks `ProcessPrng`, and refuses to read `IPV6_V6ONLY` from an IPv4 socket, which quinn-udp does. With a
   stand-in for the first, a peer works over IPv6. A second stand-in lets the tests use IPv4 as well.
 - **Mono's compiler** emits invalid code for a `stackalloc` that a lambda captures.

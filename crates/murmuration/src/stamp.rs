@@ -11,7 +11,6 @@
 use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use crate::FileError;
 use crate::secret_file::sync_dir;
@@ -83,15 +82,21 @@ impl Stamps {
     }
 }
 
-/// A file's inode and time of birth, as far as the platform has them. Renaming it changes neither.
+/// A file's inode and, where the file system has one, time of birth. Renaming it changes neither.
+#[cfg(unix)]
 fn identity(file: &File) -> io::Result<[u64; 2]> {
     let metadata = file.metadata()?;
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    #[cfg(unix)]
+    let born =
+        metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
     let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
-    #[cfg(not(unix))]
-    let inode = 0;
     Ok([inode, born.map_or(0, |born| born.as_nanos() as u64)])
+}
+
+/// A file's index on its volume. Its time of birth is no use here: backup tools keep it, and under
+/// Wine it moves with every write.
+#[cfg(windows)]
+fn identity(file: &File) -> io::Result<[u64; 2]> {
+    Ok([winapi_util::file::information(file)?.file_index(), 0])
 }
 
 /// The progress in a stamp, and whether this is the very file that it was written to.
@@ -113,7 +118,7 @@ fn write(path: &Path, progress: Progress) -> Result<File, FileError> {
         let mut file = File::create(&draft)?;
         fill(&mut file)?;
         fs::rename(&draft, path)?;
-        // Windows gives a file the time of birth of the one whose name it takes.
+        // On FAT, renaming a file can change its index.
         if cfg!(windows) {
             fill(&mut file)?;
         }
@@ -145,12 +150,12 @@ mod tests {
             [None, Some([1, 89]), Some([1, 90]), Some([2, 0])].map(judge),
             [Copy, Copy, Original, Original]
         );
+        drop(stamps);
         Stamps::renew(dir.path(), None, judge(None), [1, 16]).unwrap();
         assert_eq!(judge(None), Copy);
     }
 
     #[test]
-    #[cfg(unix)]
     fn an_earlier_runs_stamp_shows_when_it_is_written_into_the_present_one() {
         let dir = tempfile::tempdir().unwrap();
         let first_run = Stamps::renew(dir.path(), None, Original, [1, 50]).unwrap();
