@@ -191,7 +191,10 @@ impl Conditions {
         let (vote, collectors) = (packet + 110.0, params::collectors(seats as usize) as f64);
         let certificate = vote + seats / 8.0;
         // In each of two steps a seat's vote brings a certificate, and collectors swap two sums each.
-        let step = seats * (vote + certificate) + 2.0 * collectors * collectors * vote;
+        // Where every seat collects, each sends its one vote to the others.
+        let swap = collectors * collectors * vote;
+        let step =
+            if collectors < seats { seats * (vote + certificate) + 2.0 * swap } else { swap };
         let each_round = self.neighbours() as f64 * (packet + 20.0)
             + 2.0 * step / self.peers as f64
             + (params::SOURCES / 2 + params::PROOF_PUSHES) as f64 * certificate;
