@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::ledger::USAGE_ROUNDS;
-use crate::chain::parcel::Parcel;
+use crate::chain::parcel::{Header, Parcel};
 use crate::net::Net;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::PACKET_OVERHEAD_BYTES;
@@ -41,6 +41,21 @@ const LEAST_COPIES: usize = 3;
 const ANSWER_BYTES: f64 = 4e3;
 const BULK_BYTES: f64 = 500e3;
 
+/// A publisher reminds this many of the links that it pushed a parcel to, this often and this far
+/// apart. One that then asks for it has lost it, and gets it again with this part of the whole
+/// reach. That outlasts a pause of Wi-Fi, which loses every copy at once. All guesses (journal 86).
+const WITNESSES: usize = 3;
+const REMINDERS: (u32, Duration) = (3, Duration::from_millis(40));
+const REPAIR_PARTS: usize = 4;
+
+/// One of this peer's own parcels, which has just been pushed.
+struct Unconfirmed {
+    header: Header,
+    witnesses: Vec<LinkId>,
+    reminders: u32,
+    next_reminder: Time,
+}
+
 /// A parcel in flight.
 #[derive(Clone, Copy)]
 pub(crate) struct Ball<'a> {
@@ -57,6 +72,8 @@ pub(crate) struct Stream {
     pub all: f64,
     /// The part that is in each publisher's first parcel of a round.
     pub firsts: f64,
+    /// The part that is this peer's.
+    pub own: f64,
 }
 
 impl Stream {
@@ -76,6 +93,7 @@ pub(crate) struct Gossip {
     own: VecDeque<Arc<Parcel>>,
     /// When those sent before will have left it. Nothing else can hold them up.
     own_sent_at: Time,
+    unconfirmed: Vec<Unconfirmed>,
     /// The bytes of new parcels since `measured`, and their smoothed rate before it.
     new_bytes: Stream,
     measured: Time,
@@ -98,12 +116,12 @@ pub(crate) fn bulk_cost(link: &Link) -> Duration {
 }
 
 /// How long the fewest copies of a peer's own bytes take, with room left for its other traffic.
-fn own_time(net: &Net, bytes: usize) -> Duration {
+pub(crate) fn own_time(net: &Net, bytes: usize) -> Duration {
     net.uplink.time_to_send(bytes * least_copies(net) * (LEAST_COPIES + 2) / LEAST_COPIES)
 }
 
 /// A peer with fewer links sends fewer copies, and one that is alone sends none.
-pub(crate) fn least_copies(net: &Net) -> usize {
+fn least_copies(net: &Net) -> usize {
     net.links().take(LEAST_COPIES).count()
 }
 
@@ -115,6 +133,7 @@ impl Gossip {
             max_listeners: 0,
             own: VecDeque::new(),
             own_sent_at: now,
+            unconfirmed: Vec::new(),
             new_bytes: Stream::default(),
             measured: now,
             bytes_per_s: Stream::default(),
@@ -152,6 +171,7 @@ impl Gossip {
     }
 
     pub fn publish(&mut self, parcel: Arc<Parcel>) {
+        self.new_bytes.own += parcel.bytes.len() as f64;
         self.own.push_back(parcel);
     }
 
@@ -163,17 +183,34 @@ impl Gossip {
             self.own_sent_at = self.own_sent_at.max(net.now) + own_time(net, parcel.bytes.len());
             self.push(net, &parcel, members);
         }
+        let now = net.now;
+        for own in self.unconfirmed.iter_mut().filter(|own| now >= own.next_reminder) {
+            (own.reminders, own.next_reminder) = (own.reminders + 1, now + REMINDERS.1);
+            for &id in own.witnesses.iter().filter(|_| own.reminders <= REMINDERS.0) {
+                if let Some(link) = net.get_mut(id) {
+                    link.haves.push((own.header.round, own.header.name));
+                }
+            }
+        }
+        // The answer to the last reminder has as long again to come.
+        self.unconfirmed.retain(|own| own.reminders < 2 * REMINDERS.0);
+    }
+
+    /// The reach to send a parcel with to a link that asks for it: none, unless it lost our push.
+    pub fn reach_to_repair(&mut self, asker: LinkId, parcel: &Parcel, members: usize) -> usize {
+        let own = self.unconfirmed.iter_mut().find(|own| own.header == parcel.header);
+        let lost = own.and_then(|own| own.witnesses.extract_if(.., |id| *id == asker).next());
+        lost.map_or(0, |_| params::balls(members) / REPAIR_PARTS)
     }
 
     /// Starts a parcel of this peer's own on its way.
     pub fn push(&mut self, net: &mut Net, parcel: &Parcel, members: usize) {
         self.new_bytes.add(parcel);
-        self.push_ball(
-            net,
-            Ball { parcel, reach: params::balls(members), members },
-            usize::MAX,
-            &[],
-        );
+        let ball = Ball { parcel, reach: params::balls(members), members };
+        let mut witnesses = self.push_ball(net, ball, usize::MAX, &[]);
+        witnesses.truncate(WITNESSES);
+        let (header, next_reminder) = (parcel.header, net.now + net.backlog() + REMINDERS.1);
+        self.unconfirmed.push(Unconfirmed { header, witnesses, reminders: 0, next_reminder });
         // Those pushed to hear of it too, since nobody else may be there to repair a loss.
         self.announce(net, parcel, &[]);
     }
@@ -260,7 +297,9 @@ impl Gossip {
     pub fn review(&mut self, net: &mut Net, head: Round) {
         let span = net.now.since(std::mem::replace(&mut self.measured, net.now)).max(net.round / 2);
         let (new, rates) = (std::mem::take(&mut self.new_bytes), &mut self.bytes_per_s);
-        for (rate, bytes) in [(&mut rates.all, new.all), (&mut rates.firsts, new.firsts)] {
+        for (rate, bytes) in
+            [(&mut rates.all, new.all), (&mut rates.firsts, new.firsts), (&mut rates.own, new.own)]
+        {
             *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
         }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::chain::parcel::ParcelId;
+use crate::net::pacer::Class;
 use crate::types::{Contact, PeerId, Round, Time};
 use crate::wire::Heartbeat;
 
@@ -75,6 +76,7 @@ pub(crate) struct Link {
     pub flushed: Time,
     /// Frames waiting for company in one datagram.
     pub outbox: Vec<u8>,
+    pub outbox_class: Class,
     /// Where a heartbeat starts in the outbox.
     pub heartbeat_at: Option<usize>,
     pub haves: Vec<(Round, ParcelId)>,
@@ -165,6 +167,7 @@ impl Link {
             heartbeat_sent_at: None,
             flushed: Time(0),
             outbox: Vec::new(),
+            outbox_class: Class::default(),
             heartbeat_at: None,
             haves: Vec::new(),
             wants: Vec::new(),

@@ -8,7 +8,7 @@ use crate::chain::parcel::ParcelId;
 use crate::io::output::Output;
 use crate::net::cpu_lag::CpuLag;
 use crate::net::link::{Link, LinkId, quarters};
-use crate::net::pacer::{Datagram, LONGEST_WAIT, PACKET_OVERHEAD_BYTES, Pacer};
+use crate::net::pacer::{Class, Datagram, PACKET_OVERHEAD_BYTES, Pacer};
 use crate::net::uplink::Uplink;
 use crate::types::codec::prefix;
 use crate::types::rng::Rng;
@@ -72,7 +72,7 @@ impl Net {
             nearby: Duration::ZERO,
             neighbours: Vec::new(),
             detours: BTreeMap::new(),
-            uplink: Uplink::new(now),
+            uplink: Uplink::new(now, round),
             pacer: Pacer::default(),
             cpu_lag: CpuLag::default(),
             counters: Counters::default(),
@@ -173,6 +173,11 @@ impl Net {
         if self[id].outbox.len() + bytes.len() > MAX_DATAGRAM_BYTES {
             self.dispatch(id);
         }
+        // A datagram goes as its first frame would, unless it has something that is being timed.
+        if self[id].outbox.is_empty() || matches!(frame, Frame::Heartbeat(_) | Frame::ProbeAck(..))
+        {
+            self[id].outbox_class = Class::of(frame);
+        }
         if matches!(frame, Frame::Heartbeat(_)) {
             self[id].heartbeat_at = Some(self[id].outbox.len());
         }
@@ -195,8 +200,7 @@ impl Net {
         self.uplink.review_probe(
             self.now,
             timed,
-            // An acknowledgement waits in its sender's pacer, whose rate may be as wrong as ours.
-            2 * farthest + Duration::from_millis(100) + LONGEST_WAIT,
+            2 * farthest + Duration::from_millis(100),
             (busy, self.cpu_lag.is_felt()),
         );
     }
@@ -247,10 +251,16 @@ impl Net {
         let link = &mut self[id];
         link.flushed = now;
         let (bytes, heartbeat_at) = (std::mem::take(&mut link.outbox), link.heartbeat_at.take());
-        let datagram =
-            Datagram { to: link.peer, route: link.route, bytes, queued: now, heartbeat_at };
+        let datagram = Datagram {
+            to: link.peer,
+            route: link.route,
+            bytes,
+            queued: now,
+            class: link.outbox_class,
+            heartbeat_at,
+        };
         self.pacer.waiting_bytes += PACKET_OVERHEAD_BYTES;
-        self.pacer.queue.push_back(datagram);
+        self.pacer.push(datagram);
     }
 
     /// Sends a message by itself, to a peer that need not be a link.
@@ -265,18 +275,21 @@ impl Net {
         route: Option<Contact>,
         messages: impl Iterator<Item = Message>,
     ) {
-        let mut datagrams = vec![Vec::new()];
+        let (mut datagrams, mut class) = (vec![Vec::new()], Class::Control);
         for message in messages {
             let last = datagrams.last_mut().expect("there is always one");
             let before = last.len();
-            Frame::Message(message).write(last);
+            let frame = Frame::Message(message);
+            class = Class::of(&frame);
+            frame.write(last);
             let rest = (last.len() > MAX_DATAGRAM_BYTES).then(|| last.split_off(before));
             datagrams.extend(rest);
         }
         for bytes in datagrams {
             self.pacer.waiting_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
-            let datagram = Datagram { to, route, bytes, queued: self.now, heartbeat_at: None };
-            self.pacer.queue.push_back(datagram);
+            let datagram =
+                Datagram { to, route, queued: self.now, class, heartbeat_at: None, bytes };
+            self.pacer.push(datagram);
         }
     }
 
@@ -297,15 +310,16 @@ impl Net {
                 return None;
             }
             let ((id, number), size) = (probe.send(now), probe.packet_bytes);
-            self.pacer.occupy(now, Duration::from_secs_f64(size as f64 / probe.bytes_per_s));
+            self.pacer.occupy(now, late, Duration::from_secs_f64(size as f64 / probe.bytes_per_s));
             let mut bytes = Vec::new();
             Frame::Probe(number, size - PACKET_OVERHEAD_BYTES - 4).write(&mut bytes);
             if let Some(link) = self.get(id) {
                 return Some(self.emit(link.peer, None, bytes));
             }
         }
-        let Datagram { to, route, mut bytes, queued, heartbeat_at } = self.pacer.pop(now, late)?;
-        self.pacer.occupy(now, self.uplink.time_to_send(bytes.len() + PACKET_OVERHEAD_BYTES));
+        let Datagram { to, route, mut bytes, queued, heartbeat_at, .. } =
+            self.pacer.pop(now, late)?;
+        self.pacer.occupy(now, late, self.uplink.time_to_send(bytes.len() + PACKET_OVERHEAD_BYTES));
         if let Some(at) = heartbeat_at.filter(|_| now > queued) {
             let fraction = now.since(queued).div_duration_f64(self.round) * 256.0;
             let timer = quarters(now).wrapping_sub(quarters(queued));

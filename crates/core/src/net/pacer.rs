@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::types::{Contact, PeerId, Time};
+use crate::wire::{Frame, Message};
 
 /// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
 pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
@@ -16,13 +17,39 @@ const BURST: Duration = Duration::from_millis(5);
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A datagram that has waited this long goes regardless. That bounds the queue, and keeps a peer
 /// alive whose rate is far too low. A guess, at under half of the silence that marks a link dead.
-pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(200);
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+
+/// A datagram takes its place in the queue as if it had come this many milliseconds later. So the urgent pass
+/// the bulky, yet nothing starves. The steps were tried on `bloat` (journal 85).
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Class {
+    /// Overtakes any queue, since probes are how a rate that is too low gets corrected.
+    ProbeAck = 0,
+    /// Votes, heartbeats, announcements and requests.
+    #[default]
+    Control = 200,
+    Push = 220,
+    /// Parcels and history that were asked for.
+    Answer = 250,
+}
+
+impl Class {
+    pub fn of(frame: &Frame) -> Self {
+        match frame {
+            Frame::ProbeAck(..) => Self::ProbeAck,
+            Frame::Ball(0, _) | Frame::Message(Message::Chunk(_)) => Self::Answer,
+            Frame::Ball(..) => Self::Push,
+            _ => Self::Control,
+        }
+    }
+}
 
 pub(crate) struct Datagram {
     pub to: PeerId,
     pub route: Option<Contact>,
     pub bytes: Vec<u8>,
     pub queued: Time,
+    pub class: Class,
     /// Where a heartbeat starts in `bytes`. Its timers must be moved on by the time spent here.
     pub heartbeat_at: Option<usize>,
 }
@@ -42,6 +69,11 @@ impl Pacer {
         self.line_free_at < now + BURST + late
     }
 
+    pub fn push(&mut self, datagram: Datagram) {
+        let place = |it: &Datagram| it.queued + Duration::from_millis(it.class as u64);
+        self.queue.insert(self.queue.partition_point(|it| place(it) <= place(&datagram)), datagram);
+    }
+
     /// The next datagram, if it may go now.
     pub fn pop(&mut self, now: Time, late: Duration) -> Option<Datagram> {
         let has_room = self.has_room(now, late);
@@ -50,9 +82,12 @@ impl Pacer {
         Some(next)
     }
 
-    /// Notes that something was released that takes the line this long.
-    pub fn occupy(&mut self, now: Time, span: Duration) {
-        self.line_free_at = (self.line_free_at.max(now) + span).min(now + LONGEST_WAIT);
+    /// Notes that something was released that takes the line this long. What was overdue does not
+    /// count, or the line would never again have room for a probe.
+    pub fn occupy(&mut self, now: Time, late: Duration, span: Duration) {
+        if self.has_room(now, late) {
+            self.line_free_at = self.line_free_at.max(now) + span;
+        }
     }
 
     /// When to release more.

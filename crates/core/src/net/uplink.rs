@@ -13,7 +13,8 @@ use crate::net::probe::Probe;
 use crate::types::Time;
 use crate::types::stats::quantile;
 
-/// The rate until it is measured, which is the slowest line that we serve: 1 Mbit/s.
+/// The rate until it is measured, which is the slowest line that we serve: 1 Mbit/s. Rounds
+/// shorter than 100 ms need a line that much faster for their votes and heartbeats alone.
 const FIRST_BYTES_PER_S: f64 = 125e3;
 /// The same for a peer with no neighbour to measure against. A guess: 20 Mbit/s.
 const ALONE_BYTES_PER_S: f64 = 2.5e6;
@@ -60,9 +61,9 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, round: Duration) -> Self {
         Self {
-            bytes_per_s: FIRST_BYTES_PER_S,
+            bytes_per_s: FIRST_BYTES_PER_S * (0.1 / round.as_secs_f64()).max(1.0),
             probe: None,
             next_probe: now,
             pause: PROBE_PAUSE.0,

@@ -49,6 +49,7 @@ impl Peer {
         self.address_hints.review(net, &ledger.roster, self.membership.contact, is_stalled);
         self.gossip.review(net, ledger.head);
         self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
+        self.barred.review(ledger);
         self.admission.review(net, self.gossip.bytes_per_s());
         self.rate_limits.review(net, self.gossip.bytes_per_s().all);
         self.flood_guard.review(net, ledger, self.gossip.bytes_per_s());

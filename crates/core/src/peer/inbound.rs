@@ -158,6 +158,7 @@ impl Peer {
             ledger.roster.active(name.slot, round).is_some_and(|it| it.contact.id == sender);
         let barred = !needed
             && ((first_hand && self.flood_guard.shuns(ledger, round, name, bytes.len()))
+                || self.barred.bars(round, name)
                 || self.flood_guard.bars(ledger, round, name, bytes.len()));
         if barred {
             open.pool.answered(net, name, None);
@@ -184,14 +185,16 @@ impl Peer {
         let Some(open) = replica.window.open_mut(round) else { return };
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
-            if name.is_ordinary() && self.flood_guard.convict(&mut replica.window, parcel) {
+            if self.barred.convict(&mut replica.window, parcel) {
                 Gossip::expose(net, replica.window.parcels(round, name));
             }
-        } else if self.flood_guard.bars(ledger, round, name, parcel.bytes.len()) {
+        } else if self.barred.bars(round, name)
+            || self.flood_guard.bars(ledger, round, name, parcel.bytes.len())
+        {
             open.pool.set_aside_one(name);
         } else {
             open.suggestions.on_parcel(name);
-            self.flood_guard.weigh(ledger, parcel, false);
+            self.flood_guard.weigh(ledger, parcel);
             let usage = || ledger.account(name.slot).usage.at(ledger.head);
             let first_hand = (reach > 0 && sender == parcel.author).then(usage);
             // A relay may have inflated the reach. A publisher answers for its own to the world.
@@ -245,6 +248,7 @@ impl Peer {
         for &name in names {
             let possible = || {
                 may_exist(ledger, (round, attempt), name)
+                    && !self.barred.bars(round, name)
                     && !self.flood_guard.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
             };
             open.pool.offered(&mut self.net, name, from, possible);
@@ -269,7 +273,8 @@ impl Peer {
                 net.counters.dropped_over_limit += 1;
                 break;
             }
-            net.post(from, &Frame::Ball(0, &parcel.bytes));
+            let reach = self.gossip.reach_to_repair(from, parcel, replica.ledger.members());
+            net.post(from, &Frame::Ball(reach as u32, &parcel.bytes));
         }
         net[from].urgent = true;
         self.tick_soon();

@@ -35,7 +35,6 @@ use crate::chain::council::Notary;
 use crate::chain::gate::Gate;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
-use crate::chain::parcel::{ITEM_OVERHEAD, PARCEL_OVERHEAD_BYTES};
 use crate::council::exchange::Exchange;
 use crate::council::fence::Fence;
 use crate::gossip::proximity::Proximity;
@@ -50,8 +49,9 @@ use crate::net::rate_limit::RateLimits;
 use crate::order::window::Window;
 use crate::peer::config::{Config, RecoverError};
 use crate::publish::admission::Admission;
+use crate::publish::equivocation::Equivocators;
 use crate::publish::flood::FloodGuard;
-use crate::publish::publisher::{Publisher, stamped_bytes};
+use crate::publish::publisher::Publisher;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::{NoteKind, Record};
 use crate::sync::catchup::Catchup;
@@ -62,10 +62,6 @@ use crate::types::{
     Contact, Identity, LogIndex, MAX_PAYLOAD_BYTES, PeerId, Phase, Position, Refused, Round,
     Ticket, Time, World,
 };
-
-/// The world must clear this many publishers' full queues in a second. Admission cannot see a burst
-/// that begins at many peers at once, and what they have taken cannot be shed.
-const QUEUES_PER_SECOND: u64 = 8;
 
 /// One peer of a world.
 ///
@@ -93,6 +89,7 @@ pub struct Peer {
     proximity: Proximity,
     admission: Admission,
     flood_guard: FloodGuard,
+    barred: Equivocators,
     rate_limits: RateLimits,
     publisher: Publisher,
     membership: Membership,
@@ -178,6 +175,7 @@ impl Peer {
             proximity: Proximity::new(now),
             admission: Admission::new(&world),
             flood_guard: FloodGuard::new(&world),
+            barred: Equivocators::default(),
             rate_limits: RateLimits::new(),
             publisher: Publisher::new(identity.clone(), IdempotencyKeys::new(me, &world)),
             membership: Membership::new(Contact { id: me, addr, relay }, vote_key.clone()),
@@ -240,21 +238,12 @@ impl Peer {
             return Err(Refused::NotLive(phase));
         };
         let clock = replica.clock.read(self.net.now);
-        let queued = self.publisher.queue_bytes();
-        let own = |slot| self.flood_guard.best_allowance(&replica.ledger, clock.0, slot);
-        let allowance = replica.slot(self.me, clock.0).map_or(usize::MAX, own);
-        if stamped_bytes(payload.len()) > allowance {
-            return Err(Refused::Busy { retry_after: self.net.round * 50 });
-        }
-        let most = u64::from(self.world.capacity_bytes_per_s) / QUEUES_PER_SECOND;
-        if queued as u64 > most.min(replica.ledger.limits.usage() / 4) || queued / 8 > allowance {
-            return Err(Refused::Busy { retry_after: self.net.round * 4 });
-        }
-        // An event with company pays only its share of a parcel's header and signature.
-        let overhead =
-            if queued == 0 { PARCEL_OVERHEAD_BYTES } else { payload.len() / 8 + ITEM_OVERHEAD };
-        self.admission.admit(&mut self.net, clock.0, payload.len() + overhead)?;
-        self.publisher.call(clock, ticket, payload, key);
+        let (slot, _) =
+            replica.ledger.roster.find(self.me).ok_or(Refused::NotLive(Phase::Joining))?;
+        let (state, bytes) =
+            ((&*replica.ledger, &self.flood_guard), (payload.len(), self.publisher.queue_bytes()));
+        self.admission.admit(&mut self.net, state, (slot, clock.0), bytes)?;
+        self.publisher.call((self.net.now, clock), ticket, payload, key);
         self.times.next_tick = self.net.now;
         Ok(ticket)
     }

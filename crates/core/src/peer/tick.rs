@@ -129,6 +129,7 @@ impl Peer {
     fn publish(&mut self) {
         let Some(replica) = &self.replica else { return };
         let (head, members) = (replica.ledger.head, replica.ledger.members());
+        self.publisher.expire(&mut self.net);
         if self.publisher.waits_for().is_some() && self.fence.may_publish(head) {
             self.times.note_traffic(&self.net);
             self.stamp();
@@ -141,7 +142,8 @@ impl Peer {
     fn stamp(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
         // What a slow uplink would still be sending after the round's end goes in a later one.
-        let bytes = self.publisher.queue_bytes() + ENVELOPE_BYTES;
+        let next = self.publisher.next_payload();
+        let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
         let sending = self.gossip.time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
         let sent = replica.clock.read(net.now + sending + replica.clock.doubt(net.now));
         if let Some(stamp @ (round, _)) = self.publisher.due(sent)
@@ -150,13 +152,13 @@ impl Peer {
             && round <= self.times.open_elsewhere
             && let Some(slot) = replica.slot(self.me, round)
             && let Some(open) = replica.window.open_mut(round)
-            && !self.flood_guard.should_rest(slot)
         {
             self.times.stamped = net.now;
-            let allowance = self.flood_guard.own_allowance(&replica.ledger, round, slot);
-            for parcel in self.publisher.stamp(net, &replica.ledger, (slot, allowance), stamp) {
+            let allowance =
+                self.admission.allowance((&replica.ledger, &self.flood_guard), (slot, round), next);
+            for parcel in self.publisher.stamp(&replica.ledger, (slot, allowance), stamp) {
                 open.pool.insert(net, parcel.clone(), None);
-                self.flood_guard.weigh(&replica.ledger, &parcel, true);
+                self.flood_guard.weigh(&replica.ledger, &parcel);
                 self.gossip.publish(parcel);
             }
         }

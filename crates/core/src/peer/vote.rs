@@ -58,7 +58,7 @@ impl Peer {
         let Replica { ledger, window, clock, head_elsewhere } = replica;
         let (current, timing) = (clock.read(net.now).0, self.times.timing);
         self.flood_guard.watch(net, window, ledger, current);
-        let unsettled = self.flood_guard.is_unsettled(ledger);
+        let unsettled = self.flood_guard.is_throttled(ledger) || self.barred.is_unsettled(ledger);
         for open in window.rounds_mut().filter(|open| open.round < current && open.ended.is_none())
         {
             // A clock that jumped says nothing of how long the round has been over.

@@ -1,102 +1,121 @@
-//! Whether the world has room for one more event of this publisher's.
-//!
-//! Every peer sees the whole stream, so each can tell how full the world is without asking. As it
-//! fills, the rate that one publisher may use falls steeply, and the busiest are cut first. That is
-//! max-min fairness, with no state to unwind once a burst is over.
+//! The one decision on whether this peer may publish: [`Admission::admit`] takes or refuses a call,
+//! and [`Admission::allowance`] says how much of what was taken may go into a round.
 
-use std::time::Duration;
-
-use crate::chain::ledger::{Limits, USAGE_ROUNDS, Usage};
-use crate::chain::parcel::ITEM_ROOM;
-use crate::gossip::push::{Stream, least_copies};
+use crate::chain::change::Slot;
+use crate::chain::ledger::{Ledger, Limits, USAGE_ROUNDS, Usage};
+use crate::chain::parcel::{ITEM_OVERHEAD, ITEM_ROOM, MAX_PARCEL_BYTES, PARCEL_OVERHEAD_BYTES};
+use crate::gossip::push::{Stream, own_time};
 use crate::net::Net;
 use crate::net::uplink::unpack_rate;
+use crate::publish::flood::FloodGuard;
+use crate::publish::load::Load;
+use crate::publish::publisher::{expiry, stamped_bytes};
 use crate::types::stats::quantile;
 use crate::types::{Refused, Round, World};
 
-/// The mean uplink must carry this many times the stream: its own share of the relaying, with
-/// headers, heartbeats and duplicates, and the share of the peers that are too weak.
+/// The mean uplink must carry this many streams: 3.0 measured (journal 11), and a guessed margin.
 const STREAMS_PER_UPLINK: f64 = 3.5;
-/// A busy machine can look like a narrow uplink. That alone must not shut a world.
+/// A busy machine can look like a narrow uplink, which alone must not shut a world. A guess.
 const LEAST_CAPACITY_BYTES_PER_S: f64 = 50e3;
-/// The loads at which the fair rate starts to fall, and at which it is one small event.
-const CROWDED: f64 = 0.7;
-const FULL: f64 = 1.0;
-const SMALL_EVENT_BYTES: f64 = 200.0;
-/// Up to about one small event a round, a publisher does not give way to heavy ones, who may be
-/// cheaters that will never give way themselves.
-pub(crate) const LIGHT_USAGE: f64 = 4000.0;
+/// What was admitted is stamped at a pace that fills the world this far. Each publisher takes only
+/// a share of the room, as others may start in the same round. Both were tried on `stampede` and on
+/// clumps of 1,000 events, which pull in opposite ways (journal 86).
+const AIMED_LOAD: f64 = 0.8;
+const ROOM_SHARE: f64 = 0.3;
+/// A publisher far over its share stamps in one round of this many. Its neighbours forgive a round
+/// of greed for each round without, so they never come to complain of it.
+const GREEDY_PAUSE_ROUNDS: u64 = 3;
 
 pub(crate) struct Admission {
     limits: Limits,
     world_bytes_per_s: f64,
-    /// The stream over what the world can carry.
-    load: f64,
-    /// The same if nobody sent more than a parcel a round.
-    light_load: f64,
-    /// The usage that this peer's own uplink can bear.
-    own_limit: f64,
+    load: Load,
+    /// What both this peer's uplink and the world have room for in a round.
+    bytes_per_round: usize,
+    /// The bytes of the calls that were admitted.
     usage: Usage,
-}
-
-/// The usage up to which any publisher may publish in a world under this load.
-pub(crate) fn fair_usage(limits: Limits, load: f64) -> f64 {
-    let most = f64::from(limits.bytes_per_round) * USAGE_ROUNDS as f64;
-    let crowding = ((load - CROWDED) / (FULL - CROWDED)).max(0.0);
-    most * (SMALL_EVENT_BYTES / most).min(1.0).powf(crowding)
 }
 
 impl Admission {
     pub fn new(world: &World) -> Self {
         let (limits, world_bytes_per_s) = (Limits::of(world), world.capacity_bytes_per_s.into());
-        Self {
-            limits,
-            world_bytes_per_s,
-            load: 0.0,
-            light_load: 0.0,
-            own_limit: f64::MAX,
-            usage: Usage::default(),
-        }
+        let (load, usage) = Default::default();
+        Self { limits, world_bytes_per_s, load, bytes_per_round: usize::MAX, usage }
     }
 
-    pub fn review(&mut self, net: &Net, bytes_per_s: Stream) {
-        // Those that do not vote yet may not have measured their uplinks.
-        let serving = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.serving);
-        let neighbours = serving.filter(|(_, link)| link.is_neighbour);
+    /// Call this once a round.
+    pub fn review(&mut self, net: &Net, stream: Stream) {
+        // Those that do not serve yet may not have measured their uplinks.
+        let neighbours = net.neighbours.iter().map(|&id| &net[id]);
+        let serving = neighbours.filter(|link| link.alive && link.heartbeat.flags.serving);
         // Strong peers relay for weak ones, so the mean counts. A few boasters must not raise it.
-        let uplinks = neighbours.map(|(_, link)| unpack_rate(link.heartbeat.uplink));
-        let usual = quantile(uplinks.clone(), 0.75).map(|most| {
+        let uplinks = serving.map(|link| unpack_rate(link.heartbeat.uplink));
+        let mean = quantile(uplinks.clone(), 0.75).map_or(f64::MAX, |most| {
             uplinks.clone().map(|rate| rate.min(most)).sum::<f64>() / uplinks.count() as f64
         });
-        let carried =
-            (usual.unwrap_or(f64::MAX) / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
-        // Processors can be what is full.
-        let pressure = net.cpu_lag.pressure();
-        let least = if pressure > 0.0 { CROWDED + (FULL - CROWDED) * pressure } else { 0.0 };
-        [self.load, self.light_load] = [bytes_per_s.all, bytes_per_s.firsts]
-            .map(|stream| (stream / carried.min(self.world_bytes_per_s)).max(least));
-        let span = (net.round * USAGE_ROUNDS as u32).as_secs_f64();
-        let copies = least_copies(net);
-        self.own_limit = net.uplink.bytes_per_s() * span / (3 * copies) as f64;
+        let carried = (mean / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
+        let capacity = carried.min(self.world_bytes_per_s);
+        self.load.review(stream, capacity, net.cpu_lag.pressure());
+        // A publisher keeps its rate and takes a part of the room that is left, or two parcels.
+        let room = (AIMED_LOAD * capacity - stream.all) * ROOM_SHARE;
+        let spare = (stream.own + room) * net.round.as_secs_f64();
+        let spare = spare.max(2.0 * MAX_PARCEL_BYTES as f64) as usize;
+        let parcels = net.round.div_duration_f64(own_time(net, MAX_PARCEL_BYTES));
+        self.bytes_per_round = spare.min((parcels * MAX_PARCEL_BYTES as f64) as usize);
     }
 
-    fn allowed_usage(&self, bytes: usize) -> f64 {
-        let light = fair_usage(self.limits, self.light_load).min(LIGHT_USAGE);
-        let light = if bytes <= ITEM_ROOM { light } else { 0.0 };
-        fair_usage(self.limits, self.load).max(light).min(self.own_limit)
+    /// What there is room for in a round. The next event always fits, as it cannot be split.
+    pub fn wanted(&self, next_payload: usize) -> usize {
+        self.bytes_per_round.max(stamped_bytes(next_payload) + MAX_PARCEL_BYTES)
     }
 
-    /// Counts an event that will take `bytes`, unless this publisher is over its share.
-    pub fn admit(&mut self, net: &mut Net, round: Round, bytes: usize) -> Result<(), Refused> {
-        let (used, allowed) = (self.usage.at(round) as f64, self.allowed_usage(bytes));
-        // In a crowded world a large event needs room for itself, too.
-        let needed = used + if self.load > CROWDED { bytes as f64 / 2.0 } else { 0.0 };
-        if needed > allowed {
-            let rounds = (USAGE_ROUNDS as f64 * (needed / allowed.max(1.0)).ln()).clamp(1.0, 50.0);
-            let retry_after: Duration = net.round.mul_f64(rounds * (1.0 + net.rng.f64() / 2.0));
-            return Err(Refused::Busy { retry_after });
+    /// The most that this peer may stamp for a round, when the next event has `next_payload` bytes.
+    pub fn allowance(
+        &self,
+        (ledger, guard): (&Ledger, &FloodGuard),
+        (slot, round): (Slot, Round),
+        next_payload: usize,
+    ) -> usize {
+        let usage = ledger.account(slot).usage.at(ledger.head) as f64;
+        let greedy = usage
+            > (2.0 * self.load.fair_usage(self.limits, true))
+                .min(self.load.greedy_usage(self.limits));
+        if greedy && !round.0.is_multiple_of(GREEDY_PAUSE_ROUNDS) {
+            return 0;
         }
-        self.usage.add(round, bytes);
-        Ok(())
+        let most = usize::from(self.limits.parcels_per_round) * MAX_PARCEL_BYTES;
+        self.wanted(next_payload).min(most).min(guard.own_allowance(ledger, round, slot))
+    }
+
+    /// Counts a call with `payload` bytes that would wait behind `queued`, or refuses it.
+    pub fn admit(
+        &mut self,
+        net: &mut Net,
+        (ledger, guard): (&Ledger, &FloodGuard),
+        (slot, round): (Slot, Round),
+        (payload, queued): (usize, usize),
+    ) -> Result<(), Refused> {
+        // An event with company pays only its share of a parcel's header and signature.
+        let shared = payload / 8 + ITEM_OVERHEAD;
+        let bytes = payload + if queued == 0 { PARCEL_OVERHEAD_BYTES } else { shared };
+        // In a crowded world a large event needs room for itself, too.
+        let needed =
+            self.usage.at(round) as usize + if self.load.is_crowded() { bytes / 2 } else { 0 };
+        let over = needed as f64 / self.load.fair_usage(self.limits, bytes <= ITEM_ROOM).max(1.0);
+        let throttled = guard.own_allowance(ledger, round, slot);
+        let pace = self.bytes_per_round.min(throttled).max(1);
+        let wait_rounds = if stamped_bytes(payload) > throttled {
+            50.0
+        } else if over > 1.0 {
+            // Usage fades by a factor of e in `USAGE_ROUNDS`.
+            (USAGE_ROUNDS as f64 * over.ln()).clamp(1.0, 50.0)
+        } else if net.round.mul_f64(queued as f64 / pace as f64) > expiry(net) / 2 {
+            4.0
+        } else {
+            self.usage.add(round, bytes);
+            return Ok(());
+        };
+        let retry_after = net.round.mul_f64(wait_rounds * (1.0 + net.rng.f64() / 2.0));
+        Err(Refused::Busy { retry_after })
     }
 }

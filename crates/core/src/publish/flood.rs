@@ -20,12 +20,9 @@ use crate::gossip::push::Stream;
 use crate::net::Net;
 use crate::order::window::Window;
 use crate::params::WINDOW;
-use crate::publish::admission::{LIGHT_USAGE, fair_usage};
-use crate::publish::publisher::stamped_bytes;
-use crate::types::{MAX_PAYLOAD_BYTES, PeerId, Round, World};
+use crate::publish::load::Load;
+use crate::types::{Round, World};
 
-/// How long a proof of two versions bars their author: ten minutes of 100 ms rounds.
-const EQUIVOCATOR_ROUNDS: u64 = 6000;
 /// A throttle is enforced this long after the world was flooded, or after the last sealed
 /// complaint, which is time for a mute to begin. So all peers lift it together.
 const THROTTLE_ROUNDS: u64 = WINDOW + 8;
@@ -33,16 +30,12 @@ const LONGEST_THROTTLE_ROUNDS: u64 = 300;
 /// More than peers differ by in that. Defiance counts until so long before the throttle could first
 /// be lifted, and a publisher keeps to its allowance until so long after it has been.
 const THROTTLE_MARGIN_ROUNDS: u64 = 8;
-/// It then goes on pacing itself while the world is full, with a large event once in this many rounds.
-const LARGE_EVENT_ROUNDS: u64 = 8;
 /// What any publisher may stamp for one round of a throttle, besides a multiple of its usual rate.
 const LIGHT_BYTES: u64 = 1000;
 /// That multiple, as a publisher keeps to it and as others enforce it, whose heads may differ.
 const GROWTH: (f64, f64) = (5.0, 10.0);
 /// A publisher takes less of that as the world fills, and only its usual rate at this load.
 const AIMED_LOAD: f64 = 0.7;
-/// It stops pacing itself below this one, when the queues are empty.
-const CALM_LOAD: f64 = 0.5;
 /// Each time that the world is flooded again the light allowance halves, down to one small event.
 const MOST_HALVINGS: u32 = 2;
 /// A world is flooded once its rounds have held this much more than 1.25 times its capacity. An
@@ -50,15 +43,9 @@ const MOST_HALVINGS: u32 = 2;
 const LEAST_FLOOD_BYTES: u64 = 1 << 20;
 /// How long a peer that saw it warns its links.
 const WARNING_ROUNDS: u64 = 8;
-/// A publisher is greedy if it goes on at the second of these times the fair usage, and at more than
-/// a few small events in all. It holds itself to the first, in case it sees less load than others.
-const GREED: [f64; 2] = [2.0, 8.0];
-const LEAST_GREEDY_USAGE: [f64; 2] = [600.0, 1000.0];
 /// What a round of defying a throttle counts against a publisher. A round of greed counts one, and
 /// any other takes one off.
 const DEFIANCE: u64 = 4;
-/// What a peer counts against itself for a round of greed, so that it stops well before others mind.
-const OWN_GREED: u64 = 3;
 /// The counts at which its parcels are no longer taken from it, and at which a neighbour complains.
 const SHUNNED: u64 = 3 * DEFIANCE;
 const GUILTY: u64 = 6 * DEFIANCE;
@@ -69,18 +56,14 @@ pub(crate) struct FloodGuard {
     capacity_per_round: u64,
     /// The round under way. Offences count by this, since an offender picks its parcels' rounds.
     now: Round,
-    /// The authors of two versions, and until when they are barred.
-    equivocators: BTreeMap<Slot, (PeerId, Round)>,
-    /// The latest round in which it has found one.
-    last_proof: Option<Round>,
     /// How far the rounds up to this one were over capacity, since the last flooding.
     excess: (Round, u64),
     /// The round in which this peer itself last saw the world flooded.
     flooded: Option<Round>,
     throttle: Option<Throttle>,
     /// The stream over the world's capacity, and the usage that is greedy at that.
-    load: f64,
-    greedy_usage: [u64; 2],
+    load: Load,
+    greedy_usage: u64,
     suspects: BTreeMap<Slot, Suspect>,
 }
 
@@ -145,13 +128,11 @@ impl FloodGuard {
         Self {
             capacity_per_round: capacity,
             now: Round(0),
-            equivocators: BTreeMap::new(),
-            last_proof: None,
             excess: (Round(0), 0),
             flooded: None,
             throttle: None,
-            load: 0.0,
-            greedy_usage: [u64::MAX; 2],
+            load: Load::default(),
+            greedy_usage: u64::MAX,
             suspects: BTreeMap::new(),
         }
     }
@@ -178,36 +159,13 @@ impl FloodGuard {
             return 0;
         }
         let Some(throttle) = &self.throttle else { return usize::MAX };
-        let times = (AIMED_LOAD / self.load).powi(2).min(GROWTH.0);
-        let may_burst = self.throttle(ledger, THROTTLE_MARGIN_ROUNDS).is_none()
-            && (round + slot.0.into()).0.is_multiple_of(LARGE_EVENT_ROUNDS);
-        let burst = if may_burst { stamped_bytes(MAX_PAYLOAD_BYTES) } else { 0 };
-        (throttle.allowance(ledger, slot, times) as usize).max(burst)
-    }
-
-    /// The most that it will stamp for one of the next few rounds.
-    pub fn best_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
-        let rounds = (0..LARGE_EVENT_ROUNDS).map(|ahead| round + ahead);
-        rounds.map(|round| self.own_allowance(ledger, round, slot)).fold(0, usize::max)
-    }
-
-    /// Whether this peer should let a round pass. Events that it took before the world filled up
-    /// still wait, and it must not look greedy for sending them.
-    pub fn should_rest(&self, me: Slot) -> bool {
-        self.suspects.get(&me).is_some_and(|own| own.count_at(self.now) >= GUILTY / 2)
+        let times = (AIMED_LOAD / self.load.all()).powi(2).min(GROWTH.0);
+        throttle.allowance(ledger, slot, times) as usize
     }
 
     /// Whether a parcel of this name is barred if it has this many bytes.
     pub fn bars(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        name.is_ordinary()
-            && (self.equivocators.get(&name.slot).is_some_and(|&(_, until)| round < until)
-                || name.claim(bytes) > self.allowance(ledger, round, name.slot))
-    }
-
-    /// Whether others may have barred a publisher that this peer has not.
-    pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
-        self.is_throttled(ledger)
-            || self.last_proof.is_some_and(|round| ledger.head < round + WINDOW)
+        name.is_ordinary() && name.claim(bytes) > self.allowance(ledger, round, name.slot)
     }
 
     /// Whether to drop, unchecked, a parcel that a link hands over as its own.
@@ -231,33 +189,18 @@ impl FloodGuard {
         })
     }
 
-    /// Takes note of an authentic parcel that is not barred, and that may be this peer's `own`.
-    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel, own: bool) {
+    /// Takes note of an authentic parcel that is not barred.
+    pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel) {
         let slot = parcel.header.name.slot;
         if let Some(throttle) = self.throttle.as_mut().filter(|throttle| throttle.halvings == 0)
             && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
         {
             throttle.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
         }
-        let (most, weight) =
-            if own { (self.greedy_usage[0], OWN_GREED) } else { (self.greedy_usage[1], 1) };
+        let most = self.greedy_usage;
         if most < ledger.limits.usage() && ledger.account(slot).usage.at(ledger.head) > most {
-            self.suspects.entry(slot).or_default().strike(self.now, parcel.header.round, weight);
+            self.suspects.entry(slot).or_default().strike(self.now, parcel.header.round, 1);
         }
-    }
-
-    /// Bars the author of a parcel that has two versions. Returns whether that is news.
-    pub fn convict(&mut self, window: &mut Window, parcel: &Parcel) -> bool {
-        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
-        let news = self.equivocators.get(&slot).is_none_or(|&(_, until)| until <= round);
-        if news {
-            self.equivocators.insert(slot, (parcel.author, round + EQUIVOCATOR_ROUNDS));
-            self.last_proof = self.last_proof.max(Some(round));
-        }
-        for open in window.rounds_mut().filter(|_| news) {
-            open.pool.set_aside_all_of(slot);
-        }
-        news
     }
 
     /// Notices a flooded world. Call this in every tick: a flood fills a round in a moment.
@@ -307,32 +250,16 @@ impl FloodGuard {
     /// Forgets what has run out, and slots that have changed hands. Call this once a round.
     pub fn review(&mut self, net: &Net, ledger: &Ledger, bytes_per_s: Stream) {
         let capacity = self.capacity_per_round.max(1) as f64 / net.round.as_secs_f64();
-        let (head, light_load) = (ledger.head, bytes_per_s.firsts / capacity);
-        self.load = bytes_per_s.all / capacity;
-        let [fair, light] = [self.load, light_load].map(|load| fair_usage(ledger.limits, load));
-        self.greedy_usage = [0, 1].map(|by| {
-            let light = (GREED[by] * light)
-                .clamp(LEAST_GREEDY_USAGE[by], LIGHT_USAGE + LEAST_GREEDY_USAGE[by]);
-            light.max(GREED[by] * fair) as u64
-        });
+        self.load.review(bytes_per_s, capacity, 0.0);
+        self.greedy_usage = self.load.greedy_usage(ledger.limits) as u64;
         if let Some(throttle) =
             self.throttle.as_mut().filter(|it| ledger.mutes.last_complaint <= it.end)
         {
             let prolonged = throttle.end.max(ledger.mutes.last_complaint + THROTTLE_ROUNDS);
             throttle.end = prolonged.min(throttle.flooded + LONGEST_THROTTLE_ROUNDS);
         }
-        let pacing = if self.load < CALM_LOAD {
-            THROTTLE_MARGIN_ROUNDS
-        } else {
-            LONGEST_THROTTLE_ROUNDS / 2
-        };
-        self.throttle.take_if(|throttle| head > throttle.end + pacing);
+        self.throttle.take_if(|throttle| ledger.head > throttle.end + THROTTLE_MARGIN_ROUNDS);
         self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
-        if head.0.is_multiple_of(WINDOW) {
-            self.equivocators.retain(|&slot, &mut (author, until)| {
-                until > head && ledger.roster.member(slot).is_some_and(|it| it.contact.id == author)
-            });
-        }
     }
 
     /// The complaints that this peer, which holds slot `me`, should publish now.

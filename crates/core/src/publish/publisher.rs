@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -19,22 +20,13 @@ use crate::chain::parcel::{
 use crate::io::durable::Log;
 use crate::io::output::Output;
 use crate::net::Net;
+use crate::params::DEADLINE_ROUNDS;
 use crate::store::idempotency::IdempotencyKeys;
-use crate::types::codec::pack;
-use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket};
+use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket, Time};
 
 /// A publisher that has been silent this long sends its next event at once, since it is unlikely to
 /// have company under the signature. That leaves fewer parcels to race the round's end.
 const QUIET_ROUNDS: u64 = 3;
-/// A miss halves the parcels that go in one round, down to this many, which hold the largest event.
-/// A long backlog that went again all at once would lose a parcel again, and void the rest. A quiet
-/// publisher starts from there too, so that a few bursts together do not flood the world.
-const LEAST_PACE: usize = 18;
-/// How much faster it goes after each busy round that is sealed whole.
-const PACE_STEP: usize = 4;
-/// How long a call may wait while its publisher is held to an allowance. It outlasts a short
-/// throttle, and leaves time to answer before the API's 10 s.
-const LONGEST_WAIT_ROUNDS: u64 = 60;
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
 const GRACE_TICKS: u8 = 64;
 /// How many changes to the roster may wait, and how many parcels they may take from events at a time.
@@ -42,8 +34,6 @@ const MAX_CHANGES: usize = 256;
 const MAX_CHANGE_PARCELS: usize = 4;
 /// How many retries may wait on one call.
 const MAX_TICKETS: usize = 64;
-/// More than any change takes.
-const CHANGE_BYTES: usize = ITEM_ROOM / 2;
 
 /// The most that a parcel adds to its items.
 const ENVELOPE_BYTES: usize = MAX_PARCEL_BYTES - ITEM_ROOM;
@@ -52,6 +42,13 @@ const ENVELOPE_BYTES: usize = MAX_PARCEL_BYTES - ITEM_ROOM;
 pub(crate) fn stamped_bytes(payload: usize) -> usize {
     let parcels = payload.div_ceil(ITEM_ROOM - ITEM_OVERHEAD).max(1);
     payload + parcels * (ENVELOPE_BYTES + ITEM_OVERHEAD)
+}
+
+/// A call that is in no parcel after this long is refused. The other half of the deadline is for a
+/// slow uplink's lead (8 rounds at most) and the seal (about 7). It is a second at least, so that a
+/// busy machine's pauses refuse nothing when rounds are short.
+pub(crate) fn expiry(net: &Net) -> Duration {
+    net.patience(DEADLINE_ROUNDS / 2, 50)
 }
 
 pub(crate) struct Publisher {
@@ -69,13 +66,10 @@ pub(crate) struct Publisher {
     sequence: u16,
     /// The first round that may still be stamped.
     floor: Round,
-    /// How many parcels may go in one round.
-    pace: usize,
 }
 
 struct Call {
-    /// When it was made.
-    round: Round,
+    made: Time,
     tickets: Vec<Ticket>,
     payload: Bytes,
     key: Option<u64>,
@@ -100,12 +94,16 @@ impl Publisher {
             flights: VecDeque::new(),
             sequence: 0,
             floor: Round(0),
-            pace: LEAST_PACE,
         }
     }
 
     pub fn queue_bytes(&self) -> usize {
         self.queue_bytes
+    }
+
+    /// The size of the next event to go.
+    pub fn next_payload(&self) -> usize {
+        self.queue.front().map_or(0, |call| call.payload.len())
     }
 
     pub fn has_calls(&self) -> bool {
@@ -138,24 +136,30 @@ impl Publisher {
         Some(Ok(()))
     }
 
-    /// Takes a call. `clock` is the logical time.
-    pub fn call(&mut self, clock: (Round, u8), ticket: Ticket, payload: Bytes, key: Option<u64>) {
+    /// Takes a call that is `made` at the logical time `clock`.
+    pub fn call(
+        &mut self,
+        (made, clock): (Time, (Round, u8)),
+        ticket: Ticket,
+        payload: Bytes,
+        key: Option<u64>,
+    ) {
         self.queue_bytes += payload.len() + ITEM_OVERHEAD;
-        self.wait(clock, self.queue_bytes + payload.len() + ITEM_OVERHEAD > ITEM_ROOM);
-        self.queue.push_back(Call { round: clock.0, tickets: vec![ticket], payload, key });
+        self.queue.push_back(Call { made, tickets: vec![ticket], payload, key });
+        self.wait(clock);
     }
 
     /// Takes a change to the roster. Whoever wants it asks again if it does not take effect.
     pub fn change(&mut self, clock: (Round, u8), change: Change) {
         if self.changes.len() < MAX_CHANGES && !self.changes.contains(&change) {
             self.changes.push_back(change);
-            self.wait(clock, false);
+            self.wait(clock);
         }
     }
 
-    fn wait(&mut self, clock: (Round, u8), full: bool) {
+    fn wait(&mut self, clock: (Round, u8)) {
         let quiet = std::mem::replace(&mut self.last_call, clock.0) + QUIET_ROUNDS < clock.0;
-        self.waiting.get_or_insert((clock, false)).1 |= quiet || full;
+        self.waiting.get_or_insert((clock, false)).1 |= quiet || self.queue_bytes > ITEM_ROOM;
     }
 
     /// The round at whose end something must be stamped.
@@ -169,21 +173,18 @@ impl Publisher {
         let (asked, hurry) = self.waiting?;
         let in_time = clock.0 == asked.0 || (clock.0 == asked.0 + 1 && clock.1 < GRACE_TICKS);
         let stamp = if in_time { asked } else { (clock.0, 0) };
-        (hurry || clock.0 != asked.0).then_some(stamp.max((self.floor, 0)))
+        ((hurry || clock.0 != asked.0) && self.floor <= clock.0)
+            .then_some(stamp.max((self.floor, 0)))
     }
 
     /// Signs as much of what waits as the round has room for. This peer holds `slot` in it, and
     /// may stamp `allowance` bytes for it in all.
     pub fn stamp(
         &mut self,
-        net: &mut Net,
         ledger: &Ledger,
         (slot, allowance): (Slot, usize),
         (round, fraction): (Round, u8),
     ) -> Vec<Arc<Parcel>> {
-        if allowance < usize::MAX {
-            self.turn_away(net, round);
-        }
         if self.flights.is_empty() {
             self.sequence = ledger.account(slot).sequence;
         }
@@ -191,11 +192,9 @@ impl Publisher {
             self.flights.push_back(Flight { round, parcels: Vec::new(), calls: Vec::new() });
         }
         let mut flight = self.flights.pop_back().expect("there is one by now");
-        let room = self.pace.min(ledger.limits.parcels_per_round.into());
-        let room = room.saturating_sub(flight.parcels.len());
         let mut parcels = Vec::new();
         let budget = allowance.saturating_sub(flight.parcels.len() * MAX_PARCEL_BYTES);
-        for items in self.pack(room, budget, &mut flight.calls) {
+        for items in self.pack(budget, &mut flight.calls) {
             let name = ParcelId { slot, index: flight.parcels.len() as u32 };
             let header = Header { round, name, sequence: self.sequence, fraction };
             let parcel = Parcel::sign(&ledger.world, &self.identity, header, &items);
@@ -210,66 +209,33 @@ impl Publisher {
         parcels
     }
 
-    /// Refuses all that waits, if the first of it has waited too long for room in a flooded world.
-    /// No parcel that could still count has any of it.
-    fn turn_away(&mut self, net: &mut Net, round: Round) {
-        if self.queue.front().is_some_and(|call| round > call.round + LONGEST_WAIT_ROUNDS) {
-            for call in self.queue.drain(..) {
-                self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
-                let busy = Refused::Busy { retry_after: net.round * LONGEST_WAIT_ROUNDS as u32 };
-                net.outputs
-                    .extend(call.tickets.into_iter().map(|ticket| Output::Refused(ticket, busy)));
-            }
+    /// Refuses all calls that wait once the first has expired, so that no batch is left with a hole.
+    /// The answer is definite, as no parcel that could still count has any of them.
+    pub fn expire(&mut self, net: &mut Net) {
+        let patience = expiry(net);
+        if self.queue.front().is_some_and(|call| net.now.since(call.made) > patience) {
+            let busy = Refused::Busy { retry_after: patience };
+            let tickets = self.queue.drain(..).flat_map(|call| call.tickets);
+            net.outputs.extend(tickets.map(|ticket| Output::Refused(ticket, busy)));
+            self.queue_bytes = 0;
         }
     }
 
-    /// Fills up to `room` parcels and `budget` bytes with what waits, and moves the calls to
-    /// `packed`. Every parcel but the last counts as full.
-    fn pack(&mut self, room: usize, budget: usize, packed: &mut Vec<Call>) -> Vec<Vec<u8>> {
-        let mut parcels = vec![Vec::new()];
-        let free = |parcels: &[Vec<u8>]| ITEM_ROOM - parcels.last().map_or(0, Vec::len);
-        let affords = |parcels: &[Vec<u8>], bytes: usize| {
-            let unused = if bytes > free(parcels) && free(parcels) < ITEM_ROOM {
-                0
-            } else {
-                free(parcels) + ENVELOPE_BYTES
-            };
-            parcels.len() * MAX_PARCEL_BYTES - unused + stamped_bytes(bytes - ITEM_OVERHEAD)
-                <= budget
-        };
-        let write = |parcels: &mut Vec<Vec<u8>>, item: Item, bytes: usize| {
-            if bytes > free(parcels) {
-                parcels.push(Vec::new());
-            }
-            item.write(parcels.last_mut().expect("there is always one"));
-        };
-        while parcels.len() + usize::from(CHANGE_BYTES > free(&parcels))
-            <= room.min(MAX_CHANGE_PARCELS)
-            && let Some(change) = self
-                .changes
-                .pop_front_if(|change| affords(&parcels, pack(change).len() + ITEM_OVERHEAD))
-        {
-            write(&mut parcels, Item::Change(change), CHANGE_BYTES);
-        }
-        while let Some(call) = self.queue.front() {
-            let mut pieces: Vec<&[u8]> = call.payload.chunks(ITEM_ROOM - ITEM_OVERHEAD).collect();
-            let last = pieces.pop().unwrap_or_default();
-            let first_bytes = (call.payload.len() + ITEM_OVERHEAD).min(ITEM_ROOM);
-            let opens = pieces.len() + usize::from(first_bytes > free(&parcels));
-            if parcels.len() + opens > room
-                || !affords(&parcels, call.payload.len() + ITEM_OVERHEAD)
-            {
-                break;
-            }
-            for piece in pieces {
-                write(&mut parcels, Item::Piece(piece), ITEM_ROOM);
-                parcels.push(Vec::new());
-            }
-            write(&mut parcels, Item::Event(last, call.key), last.len() + ITEM_OVERHEAD);
+    /// Fills parcels with up to `budget` bytes of what waits, and moves the calls to `packed`.
+    fn pack(&mut self, budget: usize, packed: &mut Vec<Call>) -> Vec<Vec<u8>> {
+        let mut parcels = Vec::new();
+        let for_changes = budget.min(MAX_CHANGE_PARCELS * MAX_PARCEL_BYTES);
+        let mut append_change =
+            |it: &mut Change| append(&mut parcels, [Item::Change(it.clone())], for_changes);
+        while self.changes.pop_front_if(&mut append_change).is_some() {}
+        while let Some(call) = self.queue.pop_front_if(|call| {
+            let mut pieces = call.payload.chunks(ITEM_ROOM - ITEM_OVERHEAD);
+            let last = Item::Event(pieces.next_back().unwrap_or_default(), call.key);
+            append(&mut parcels, pieces.map(Item::Piece).chain([last]), budget)
+        }) {
             self.queue_bytes -= call.payload.len() + ITEM_OVERHEAD;
-            packed.extend(self.queue.pop_front());
+            packed.push(call);
         }
-        parcels.retain(|items| !items.is_empty());
         parcels
     }
 
@@ -311,14 +277,6 @@ impl Publisher {
                 log.then(net, Output::Accepted(ticket, receipt));
             }
         }
-        let pace = if parcels.len() < self.pace / 3 {
-            self.pace - 1
-        } else if counted.len() < parcels.len() {
-            parcels.len() / 2
-        } else {
-            self.pace + PACE_STEP * usize::from(parcels.len() >= LEAST_PACE * 3 / 4)
-        };
-        self.pace = pace.clamp(LEAST_PACE, u8::MAX.into());
         if counted.len() < parcels.len() {
             self.restamp(net, block.round(), calls);
         }
@@ -332,8 +290,12 @@ impl Publisher {
             calls.extend(flight.calls);
         }
         self.floor = self.floor.max(last + 1);
+        net.uplink.doubt(net.now);
         net.counters.restamped_events += calls.len() as u64;
-        for call in calls.into_iter().rev() {
+        // Calls that the world has kept past their deadline gain nothing by a refusal now.
+        let held = calls.first().is_some_and(|it| net.now.since(it.made) > 2 * expiry(net));
+        for mut call in calls.into_iter().rev() {
+            call.made = if held { net.now } else { call.made };
             self.queue_bytes += call.payload.len() + ITEM_OVERHEAD;
             self.queue.push_front(call);
         }
@@ -356,4 +318,29 @@ impl Publisher {
         self.changes.clear();
         (self.queue_bytes, self.waiting) = (0, None);
     }
+}
+
+/// Adds all of `items` to the contents of `parcels`, or none if those would then take more than
+/// `budget` bytes. Every parcel but the last counts as full, as it does to the flood guard.
+fn append<'a>(
+    parcels: &mut Vec<Vec<u8>>,
+    items: impl IntoIterator<Item = Item<'a>>,
+    budget: usize,
+) -> bool {
+    let (count, filled) = (parcels.len(), parcels.last().map_or(0, Vec::len));
+    for item in items {
+        let mut bytes = Vec::new();
+        item.write(&mut bytes);
+        match parcels.last_mut() {
+            Some(last) if last.len() + bytes.len() <= ITEM_ROOM => last.extend(bytes),
+            _ => parcels.push(bytes),
+        }
+    }
+    let unused = parcels.last().map_or(0, |last| ITEM_ROOM - last.len());
+    let fits = parcels.len() * MAX_PARCEL_BYTES - unused <= budget;
+    if !fits {
+        parcels.truncate(count);
+        parcels.last_mut().into_iter().for_each(|last| last.truncate(filled));
+    }
+    fits
 }

@@ -64,13 +64,21 @@ fn delays_alone_never_split_the_vote() {
                     hides(&[to, it.round.0, it.attempt.into(), it.step as u64, spell], percent)
                 })
         }));
+        village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+        let mut tickets = Vec::new();
         for turn in 0..40 {
-            _ = village.publish(turn % size, format!("{turn}"));
+            tickets.push(village.publish(turn % size, format!("{turn}")));
             village.run(0.35);
         }
         village.censor = None;
         village.settle();
         village.assert_one_world(0..size);
+        // A call that was taken is delivered, or else refused for missing its rounds. Never both.
+        for (turn, ticket) in tickets.into_iter().enumerate() {
+            let expired = village.houses[turn % size].expired.as_ref().unwrap();
+            let is_due = ticket.is_ok_and(|ticket| !expired.contains(&ticket));
+            assert_eq!(village.story(0).iter().any(|it| *it == turn.to_string()), is_due, "{turn}");
+        }
         contested += village.with(0, |peer, now| peer.status(now).counters.contested_rounds);
     }
     assert!(contested > 100, "only {contested} rounds were contested");

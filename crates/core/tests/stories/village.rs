@@ -27,6 +27,8 @@ pub struct House {
     pub events: Vec<Event>,
     pub gaps: Vec<Gap>,
     pub answers: BTreeMap<Ticket, Option<Receipt>>,
+    /// The calls that were refused after they had been taken, if the story allows for that.
+    pub expired: Option<Vec<Ticket>>,
     /// What it serves, whatever it has offered.
     pub snapshot: Bytes,
     /// The answers to its calls for a snapshot.
@@ -298,7 +300,9 @@ impl Village {
                 Output::Accepted(ticket, receipt) => {
                     _ = house.answers.insert(ticket, Some(receipt))
                 }
-                Output::Refused(..) => panic!("no story floods its world"),
+                Output::Refused(ticket, _) => {
+                    house.expired.as_mut().expect("no call waits out its deadline").push(ticket)
+                }
                 Output::Unknown(ticket) => _ = house.answers.insert(ticket, None),
                 Output::ReadSnapshot(ticket, _, range) => {
                     let bytes = house.snapshot.slice(range);

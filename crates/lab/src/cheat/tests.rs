@@ -69,8 +69,10 @@ fn flooders_are_muted_and_nobody_else_is() {
 #[test]
 fn honest_publishers_that_swamp_the_world_are_not_muted() {
     let text = include_str!("../../../../scenarios/stampede.toml");
-    let mut report = simulate(&Scenario::parse(text).unwrap(), false);
-    // Whether its calls hang is judged in `tests/known`.
+    // A quarter of the peers no longer sets off a throttle, so here three quarters stampede.
+    let text = text.replace("on.random = 20", "on.random = 60");
+    let mut report = simulate(&Scenario::parse(&text).unwrap(), false);
+    // A throttle's first rounds can take over 40 rounds to seal.
     report.failures.retain(|failure| !failure.starts_with("hung_calls"));
     assert_eq!(report.failures, [""; 0]);
     assert!(report.counters["sieges"] > 0);

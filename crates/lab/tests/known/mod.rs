@@ -48,7 +48,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
-    ("a stampede's calls wait for many seconds", Sim("stampede", 80), "hung_calls"),
+    ("a stampede's calls wait for many seconds", Sim("stampede", 80), FIXED),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
