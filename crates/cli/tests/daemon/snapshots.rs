@@ -115,3 +115,23 @@ fn a_peer_past_retention_goes_on_from_a_snapshot() {
     assert!(get(&back, through) == (position, truth));
     assert_same_events(&a, &back, position, last);
 }
+
+#[test]
+fn a_lone_host_with_little_retention_serves_all_that_it_retains_after_its_snapshot() {
+    let world = World::with(FAST);
+    let host = world.start("host", "--found --retention-mib 1").live();
+    let (last, position) = eventually("it has dropped some history, and keeps some", || {
+        let last = fill(&host, 1);
+        let round = host.status()["round"].as_u64().unwrap();
+        eventually("a checkpoint", || {
+            (host.status()["round"].as_u64() > Some(round + 80)).then_some(())
+        });
+        let after = host.status()["retained_after"].as_u64().unwrap();
+        (1..last).contains(&after).then_some((last, after + 1))
+    });
+    // The game is slow, and its snapshot is of the oldest event that is left.
+    put(&host, position, b"state");
+    let newcomer = world.join("newcomer", &host);
+    assert!(get(&newcomer, position) == (position, b"state".to_vec()));
+    assert_same_events(&host, &newcomer, position, last);
+}

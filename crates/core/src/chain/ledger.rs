@@ -267,7 +267,12 @@ impl Ledger {
         let (round, after) = (self.head + 1, self.position);
         if let Some(id) = self.own_id() {
             let checkpoints = Arc::make_mut(&mut self.checkpoints);
-            checkpoints.drain(..(checkpoints.len() + 1).saturating_sub(MAX_CHECKPOINTS));
+            if checkpoints.len() >= MAX_CHECKPOINTS {
+                // One in the middle of a stretch with no events goes before the oldest.
+                let mut threes = checkpoints.make_contiguous().windows(3);
+                let quiet = threes.position(|it| it[0].position == it[2].position);
+                checkpoints.remove(quiet.map_or(0, |first| first + 1));
+            }
             checkpoints.push_back(id);
         }
         self.gate.pass_round();

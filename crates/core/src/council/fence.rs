@@ -35,6 +35,8 @@ pub(crate) struct Fence {
     logged_from: Option<Round>,
     /// The log is known to be a copy, and no run has found its fence since.
     pub is_copy: bool,
+    /// The user has vouched for the log at this start, whatever other peers claim.
+    pub is_trusted: bool,
     /// The world has stalled, so it may be waiting for this peer's votes before the fence.
     pub needed: bool,
 }
@@ -42,8 +44,8 @@ pub(crate) struct Fence {
 impl Fence {
     /// The fence of a peer with an empty log.
     pub fn new(nonce: u64) -> Self {
-        let (sure_from, logged_from, is_copy, needed) = Default::default();
-        Self { nonce, nonces: vec![nonce], sure_from, logged_from, is_copy, needed }
+        let (sure_from, logged_from, is_copy, is_trusted, needed) = Default::default();
+        Self { nonce, nonces: vec![nonce], sure_from, logged_from, is_copy, is_trusted, needed }
     }
 
     /// There has been no earlier run.

@@ -55,7 +55,7 @@ impl Peer {
         let (head, window) = (replica.ledger.head, &replica.window);
         let is_alone =
             window.next().seat.is_some() && replica.ledger.term(head + 1).council.len() == 1;
-        if is_alone && self.fence.memory(head + 1) != Memory::Sure {
+        if is_alone && self.fence.memory(head + 1) != Memory::Sure && !self.fence.is_trusted {
             // Nobody can be past what the only seat has voted for, unless its log is an old copy.
             let heads = net.links().map(|(_, link)| link.heartbeat.head);
             let heads = heads.chain(self.catchup.bootstrap.answers.iter().map(|(_, it)| it.head));

@@ -85,6 +85,7 @@ impl Peer {
                 }
             }
         }
+        self.fence.is_trusted = matches!(rest.last(), Some(Record::Note(it)) if matches!(it.0, NoteKind::Copied(false)));
         self.recover_notes(&notes);
         Ok(())
     }

@@ -65,7 +65,7 @@ impl Peer {
             ),
             None if self.outrun.is_some() && stalled > net.patience(10, 100) => (
                 Phase::Holding,
-                "the world is ahead of its disk, which must be an old copy; start it with --join, or have the owner recover the world",
+                "a peer says that the world is ahead of its disk, which would then be an old copy; start it with --join, or with --trust-folder if that peer is wrong or gone for good",
             ),
             None if replica.head_elsewhere > ledger.head + WINDOW => {
                 (Phase::CatchingUp, "replaying rounds that it missed")

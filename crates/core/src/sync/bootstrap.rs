@@ -26,9 +26,8 @@ const FORMER_MEMBERS_ASKED: usize = 4;
 const PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(3));
 /// Bounds the requests and the answers that are remembered.
 const REMEMBERED: usize = 32;
-/// A newcomer replays a world's whole history while it is within both of these.
+/// A newcomer replays a world's whole history while its parcels take no more than this.
 const SHORT_HISTORY_BYTES: u64 = 4 << 20;
-const SHORT_HISTORY_ROUNDS: Round = Round(1 << 15);
 
 pub(crate) struct Bootstrap {
     pub contacts: Vec<Contact>,
@@ -125,13 +124,17 @@ impl Bootstrap {
 
 /// Where a newcomer should start: at the beginning of a short history, or else before the newest
 /// `snapshot`, so that its game finds every later event in the stream. If that is before round
-/// `least`, it is the newest checkpoint.
+/// `least`, it is the newest checkpoint. Logs drop stretches that have no events, so a peer that asks
+/// from within one is sent to its end, and misses nothing.
 pub(crate) fn start(ledger: &Ledger, snapshot: Option<Position>, least: Round) -> CheckpointId {
     let mut all = ledger.checkpoints();
-    let is_short = ledger.bytes <= SHORT_HISTORY_BYTES && ledger.head <= SHORT_HISTORY_ROUNDS;
+    let is_short = ledger.bytes <= SHORT_HISTORY_BYTES;
     let first = all.clone().next().filter(|_| is_short);
     let covered = all.clone().rfind(|it| Some(it.position) <= snapshot);
-    let mut choices = [first, covered].into_iter().flatten().filter(|it| it.round >= least);
+    let reached = all.clone().rfind(|it| it.round < least).map(|it| it.position);
+    let after_quiet = all.clone().rfind(|it| Some(it.position) == reached);
+    let mut choices =
+        [first, after_quiet, covered].into_iter().flatten().filter(|it| it.round >= least);
     choices.next().or(all.next_back()).expect("a ledger begins with a checkpoint")
 }
 

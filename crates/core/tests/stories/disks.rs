@@ -1,6 +1,6 @@
 //! Old and empty disks cost time, and never a right answer.
 
-use murmuration_core::{Phase, Record};
+use murmuration_core::{Phase, Record, Round};
 
 use crate::village::Village;
 
@@ -177,4 +177,26 @@ fn one_of_two_friends_moves_to_a_new_machine_with_nothing_to_do() {
     (0..2).for_each(|index| village.start(index, 0));
     village.settle();
     assert!(village.accepts(1, "moved"));
+}
+
+#[test]
+fn a_lone_host_goes_on_against_a_claim_that_nobody_proves_only_when_it_is_told_to() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    let backup = village.houses[0].disk.clone();
+    village.run(10.0);
+    // The follower is ahead, and serves none of it.
+    village.houses[1].retains_from = Round(u64::MAX);
+    village.swap_disk(0, backup);
+    village.start(0, 1);
+    village.run(120.0);
+    let status = village.with(0, |peer, now| peer.status(now));
+    assert!(
+        status.phase == Phase::Holding && status.reason.contains("--trust-folder"),
+        "{status:?}"
+    );
+    village.cut_power(0);
+    village.houses[0].disk.push(Record::copied(false));
+    village.start(0, 1);
+    village.run(20.0);
+    assert!(village.accepts(0, "on we go"));
 }

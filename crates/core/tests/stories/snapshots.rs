@@ -1,6 +1,6 @@
 //! Snapshots, among honest peers and liars.
 
-use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Manifest, Position, Snapshot};
+use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Manifest, Position, Record, Snapshot};
 
 use crate::village::Village;
 
@@ -117,4 +117,28 @@ fn an_empty_snapshot_and_one_of_whole_pieces_arrive() {
         assert_eq!(village.fetch(0, position), Some(state));
     }
     assert_eq!(village.fetch(0, 3), None);
+}
+
+#[test]
+fn a_newcomer_to_a_long_quiet_world_gets_every_event_across_the_holes_in_its_logs() {
+    for has_holes in [false, true] {
+        let mut village = Village::of(1);
+        for payload in ["first", "second", "third"] {
+            village.run(1300.0);
+            assert!(village.accepts(0, payload));
+        }
+        village.run(1300.0);
+        let checkpoints = village.houses[0].disk.iter().filter_map(|record| match record {
+            Record::Checkpoint(it) => Some((it.round(), it.position())),
+            _ => None,
+        });
+        let checkpoints = Vec::from_iter(checkpoints);
+        let quiet = checkpoints.windows(2).filter(|it| has_holes && it[0].1 == it[1].1);
+        village.houses[0].holes = quiet.map(|it| it[0].0 + 1..it[1].0 + 1).collect();
+        let newcomer = village.add(0);
+        village.run(30.0);
+        village.settle();
+        assert_eq!(village.story(newcomer), ["first", "second", "third"]);
+        assert_eq!(village.houses[newcomer].gaps, []);
+    }
 }

@@ -1,6 +1,7 @@
 //! A handful of peers on a virtual clock, network and disk, for tests that read as stories.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,8 @@ pub struct House {
     sync_at: Option<Time>,
     /// Blocks before this round are not served, as if retention had dropped them.
     pub retains_from: Round,
+    /// Nor are those of these rounds, as if retention had dropped them for having no events.
+    pub holes: Vec<Range<Round>>,
     pub events: Vec<Event>,
     pub gaps: Vec<Gap>,
     pub answers: BTreeMap<Ticket, Option<Receipt>>,
@@ -324,7 +327,12 @@ impl Village {
 
 impl House {
     fn read(&self, read: Read) -> Vec<Record> {
-        let mut records = self.disk.iter().cloned();
+        let is_dropped = |round| self.holes.iter().any(|hole| hole.contains(&round));
+        let mut records = self.disk.iter().cloned().filter(|record| match record {
+            Record::Block(block) => !is_dropped(block.round()),
+            Record::Checkpoint(checkpoint) => !is_dropped(checkpoint.round() + 1),
+            _ => true,
+        });
         match read {
             Read::Blocks { from, .. } if from < self.retains_from => Vec::new(),
             Read::Blocks { from, count } => {

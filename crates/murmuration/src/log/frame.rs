@@ -29,7 +29,7 @@ pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 /// Earlier formats have the same frames, but checkpoints that this version cannot read.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const ABRIDGED: u8 = 4;
 
 pub fn header(salt: u32) -> Vec<u8> {
@@ -66,6 +66,7 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     pub kind: Kind,
+    /// For a note, the round whose parcels it holds, or zero.
     pub round: Round,
     /// The stream's position before the record and after it. Zero for a note.
     pub after: Position,
@@ -76,7 +77,9 @@ impl Label {
     pub fn of(record: &Record) -> Self {
         let (kind, round, after, through) = match *record {
             Record::Checkpoint(ref c) => (Kind::Checkpoint, c.round(), c.position(), c.position()),
-            Record::Note(_) => (Kind::Note, Round(0), Position(0), Position(0)),
+            Record::Note(ref n) => {
+                (Kind::Note, n.round_held().unwrap_or_default(), Position(0), Position(0))
+            }
             Record::Block(ref b) => {
                 (Kind::Block, b.round(), b.after(), b.after() + b.events().len() as u64)
             }

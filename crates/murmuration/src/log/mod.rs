@@ -5,6 +5,7 @@
 
 mod files;
 mod frame;
+mod retention;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,7 @@ use crate::seam::Disk;
 use crate::stamp::Progress;
 use crate::{Delivery, LogError, random};
 
-/// Retention drops whole segments, so it is met to within an eighth. A start holds one segment in
+/// Retention is met to within an eighth, or the distance between two checkpoints. A start holds one segment in
 /// memory at a time, which is why they are never large.
 const SEGMENTS_RETAINED: u64 = 8;
 const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 512..=8 << 20;
@@ -71,9 +72,6 @@ struct Scan {
 fn scan(disk: &mut dyn Disk) -> Result<Scan, LogError> {
     let mut files = disk.segments()?;
     files.sort_unstable();
-    if let Some(pair) = files.windows(2).find(|pair| pair[1].0 - pair[0].0 != 1) {
-        return Err(damage(pair[0].0 + 1, 0, "the segment is missing"));
-    }
     let mut scan = Scan { last: files.last().map(|&(number, _)| number), ..Scan::default() };
     let mut bytes = Vec::new();
     for (number, length) in files {
@@ -82,6 +80,15 @@ fn scan(disk: &mut dyn Disk) -> Result<Scan, LogError> {
         let segment = Segment::scan(number, &bytes, scan.last == Some(number), &mut scan.head)?;
         scan.torn_bytes = length - segment.as_ref().map_or(0, |segment| segment.bytes);
         scan.segments.extend(segment);
+    }
+    // Retention leaves holes, but only before a checkpoint, and none that would have held an event.
+    let segments = scan.segments.make_contiguous();
+    for (index, segment) in segments.iter().enumerate() {
+        let later = &segments[index + 1..];
+        let next = later.first().map(|it| it.number).or(scan.last);
+        if next > Some(segment.number + 1) && !retention::is_quiet_between(segment, later) {
+            return Err(damage(segment.number + 1, 0, "the segment is missing"));
+        }
     }
     Ok(scan)
 }
@@ -149,7 +156,8 @@ impl Log {
         let limit = limit.clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end());
         let mut synced = self.last().records_end();
         for record in records {
-            if self.last().bytes >= limit {
+            let is_start = matches!(record, Record::Checkpoint(_)) && !self.last().spans.is_empty();
+            if self.last().bytes >= limit || is_start {
                 self.flush()?;
                 self.sync()?;
                 self.start_segment(self.last().number + 1)?;
@@ -215,22 +223,13 @@ impl Log {
         Ok(())
     }
 
-    /// Drops the oldest segments that are beyond retention and before the last checkpoint.
-    ///
-    /// The game's newest `snapshot` is of no use to a newcomer without a checkpoint before it and all
-    /// that follows, so for those the log may grow to twice its retention.
+    /// Drops what is beyond [retention]. The game's newest snapshot is at `snapshot`.
     pub fn trim(&mut self, snapshot: Option<Position>) -> Result<(), LogError> {
-        let precedes = |segment: &Segment| {
-            segment.checkpoints.first().is_some_and(|at| Some(at.position) <= snapshot)
-        };
-        let needed =
-            |all: &VecDeque<Segment>| precedes(&all[0]) && !all.iter().skip(1).any(precedes);
         while self.bytes() > self.retention_bytes
-            && (!needed(&self.segments) || self.bytes() / 2 > self.retention_bytes)
-            && self.segments.iter().skip(1).any(|segment| !segment.checkpoints.is_empty())
-            && let Some(oldest) = self.segments.pop_front()
+            && let Some(stretch) =
+                retention::surplus(self.segments.make_contiguous(), self.retention_bytes, snapshot)
         {
-            self.disk.remove(oldest.number)?;
+            self.segments.drain(stretch).try_for_each(|it| self.disk.remove(it.number))?;
         }
         Ok(())
     }

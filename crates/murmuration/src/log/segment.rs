@@ -21,6 +21,8 @@ pub struct Head {
     pub round: Option<Round>,
     /// Where the last block or gap ended.
     delivered: Position,
+    /// Whether the last block was empty.
+    is_idle: bool,
 }
 
 impl Head {
@@ -35,6 +37,9 @@ impl Head {
         }
         if label.kind == Kind::Block && self.round.replace(label.round) >= Some(label.round) {
             return false;
+        }
+        if label.kind == Kind::Block {
+            self.is_idle = label.through == label.after;
         }
         self.position = self.position.max(label.through);
         true
@@ -62,6 +67,8 @@ pub struct Segment {
     pub salt: u32,
     /// Its length, marks included.
     pub bytes: u64,
+    /// How much of that was written for rounds with no events.
+    pub idle_bytes: u64,
     pub spans: Vec<Span>,
     pub checkpoints: Vec<CheckpointAt>,
     pub first_block: Option<Label>,
@@ -70,7 +77,7 @@ pub struct Segment {
 impl Segment {
     pub fn new(number: u64, salt: u32) -> Self {
         let (bytes, spans, checkpoints) = (HEADER_BYTES as u64, Vec::new(), Vec::new());
-        Self { number, salt, bytes, spans, checkpoints, first_block: None }
+        Self { number, salt, bytes, idle_bytes: 0, spans, checkpoints, first_block: None }
     }
 
     /// Checks and indexes a segment's bytes. In the last segment a torn tail is left out, and a
@@ -103,6 +110,11 @@ impl Segment {
         Ok(Some(segment))
     }
 
+    /// The position of the checkpoint that it begins with, if it has one.
+    pub fn start(&self) -> Option<Position> {
+        self.checkpoints.first().map(|at| at.position)
+    }
+
     /// Where its last record ends. Only marks lie beyond.
     pub fn records_end(&self) -> u64 {
         self.spans.last().map_or(HEADER_BYTES as u64, |span| span.bytes.end)
@@ -128,6 +140,10 @@ impl Segment {
             Kind::Note | Kind::Gap => {}
         }
         let delivers = label.kind == Kind::Gap || label.through > label.after;
+        // Votes and checkpoints go with the block before them, and parcels never count as idle.
+        if head.is_idle && (label.kind != Kind::Note || label.round == Round(0)) {
+            self.idle_bytes += bytes.end - self.records_end();
+        }
         match self.spans.last_mut() {
             Some(span) if bytes.end - span.bytes.start <= SPAN_BYTES => {
                 (span.bytes.end, span.head) = (bytes.end, head);

@@ -1,13 +1,13 @@
 //! The log against a disk that can lose power, fill up or rot at any byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 
 use murmuration_core::*;
 
 use super::frame::{self, FRAME_BYTES, Label};
-use super::{Log, verify};
+use super::{Log, LogStats, verify};
 use crate::feed::{Cursor, Feed};
 use crate::seam::Disk;
 use crate::{Delivery, LogError, lock};
@@ -244,44 +244,103 @@ fn verification_finds_a_silent_skip() {
     assert!(matches!(verify(&mut skipping), Err(LogError::Damaged { .. })));
 }
 
+/// A log that is trimmed as it grows, with a checkpoint after every tenth round.
+struct Growing {
+    disk: Memory,
+    log: Log,
+    round: u64,
+    snapshot: Option<Position>,
+}
+
+impl Growing {
+    fn new() -> Self {
+        let (disk, log) = written(&[checkpoint()]);
+        Self { disk, log, round: 0, snapshot: None }
+    }
+
+    /// Adds rounds of so many events each.
+    fn grow(&mut self, rounds: u64, events: u64) -> LogStats {
+        let Record::Checkpoint(first) = checkpoint() else { unreachable!() };
+        for _ in 0..rounds {
+            self.round += 1;
+            self.log.commit(&[block_of(self.round, self.log.head().0, events, b"ore")]).unwrap();
+            if self.round.is_multiple_of(10) {
+                let checkpoint = Record::Checkpoint(first.moved_to(self.log.head()).into());
+                self.log.commit(&[checkpoint]).unwrap();
+            }
+            self.log.trim(self.snapshot).unwrap();
+        }
+        self.log.stats()
+    }
+
+    /// The stream that a restart would give from the very beginning.
+    fn stream(&self) -> VecDeque<Delivery> {
+        self.disk.open().unwrap().0.deliveries(Cursor::default()).unwrap()
+    }
+}
+
 #[test]
 fn retention_drops_the_oldest_but_never_what_a_restart_needs() {
     let mut records = vec![checkpoint()];
     records.extend((1..=200).map(block));
-    let (disk, mut log) = written(&records);
+    let (disk, log) = written(&records);
     assert!(log.stats().retained_bytes > 2 * RETENTION);
     assert_eq!(disk.open().unwrap().1.len(), 201);
 
-    log.commit(&[checkpoint(), block(201)]).unwrap();
-    log.trim(None).unwrap();
-    let stats = log.stats();
-    assert!((RETENTION / 2..=RETENTION).contains(&stats.retained_bytes));
-    let (mut log, recovered) = disk.open().unwrap();
-    assert_eq!(recovered.len(), 2);
-    assert_eq!(log.read(Read::Checkpoint(Round(0))).unwrap().len(), 1);
-
-    let stream = log.deliveries(Cursor::default()).unwrap();
-    let lost = Gap::Lost { after: Position(0), through: stats.retained_after };
+    let mut growing = Growing::new();
+    let stats = growing.grow(201, 2);
+    assert!((RETENTION * 7 / 8..=RETENTION * 3 / 2).contains(&stats.retained_bytes));
+    assert_eq!(growing.disk.open().unwrap().1.len(), 2);
+    let (stream, lost) =
+        (growing.stream(), Gap::Lost { after: Position(0), through: stats.retained_after });
     assert_eq!(stream[0], Delivery::Gap(lost));
     assert_eq!(stream.len() as u64, 1 + 402 - stats.retained_after.0);
 }
 
 #[test]
-fn what_follows_the_newest_snapshot_is_kept_up_to_twice_the_retention() {
-    let (_disk, mut log) = written(&[checkpoint(), block(1)]);
-    let Record::Checkpoint(first) = checkpoint() else { unreachable!() };
-    let mut grown = 0;
-    for round in 2..=200 {
-        let due = (round % 10 == 0).then(|| Record::Checkpoint(first.moved_to(log.head()).into()));
-        log.commit(&due.into_iter().chain([block(round)]).collect::<Vec<_>>()).unwrap();
-        log.trim(Some(Position(2))).unwrap();
-        assert!(log.stats().retained_bytes <= 2 * RETENTION + 1);
-        if log.stats().retained_after == Position(0) {
-            grown = log.stats().retained_bytes;
-        }
+fn whatever_is_retained_has_a_checkpoint_before_it_for_a_newcomer_to_start_from() {
+    let mut growing = Growing::new();
+    for _ in 0..100 {
+        let after = growing.grow(1, 2).retained_after;
+        assert_eq!(growing.log.segments[0].start(), Some(after));
     }
-    assert!(grown > RETENTION * 3 / 2);
-    assert!(log.stats().retained_bytes <= RETENTION);
+}
+
+#[test]
+fn what_follows_the_newest_snapshot_is_kept_up_to_twice_the_retention() {
+    let mut growing = Growing { snapshot: Some(Position(2)), ..Growing::new() };
+    let sizes = (0..200).map(|_| growing.grow(1, 2)).filter(|it| it.retained_after == Position(0));
+    let grown = sizes.last().unwrap().retained_bytes;
+    assert!((RETENTION * 7 / 4..=RETENTION * 5 / 2).contains(&grown), "{grown}");
+    assert!(growing.log.stats().retained_bytes <= RETENTION * 3 / 2);
+}
+
+#[test]
+fn a_quiet_world_keeps_its_events_and_stays_within_its_retention() {
+    let mut growing = Growing::new();
+    for _ in 0..2 {
+        growing.grow(1, 3);
+        assert!(growing.grow(1000, 0).retained_bytes <= RETENTION * 3 / 2);
+    }
+    assert!(growing.stream().iter().map(|it| matches!(it, Delivery::Event(_))).eq([true; 6]));
+    assert_eq!(verify(&mut growing.disk).unwrap().events, 6);
+    // A hole that would have held events is still damage.
+    let second = growing.log.segments.iter().rfind(|it| it.spans.iter().any(|it| it.delivers));
+    growing.disk.remove(second.unwrap().number).unwrap();
+    assert!(matches!(growing.disk.open(), Err(LogError::Damaged { .. })));
+}
+
+#[test]
+fn empty_rounds_between_events_push_out_only_those_that_a_snapshot_covers() {
+    let mut growing = Growing::new();
+    for _ in 0..20 {
+        growing.grow(4, 0);
+        growing.grow(1, 1);
+        assert_eq!(growing.grow(5, 0).retained_after, Position(0));
+    }
+    assert!(growing.log.stats().retained_bytes > 3 * RETENTION);
+    growing.snapshot = Some(Position(10));
+    assert_eq!(growing.grow(1, 0).retained_after, Position(10));
 }
 
 #[test]

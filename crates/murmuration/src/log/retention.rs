@@ -1,0 +1,42 @@
+//! Which segments to drop when the log is over its retention.
+//!
+//! Another peer can start only at a checkpoint, so each checkpoint begins a segment, and the log is
+//! dropped in whole *stretches* from one checkpoint to the next. The last stretch always stays.
+//!
+//! A quiet world writes about 400 MB of empty rounds a day. They never push out events that the game
+//! has no snapshot of. Stretches that have no events go first, even from the middle of the log.
+
+use std::ops::Range;
+
+use murmuration_core::Position;
+
+use super::SEGMENTS_RETAINED;
+use super::segment::Segment;
+
+/// The next stretch to drop from a log that is too large. The game's newest snapshot is at `snapshot`.
+pub fn surplus(
+    segments: &[Segment],
+    retention_bytes: u64,
+    snapshot: Option<Position>,
+) -> Option<Range<usize>> {
+    let starts = (1..segments.len()).filter(|&index| segments[index].start().is_some());
+    let (second, least) =
+        (starts.clone().next()?, retention_bytes - retention_bytes / SEGMENTS_RETAINED);
+    let (rest, snapshot) = (&segments[second..], snapshot.unwrap_or_default());
+    if rest[0].start()? <= snapshot {
+        return (rest.iter().map(|it| it.bytes).sum::<u64>() >= least).then_some(0..second);
+    }
+    let mut stretches = starts.clone().zip(starts.skip(1)).map(|(start, end)| start..end);
+    let quiet = stretches.find(|it| is_quiet_between(&segments[it.start - 1], &segments[it.end..]));
+    // A snapshot is of no use to a newcomer without a checkpoint before it and all that follows.
+    let serves_snapshot =
+        snapshot > Position(0) && segments[0].start().is_some_and(|it| it <= snapshot);
+    let busy_bytes: u64 = rest.iter().map(|it| it.bytes - it.idle_bytes).sum();
+    quiet.or((busy_bytes >> u8::from(serves_snapshot) >= least).then_some(0..second))
+}
+
+/// Whether no event lies between the end of a segment and the first checkpoint in some `later` ones.
+pub fn is_quiet_between(earlier: &Segment, later: &[Segment]) -> bool {
+    let end = earlier.spans.last().map(|span| span.head.position);
+    later.iter().find_map(Segment::start).is_some_and(|start| Some(start) == end)
+}
