@@ -1,0 +1,49 @@
+# Keys that outlast the disk
+
+A peer learnt which of its idempotency keys were delivered by replaying rounds. One that lost its log in a
+world over 4 MiB old started from a checkpoint, learnt nothing, and published a retry a second time
+(`scenarios/known/retry-after-empty-disk.toml`). One with an intact log that skipped history could only say
+"unknown", and for even that every keyed call waited for a sync of its key.
+
+The packages put a key on every event, so the case to size for is 2,000 keyed events a second from 10,000
+members, honoured for ten minutes: 1.2 million keys of about 23 bytes. Only the last option was built.
+
+| Option | Cost, calculated | Why not |
+|---|---|---|
+| The ledger holds every key, and drops duplicates | 28 MB in each checkpoint, which is otherwise 1.6 MB and is written every 20 s | The size |
+| The ledger holds a hash of each publisher's keys, and anyone serves the list | 30 MB of index in every peer, or a scan of 160 MB of log for a stranger | A new request, index and way to be flooded, for a rare event. Newcomers could not serve it |
+| Ask other peers whether they saw the key | Nothing | A liar's "no" makes a duplicate, and its "yes" a false receipt |
+| The ledger holds a sum of each publisher's keys, to be matched with those noted before sending | 0.4 MB | It keeps the sync, and says *whether* but not *where* |
+| Always replay ten minutes after a skip | 160 MB for every newcomer | And it fails wherever retention is shorter |
+| **The ledger holds each publisher's last 32 rounds of keys; replay for the rest** | 0.73 MB, below | Kept (2950673) |
+
+What decided it: no peer stamps more than 32 rounds past its own head. So whatever an *intact* log lacks lies
+within 32 rounds of that publisher's last keyed event, and the ledger has all of it, with positions. The
+ledger also records the latest key that it has forgotten. A peer whose log ends before that knows that it
+has an old or empty disk. It turns to an earlier checkpoint, whose hash is in the one that it believes, and
+replays from there on proofs. Only the peer that lost its disk pays, and nobody's word is taken for anything
+but the checkpoint.
+
+The notes of keys went, and with them the sync before each keyed event.
+
+**Measured**, by feeding the real table 30 minutes of the reference workload (Zipf publishers, 250 new
+identities a minute) in a throwaway test: 12,300 publishers, 19,500 keys, **733 kB** in a checkpoint, and 2 to 4 ms
+to trim every 64 rounds on a busy machine. That makes a newcomer's download of the roster 45% larger, in a world
+where every event has a key. Liars cannot inflate it: past 8,192 keys and four a member, the longest trails are cut,
+and their owners replay.
+
+## Answers that stay honest
+
+- "Never" is false once a key has been forgotten, and a game that comes back after an hour would believe it. So
+  a look-up takes a position from before the call, and says "unknown" if the peer's memory does not reach back to it.
+  A peer keeps its latest 1,024 keys however old, and a world of up to 1,024 publishers forgets none of them whole.
+- Without notes, a restarted peer cannot tell a retry from a new call until it has passed its fence. It answers
+  "unknown" to both, where a new key used to be refused. The old refusal was wrong after a rollback. A key that has
+  never run, which the [stamp](95-copied-folders.md) shows, is still refused.
+
+## What falls short
+
+- A lost log costs a replay of up to ten minutes: 160 MB at the reference workload. We did not time that.
+- If the log is old or empty *and* nobody retains those ten minutes, every key that the peer does not know is
+  answered "unknown" until the forgotten ones expire. Events without a key still go.
+- Keys belong to an identity. A folder that is lost whole is a new publisher, and its retry is a new event.
