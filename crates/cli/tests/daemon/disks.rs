@@ -163,6 +163,22 @@ fn a_restored_backup_loses_no_accepted_event_even_where_no_rollback_is_borne() {
 }
 
 #[test]
+fn the_owner_recovers_a_world_from_a_copy_of_one_folder_with_or_without_its_vote_key() {
+    for copy in ["cp -a b copy", "cp -a b copy && rm copy/vote-key"] {
+        let world = World::new();
+        let a = world.found("a");
+        let b = world.join("b", &a);
+        b.publish(b"kept").ok();
+        drop((a, b));
+        world.shell(copy);
+        let peer = world.start("copy", "");
+        peer.holds_as_a_copy();
+        world.run("world recover --world world --data copy", b"recover\n").unwrap();
+        assert_eq!(peer.live().publish(b"next").ok()["position"], 2, "{copy}");
+    }
+}
+
+#[test]
 fn a_world_is_founded_once() {
     let world = World::new();
     let found = |file, data| {
