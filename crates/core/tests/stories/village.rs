@@ -328,11 +328,12 @@ impl Village {
 impl House {
     fn read(&self, read: Read) -> Vec<Record> {
         let is_dropped = |round| self.holes.iter().any(|hole| hole.contains(&round));
-        let mut records = self.disk.iter().cloned().filter(|record| match record {
+        let records = self.disk.iter().filter(|record| match record {
             Record::Block(block) => !is_dropped(block.round()),
             Record::Checkpoint(checkpoint) => !is_dropped(checkpoint.round() + 1),
             _ => true,
         });
+        let mut records = records.cloned();
         match read {
             Read::Blocks { from, .. } if from < self.retains_from => Vec::new(),
             Read::Blocks { from, count } => {
