@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::chain::change::{Application, Change, Slot};
 pub use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
-pub use crate::chain::sum::{Signer, Signers, Statement, Sum};
+pub use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
 pub use crate::types::{ChainHash, Hash, Malformed, Offers, VoteKey, VoteSignature};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round};
@@ -197,7 +197,7 @@ pub enum Message {
     /// What is the hash of the checkpoint after this round?
     AskCheckpoint(Round),
     /// The answer. None if the sender's history has no checkpoint there.
-    Checkpoint(Round, Option<ChainHash>),
+    Checkpoint(Round, Option<Hash>),
     /// Send these chunks of an object: a first index, and a bit for each of the 128 from there.
     Fetch(Object, u32, u128),
     /// The answer.

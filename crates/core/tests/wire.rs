@@ -3,10 +3,10 @@
 use fastrand::Rng;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Malformed, Message, Object, Parcel, ParcelId,
-    Signer, Signers, Slot, Statement, Sum, VoteSignature,
+    Anchor, Flags, Frame, Header, Heartbeat, Item, ListPart, Malformed, Message, Object, Parcel,
+    ParcelId, Signer, Signers, Slot, Statement, Sum, VoteSignature,
 };
-use murmuration_core::{Identity, Round};
+use murmuration_core::{Date, Identity, Round};
 
 const CASES: u64 = 2000;
 
@@ -32,7 +32,10 @@ fn sum(rng: &mut Rng) -> Sum {
         attempt: number(rng, 32) as u32,
         step: [Step::Prevote, Step::Precommit, Step::Timeout][rng.usize(..3)],
         digest: digest(rng),
-        anchor: [rng.u8(..); 16],
+        anchor: Anchor {
+            chain: [rng.u8(..); 16],
+            recovered: rng.bool().then(|| Date(rng.u64(..1 << 42))),
+        },
     };
     let signer = |_| Signer { memory: Memory::Sure, times: 1, seat: rng.u16(..2048) };
     let signers = Signers::pack((0..100).map(signer)).unwrap();

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::change::Slot;
 use crate::chain::roster::Roster;
-use crate::chain::sum::{Signer, Signers, Statement, Sum};
+use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::params::{self, MAX_SEATS};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{ChainHash, Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
+use crate::types::{Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
 use crate::vote::{Memory, Step, Thresholds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,8 +109,8 @@ impl Council {
 /// A run of [`WINDOW`](params::WINDOW) rounds with one council.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Term {
-    /// The chain when the council was fixed, a whole term before this one begins.
-    pub anchor: ChainHash,
+    /// The history when the council was fixed, a whole term before this one begins.
+    pub anchor: Anchor,
     pub council: Arc<Council>,
 }
 
@@ -182,7 +182,9 @@ impl Notary {
         let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
             council.is_quorum(signers.iter()) && self.verify(council, sum, &signers)
         });
-        match (is_signed && sum.statement.is_sound(), sum.statement.anchor == term.anchor) {
+        let (statement, anchor) = (sum.statement, sum.statement.anchor);
+        let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;
+        match (counts, anchor == term.anchor) {
             (true, true) => Verdict::Certificate,
             (true, false) => Verdict::OtherHistory,
             (false, _) => Verdict::False,

@@ -19,11 +19,12 @@ use crate::chain::keys::RecentKeys;
 use crate::chain::mutes::Mutes;
 use crate::chain::parcel::{HELLO_INDEX, Header, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet};
 use crate::chain::recovery::{Countersigned, OWNER};
-use crate::chain::roster::Roster;
+use crate::chain::roster::{FalseKey, Member, Roster};
+use crate::chain::sum::Anchor;
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, CheckpointId, Contact, Hash, MAX_PAYLOAD_BYTES, Malformed, Position, Round,
+    Certificate, CheckpointId, Contact, Date, Hash, MAX_PAYLOAD_BYTES, Malformed, Position, Round,
     Scheme, VoteKey, World,
 };
 
@@ -38,6 +39,9 @@ const EVICTIONS_FADE: f32 = 1024.0;
 const HELLO_ROUNDS: u64 = WINDOW / 2;
 /// A publisher's usage is its bytes of about this many recent rounds.
 pub(crate) const USAGE_ROUNDS: u64 = 32;
+/// What sponsoring a false vote key adds to a publisher's usage. By default that voids its parcels for
+/// 200 rounds, so a thousand liars cost each peer 6% of a core.
+const FALSE_KEY_BYTES: usize = 1 << 30;
 /// Parcels enough for the largest event, wherever in a parcel it starts.
 const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
@@ -129,7 +133,7 @@ pub(crate) struct Ledger {
     /// The term of the next round, and the one after. Every open round is in one of them.
     terms: [Term; 2],
     pub succession: Succession,
-    /// How far evictions have lately shrunk the roster, net of those who joined.
+    /// How many members with vote keys evictions and recoveries have lately taken, net of those who joined.
     shrinkage: f32,
     /// The checkpoints before `head`, oldest first.
     checkpoints: Arc<VecDeque<CheckpointId>>,
@@ -143,7 +147,8 @@ impl Ledger {
     pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
         let (roster, succession) =
             (Roster::founded(founders, seed), Succession::new(world.council));
-        let term = Term { anchor: prefix(seed), council: succession.draw(&roster, *seed) };
+        let anchor = Anchor { chain: prefix(seed), recovered: None };
+        let term = Term { anchor, council: succession.draw(&roster, *seed) };
         let mut ledger = Self {
             world: world.id(),
             limits: Limits::of(world),
@@ -195,6 +200,18 @@ impl Ledger {
         self.succession.index(&self.roster)
     }
 
+    /// When the owner last recovered the world.
+    fn recovered(&self) -> Option<Date> {
+        self.recovery.as_ref().map(|last| last.terms.issued)
+    }
+
+    /// What parcels are signed for: the world and its last recovery. One from a history that the owner
+    /// gave up thus counts in no other.
+    pub fn generation(&self) -> Hash {
+        let since = |date: Date| blake3::keyed_hash(&self.world, &date.0.to_le_bytes()).into();
+        self.recovered().map_or(self.world, since)
+    }
+
     /// Whether every peer writes a checkpoint now.
     pub fn is_checkpoint(&self) -> bool {
         self.checkpoint.0 == self.head
@@ -207,7 +224,7 @@ impl Ledger {
 
     /// Its own name, if it is a checkpoint.
     pub fn own_id(&self) -> Option<CheckpointId> {
-        let (round, position, hash) = (self.head, self.position, prefix(&self.base));
+        let (round, position, hash) = (self.head, self.position, self.base);
         self.is_checkpoint().then_some(CheckpointId { round, position, hash })
     }
 
@@ -227,10 +244,10 @@ impl Ledger {
         self.roster.staying()
     }
 
-    /// The share of liars that the roster could have, if all who were lately evicted were honest.
+    /// The share of liars among those who can sit, if all who were lately evicted were honest.
     pub fn possible_liars_percent(&self) -> u8 {
         let borne = f32::from(self.succession.settings().liars_percent);
-        (borne * (1.0 + self.shrinkage / self.members() as f32)).min(100.0) as u8
+        (borne * (1.0 + self.shrinkage / self.roster.candidates().count() as f32)).min(100.0) as u8
     }
 
     pub fn account(&self, slot: Slot) -> Account {
@@ -313,7 +330,7 @@ impl Ledger {
 
     /// Whether this history holds a recovery, or a later one.
     pub fn has_superseded(&self, recovery: &Recovery) -> bool {
-        self.recovery.as_ref().is_some_and(|last| last.terms.issued >= recovery.issued)
+        self.recovered() >= Some(recovery.issued)
     }
 
     /// The owner's recovery of this history, if that is what `set` is.
@@ -328,10 +345,11 @@ impl Ledger {
     /// Seats the peer that countersigned a recovery, and dismisses all but that and the survivors.
     fn recover(&mut self, recovery: Countersigned, scheme: Scheme) {
         let (round, Countersigned { terms, application, .. }) = (self.head + 1, &recovery);
-        self.change(round, OWNER, &Change::Join(application.clone()), scheme);
+        _ = self.change(round, OWNER, &Change::Join(application.clone()), scheme);
         let roster = Arc::make_mut(&mut self.roster);
         roster.reinstate(application);
-        roster.dismiss_all(round, |slot, it| it.contact.id != terms.peer && !terms.keeps(slot));
+        let goes = |slot, it: &Member| it.contact.id != terms.peer && !terms.keeps(slot);
+        self.shrinkage += roster.dismiss_all(round, goes) as f32;
         self.index_councils().expect("every seat still has a vote key");
         self.recovery = Some(recovery);
     }
@@ -345,7 +363,8 @@ impl Ledger {
         self.shrinkage += evicted as f32 - self.shrinkage / EVICTIONS_FADE;
         let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
         self.terms.rotate_left(1);
-        self.terms[1] = Term { anchor: prefix(&self.chain), council };
+        let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
+        self.terms[1] = Term { anchor, council };
     }
 
     /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
@@ -376,20 +395,36 @@ impl Ledger {
                 Item::Change(Change::Complain(flooder)) => {
                     Arc::make_mut(&mut self.mutes).complain(&self.roster, round, slot, flooder)
                 }
-                Item::Change(change) => self.change(round, slot, &change, scheme),
+                // Every peer spends a millisecond on each such key, and an honest sponsor checks it first.
+                Item::Change(change) => {
+                    if self.change(round, slot, &change, scheme).is_err() {
+                        self.account_mut(slot).usage.add(round, FALSE_KEY_BYTES);
+                        return false;
+                    }
+                }
                 Item::Event(..) | Item::Piece(_) => {}
             }
         }
         true
     }
 
-    fn change(&mut self, round: Round, author: Slot, change: &Change, scheme: Scheme) {
+    fn change(
+        &mut self,
+        round: Round,
+        author: Slot,
+        change: &Change,
+        scheme: Scheme,
+    ) -> Result<(), FalseKey> {
+        let is_leaving = *change == Change::Leave && self.roster.is_candidate(author);
         let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
-        if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change) {
+        if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
             *self.account_mut(new) = Account::default();
-            self.shrinkage = (self.shrinkage - 1.0).max(0.0);
+            self.shrinkage = (self.shrinkage - f32::from(self.roster.is_candidate(new))).max(0.0);
             Arc::make_mut(&mut self.mutes).forget(new);
         }
+        // Or else liars could make up for the evicted by leaving and joining again.
+        self.shrinkage += f32::from(is_leaving && self.shrinkage >= 1.0);
+        Ok(())
     }
 
     fn pass_milestone(&mut self) {

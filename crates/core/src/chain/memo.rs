@@ -10,7 +10,7 @@ use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::chain::sum::Sum;
-use crate::types::codec::pack;
+use crate::types::codec::{pack, prefix};
 use crate::types::{Hash, PeerId, Round, Scheme};
 
 /// How many parcels one generation of the memo holds: several seconds of a busy world.
@@ -43,23 +43,27 @@ type Originals<T> = Arc<Mutex<BTreeMap<Hash, Weak<T>>>>;
 type Application = (Round, Hash, Hash);
 type Applied = Arc<OnceLock<(Arc<Ledger>, Block)>>;
 
-/// Authentic parcels by the end of their signature: a young generation and an old one.
+/// Authentic parcels by their [`memo_key`]: a young generation and an old one.
 #[derive(Default)]
-struct Verified([HashMap<[u8; 16], Arc<Parcel>, FixedState>; 2]);
+struct Verified([HashMap<u128, Arc<Parcel>, FixedState>; 2]);
+
+/// The end of a parcel's signature, mixed with what it was signed for.
+fn memo_key(world: &Hash, bytes: &[u8]) -> Option<u128> {
+    Some(u128::from_le_bytes(*bytes.last_chunk()?) ^ u128::from_le_bytes(prefix(world)))
+}
 
 impl Verified {
-    fn get(&self, author: PeerId, bytes: &[u8]) -> Option<&Arc<Parcel>> {
-        let key = bytes.last_chunk()?;
-        let found = self.0.iter().find_map(|generation| generation.get(key))?;
+    fn get(&self, key: u128, author: PeerId, bytes: &[u8]) -> Option<&Arc<Parcel>> {
+        let found = self.0.iter().find_map(|generation| generation.get(&key))?;
         (found.author == author && found.bytes == bytes).then_some(found)
     }
 
-    fn insert(&mut self, parcel: Arc<Parcel>) {
+    fn insert(&mut self, key: u128, parcel: Arc<Parcel>) {
         let [young, old] = &mut self.0;
         if young.len() >= GENERATION {
             *old = std::mem::take(young);
         }
-        young.insert(*parcel.bytes.last_chunk().expect("parcels are signed"), parcel);
+        young.insert(key, parcel);
     }
 }
 
@@ -106,15 +110,15 @@ impl Shared {
             parcel.is_authentic(world).then(|| Arc::new(parcel))
         };
         let Some(nearby) = &self.nearby else { return check() };
-        let mut nearby = lock(nearby);
-        if let Some(parcel) = nearby.get(author, bytes) {
+        let (key, mut nearby) = (memo_key(world, bytes)?, lock(nearby));
+        if let Some(parcel) = nearby.get(key, author, bytes) {
             return Some(parcel.clone());
         }
-        let known = lock(&self.verified).get(author, bytes).cloned();
-        let parcel =
-            known.or_else(|| check().inspect(|new| lock(&self.verified).insert(new.clone())))?;
+        let known = lock(&self.verified).get(key, author, bytes).cloned();
+        let parcel = known
+            .or_else(|| check().inspect(|new| lock(&self.verified).insert(key, new.clone())))?;
         let copy = Arc::new(Parcel::clone(&parcel));
-        nearby.insert(copy.clone());
+        nearby.insert(key, copy.clone());
         Some(copy)
     }
 

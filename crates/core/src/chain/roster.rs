@@ -53,6 +53,10 @@ pub(crate) struct Member {
     pub suspected: Option<Round>,
 }
 
+/// An application's signer does not have the secret of its vote key.
+#[derive(Debug)]
+pub(crate) struct FalseKey;
+
 /// Which of a member's neighbours have spoken against it, and when.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Charges(Vec<(Slot, Round)>);
@@ -92,6 +96,10 @@ impl Member {
             accusers,
             suspected: None,
         }
+    }
+
+    fn is_candidate(&self) -> bool {
+        self.until.is_none() && self.vote_key.is_some()
     }
 
     pub fn is_active(&self, round: Round) -> bool {
@@ -223,7 +231,11 @@ impl Roster {
 
     /// The members that a council can be drawn from.
     pub fn candidates(&self) -> impl Iterator<Item = (Slot, &Member)> {
-        self.members().filter(|(_, member)| member.until.is_none() && member.vote_key.is_some())
+        self.members().filter(|(_, member)| member.is_candidate())
+    }
+
+    pub fn is_candidate(&self, slot: Slot) -> bool {
+        self.member(slot).is_some_and(Member::is_candidate)
     }
 
     /// How many members there will be once every sealed change has taken effect.
@@ -278,16 +290,16 @@ impl Roster {
         (round, chain): (Round, &Hash),
         author: Slot,
         change: &Change,
-    ) -> Option<Slot> {
+    ) -> Result<Option<Slot>, FalseKey> {
         match change {
             Change::Join(application) => {
                 let Application { contact, certificate, vote_key, .. } = &**application;
                 if !self.slots.contains_key(&contact.id)
                     && self.slots.len() < MAX_MEMBERS
                     && application.is_valid(world, round)
-                    && application.possesses_its_key(scheme)
+                    && let Ok(validity) = gate.let_in(contact.id, certificate.as_ref())
                 {
-                    let validity = gate.let_in(contact.id, certificate.as_ref()).ok()?;
+                    application.possesses_its_key(scheme).then_some(()).ok_or(FalseKey)?;
                     // A joiner must not choose its neighbours. It cannot foresee the owner's signature,
                     // and rejoining does not change it. With no certificate it could try keys, so its
                     // lot is drawn from the round that lets it in.
@@ -295,7 +307,7 @@ impl Roster {
                     let lot = lot(&certified.unwrap_or(*chain), contact.id);
                     let key = vote_key.as_ref().map(|(key, _)| key.clone());
                     let member = Member::new(*contact, key, round + WINDOW, lot);
-                    return Some(self.admit(Member { validity, ..member }));
+                    return Ok(Some(self.admit(Member { validity, ..member })));
                 }
             }
             Change::Leave => self.dismiss(author, round),
@@ -308,11 +320,12 @@ impl Roster {
             Change::Recovery(_) | Change::Complain(_) | Change::Hello(_) => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round),
             Change::Move(addr, relay) => {
-                let contact = &mut self.member_mut(author)?.contact;
-                (contact.addr, contact.relay) = (*addr, *relay);
+                if let Some(Member { contact, .. }) = self.member_mut(author) {
+                    (contact.addr, contact.relay) = (*addr, *relay);
+                }
             }
         }
-        None
+        Ok(None)
     }
 
     /// Gives a member the time of a certificate, if the gate honours that.
@@ -331,12 +344,15 @@ impl Roster {
         });
     }
 
-    pub fn dismiss_all(&mut self, round: Round, goes: impl Fn(Slot, &Member) -> bool) {
+    /// Returns how many of those that went could sit.
+    pub fn dismiss_all(&mut self, round: Round, goes: impl Fn(Slot, &Member) -> bool) -> usize {
+        let before = self.candidates().count();
         let going = self.members().filter(|&(slot, member)| goes(slot, member));
         let going: Vec<Slot> = going.map(|(slot, _)| slot).collect();
         for slot in going {
             self.dismiss(slot, round);
         }
+        before - self.candidates().count()
     }
 
     fn member_mut(&mut self, slot: Slot) -> Option<&mut Member> {
@@ -411,13 +427,9 @@ impl Roster {
         }
     }
 
-    /// Dismisses the suspects that have had a window in which to answer. Returns how many went.
+    /// Dismisses the suspects that have had a window in which to answer. Returns how many of them could sit.
     pub fn evict(&mut self, round: Round) -> usize {
-        let before = self.staying();
-        self.dismiss_all(round, |_, member| {
-            member.suspected.is_some_and(|it| it + WINDOW <= round)
-        });
-        before - self.staying()
+        self.dismiss_all(round, |_, member| member.suspected.is_some_and(|it| it + WINDOW <= round))
     }
 
     /// Whether [`Roster::tidy`] has anything to do after `round`.

@@ -6,11 +6,20 @@ use serde::{Deserialize, Serialize};
 use crate::chain::parcel::ParcelSet;
 use crate::params::{MAX_SEATS, QUIET_BATCH};
 use crate::types::codec::{Reader, pack, put_number};
-use crate::types::{ChainHash, Hash, MAX_DATAGRAM_BYTES, Malformed, Round, VoteSignature};
+use crate::types::{ChainHash, Date, Hash, MAX_DATAGRAM_BYTES, Malformed, Round, VoteSignature};
 use crate::vote::{Attempt, Certified, Digest, Memory, Step};
 
 /// Leaves room in a datagram for the statement, the signature and the frame.
 const MAX_SIGNERS_BYTES: usize = MAX_DATAGRAM_BYTES - 128;
+
+/// Names the history from which a council was drawn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Anchor {
+    /// Its chain.
+    pub chain: ChainHash,
+    /// When the owner last recovered it. Honest seats sign two histories if the owner gives one up.
+    pub recovered: Option<Date>,
+}
 
 /// What a vote says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,8 +34,8 @@ pub struct Statement {
     pub step: Step,
     /// The set. A timeout names the empty one.
     pub digest: Digest,
-    /// The chain from which the round's council was drawn, so that a vote counts in no other history.
-    pub anchor: ChainHash,
+    /// That of the round's council, so that a vote counts in no other history.
+    pub anchor: Anchor,
 }
 
 impl Statement {
@@ -119,9 +128,10 @@ impl Signers {
         (out.len() <= MAX_SIGNERS_BYTES).then(|| Self(out.into()))
     }
 
-    /// The signers, in their order, if each is one of this many seats.
+    /// The signers, in their order, if each is one of this many seats and is listed once for its memory.
     pub fn unpack(&self, seats: usize) -> Result<Vec<Signer>, Malformed> {
         let (mut input, mut signers) = (Reader(&self.0), Vec::<Signer>::new());
+        let mut listed = [[false; MAX_SEATS]; 3];
         while let Ok([kind, times]) = input.array() {
             let memories = [Memory::Sure, Memory::Restarted, Memory::Blank];
             let memory = *memories.get(usize::from(kind & 3)).ok_or(Malformed)?;
@@ -144,7 +154,9 @@ impl Signers {
                 for place in 0..low_bits {
                     next += bit()? << place;
                 }
-                if next >= seats.min(MAX_SEATS) {
+                if next >= seats.min(MAX_SEATS)
+                    || std::mem::replace(&mut listed[memory as usize][next], true)
+                {
                     return Err(Malformed);
                 }
                 signers.push(Signer { memory, times, seat: next as u16 });
@@ -181,6 +193,16 @@ mod tests {
             let last = signers.iter().map(|signer| signer.seat).max().unwrap();
             assert_eq!(packed.unpack(last.into()), Err(Malformed));
         }
+    }
+
+    /// Otherwise anyone could add a proof to itself until it took many times as long to check.
+    #[test]
+    fn a_seat_is_listed_once_for_each_memory() {
+        let group = |signer| Signers::pack([signer].into_iter()).unwrap().0;
+        let with = |other| Signers([group(sure(3)), group(other)].concat().into()).unpack(8);
+        assert_eq!(with(Signer { times: 2, ..sure(3) }), Err(Malformed));
+        assert!(with(Signer { times: 2, ..sure(4) }).is_ok());
+        assert!(with(Signer { memory: Memory::Blank, ..sure(3) }).is_ok());
     }
 
     #[test]

@@ -174,7 +174,7 @@ impl Membership {
         let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
         Item::Change(Change::Hello(fence.nonce)).write(&mut items);
         let header = Header { round, name, sequence: 0, fraction: 0 };
-        Some(Parcel::sign(&ledger.world, identity, header, &items))
+        Some(Parcel::sign(&ledger.generation(), identity, header, &items))
     }
 
     /// The change to its own entry that this peer should publish now, if any.

@@ -127,7 +127,7 @@ pub(crate) fn sign(
         let mut items = Vec::new();
         Item::Piece(&[&[parts], piece].concat()).write(&mut items);
         let header = Header { round, name: name_of(slot, attempt, part), sequence: 0, fraction: 0 };
-        Arc::new(Parcel::sign(&ledger.world, identity, header, &items))
+        Arc::new(Parcel::sign(&ledger.generation(), identity, header, &items))
     };
     bytes.chunks(PART_BYTES).zip(0..MAX_PARTS).map(sign).collect()
 }

@@ -88,7 +88,7 @@ impl Peer {
                 new.push(Arc::new(parcel));
             }
         }
-        if new.len() < 2 || !Parcel::are_authentic(&new, &replica.ledger.world) {
+        if new.len() < 2 || !Parcel::are_authentic(&new, &replica.ledger.generation()) {
             new.clear();
         }
         new

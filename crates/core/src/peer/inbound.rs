@@ -132,7 +132,8 @@ impl Peer {
         let ledger = &replica.ledger;
         let author = ledger.roster.active(name.slot, round).map(|member| member.contact.id);
         let checked = authentic.iter().find(|parcel| parcel.bytes == bytes).cloned();
-        let Some(parcel) = checked.or_else(|| self.shared.verify(&ledger.world, author?, bytes))
+        let Some(parcel) =
+            checked.or_else(|| self.shared.verify(&ledger.generation(), author?, bytes))
         else {
             net[from].failure_share = 1.0;
             net.counters.dropped_forged += 1;
@@ -228,7 +229,7 @@ impl Peer {
         let ledger = &replica.ledger;
         if recent.late.len() < MAX_LATE
             && let Some(author) = ledger.roster.active(name.slot, round)
-            && let Some(parcel) = self.shared.verify(&ledger.world, author.contact.id, bytes)
+            && let Some(parcel) = self.shared.verify(&ledger.generation(), author.contact.id, bytes)
         {
             recent.late.push(name);
             self.late += parcel.event_count();

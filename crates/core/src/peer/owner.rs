@@ -32,6 +32,8 @@ pub(super) struct Errands {
     is_awaited: bool,
     /// The last roll call's result.
     pub roll: Option<Roll>,
+    /// The survivors that this peer's recovery dismisses. They may have no link to anyone who stays.
+    untold: Vec<PeerId>,
     /// Published again now and then, until the ledger has them.
     revocations: Vec<Revocation>,
     publish_at: Time,
@@ -123,17 +125,28 @@ impl Peer {
         let (rules, contact) = ((&ledger.world, self.notary.scheme), self.membership.contact);
         let own = Application::new(rules, &self.identity, contact, ledger.head, self.fence.nonce);
         let recovery = Countersigned::new(&ledger.world, &self.identity, terms.clone(), own);
-        // The survivors that are dismissed may have no link to anyone who stays.
         let survivors = self.errands.roll.iter().flat_map(|roll| &roll.survivors);
-        for survivor in survivors.filter(|it| it.slot.is_none()).take(NEIGHBOURS) {
-            self.net.send_message(survivor.id, None, Message::Recovery(recovery.clone().into()));
-        }
+        let dismissed = survivors.filter(|it| it.slot.is_none()).take(NEIGHBOURS);
+        self.errands.untold = dismissed.map(|it| it.id).collect();
         self.deliver(Arc::new(vec![recovery.parcel].into()), None);
         Ok(())
     }
 
+    /// The last recovery, once it is on disk. Were it told sooner, a peer that crashed could countersign
+    /// it a second time, and make a second chain.
+    pub(super) fn durable_recovery(&self) -> Option<Message> {
+        let recovery = self.replica.as_ref()?.ledger.recovery.as_ref()?;
+        (self.log.delivered().0 > recovery.terms.after)
+            .then(|| Message::Recovery(recovery.parcel.bytes.clone()))
+    }
+
     /// Moves the roll call along, and publishes revocations until they are sealed.
     pub(super) fn run_errands(&mut self) {
+        if let Some(recovery) = self.durable_recovery() {
+            for survivor in self.errands.untold.drain(..) {
+                self.net.send_message(survivor, None, recovery.clone());
+            }
+        }
         let Some(replica) = &self.replica else { return };
         let (ledger, own) = (&replica.ledger, self.presence(&replica.ledger));
         let (errands, net) = (&mut self.errands, &mut self.net);
@@ -193,8 +206,12 @@ impl Peer {
                 Some(chain_hash) => chain_hash[..2] != heartbeat.chain_hash,
                 None => !(ledger.head..ledger.head + WINDOW).contains(&heartbeat.head),
             };
-        if unaware && heartbeat.number.is_multiple_of(2) && self.net.backlog() < ANSWER_BACKLOG {
-            self.net.send_message(to, None, Message::Recovery(recovery.parcel.bytes.clone()));
+        if unaware
+            && heartbeat.number.is_multiple_of(2)
+            && self.net.backlog() < ANSWER_BACKLOG
+            && let Some(recovery) = self.durable_recovery()
+        {
+            self.net.send_message(to, None, recovery);
         }
     }
 

@@ -64,7 +64,7 @@ impl Peer {
 
     /// Answers the requests that need a ledger.
     fn answer(&mut self, to: PeerId, request: Message) {
-        let ticket = self.ticket();
+        let (ticket, recovery) = (self.ticket(), self.durable_recovery());
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let ledger = &replica.ledger;
         match request {
@@ -104,7 +104,6 @@ impl Peer {
                     peers,
                 };
                 // The asker may be all that is left of a history that the owner has given up.
-                let recovery = ledger.recovery.clone().map(|it| Message::Recovery(it.into()));
                 net.send_messages(to, None, recovery.into_iter().chain([Message::Bootstrap(info)]));
             }
             Message::AskCheckpoint(round) => {

@@ -197,7 +197,7 @@ impl Publisher {
         for items in self.pack(budget, &mut flight.calls) {
             let name = ParcelId { slot, index: flight.parcels.len() as u32 };
             let header = Header { round, name, sequence: self.sequence, fraction };
-            let parcel = Parcel::sign(&ledger.world, &self.identity, header, &items);
+            let parcel = Parcel::sign(&ledger.generation(), &self.identity, header, &items);
             self.sequence = self.sequence.wrapping_add(1);
             flight.parcels.push(parcel.hash);
             parcels.push(Arc::new(parcel));

@@ -84,7 +84,7 @@ impl Assembly {
     pub fn finish(&self) -> Option<Ledger> {
         let whole =
             Vec::from_iter(self.pieces.iter().filter_map(|(_, piece)| piece.clone())).concat();
-        let ledger = (hash(&whole) == self.id.hash).then(|| unpack::<Ledger>(&whole))?;
+        let ledger = (blake3::hash(&whole) == self.id.hash).then(|| unpack::<Ledger>(&whole))?;
         ledger.and_then(Ledger::validated).ok().filter(|ledger| ledger.own_id() == Some(self.id))
     }
 }

@@ -12,7 +12,7 @@ use crate::net::Net;
 use crate::net::poll::Poll;
 use crate::params;
 use crate::sync::bootstrap::Bootstrap;
-use crate::types::{ChainHash, CheckpointId, ParseError, PeerId, Round};
+use crate::types::{CheckpointId, Hash, ParseError, PeerId, Round};
 use crate::wire::Message;
 
 /// How many contacts are asked, at most.
@@ -87,7 +87,7 @@ impl Vouching {
         Self { checkpoint, poll, contacts, members, witnesses }
     }
 
-    pub fn on_answer(&mut self, from: PeerId, round: Round, hash: Option<ChainHash>) {
+    pub fn on_answer(&mut self, from: PeerId, round: Round, hash: Option<Hash>) {
         if round == self.checkpoint.round {
             self.poll.on_answer(from, hash == Some(self.checkpoint.hash));
         }

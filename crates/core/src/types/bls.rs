@@ -160,11 +160,16 @@ impl Scheme {
 fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
     let (mut messages, mut keys) = (Vec::new(), Vec::new());
     for groups in groups.chunk_by(|a, b| a.message == b.message) {
-        let mut total = AggregatePublicKey::from_public_key(&PublicKey::default());
-        for group in groups {
-            let points: Vec<_> = group.keys.iter().map(|key| key.point()).collect::<Option<_>>()?;
-            let once = AggregatePublicKey::aggregate(&points, false).ok()?;
-            (0..group.times).for_each(|_| total.add_aggregate(&once));
+        // Liars choose the times, so the work must not grow with their sum.
+        let [mut total, mut at_least] =
+            [AggregatePublicKey::from_public_key(&PublicKey::default()); 2];
+        for times in (1..=groups.iter().map(|group| group.times).max()?).rev() {
+            for group in groups.iter().filter(|group| group.times == times) {
+                let points: Vec<_> =
+                    group.keys.iter().map(|key| key.point()).collect::<Option<_>>()?;
+                at_least.add_aggregate(&AggregatePublicKey::aggregate(&points, false).ok()?);
+            }
+            total.add_aggregate(&at_least);
         }
         // Two liars' keys may cancel, and then so do their signatures. That must not spoil the rest.
         if total.to_public_key() != PublicKey::default() {
@@ -277,6 +282,12 @@ mod tests {
             let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];
             time(&format!("check {signers}"), 1, || assert!(scheme.verify(&sum, &group)));
         }
+        // The worst that liars can make: each of 255 is in the sum a different number of times.
+        let many = |times: u8| std::iter::repeat_n(votes[usize::from(times)], times.into());
+        let sum = scheme.sum((1..=255).flat_map(many)).unwrap();
+        let group = |times| Cosigners { message, keys: vec![&keys[usize::from(times)]], times };
+        let groups = Vec::from_iter((1..=255).map(group));
+        time("check 255, padded", 1, || assert!(scheme.verify(&sum, &groups)));
     }
 
     #[test]

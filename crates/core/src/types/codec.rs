@@ -8,7 +8,8 @@ pub struct Malformed;
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
 
-/// Enough of a chain hash that no one can find another history with the same.
+/// Enough of a chain hash that no one can match a given history with another. To make *two* that match
+/// takes 2⁶⁴ tries.
 pub type ChainHash = [u8; 16];
 
 /// Text that is not a key, a contact or an event ID.

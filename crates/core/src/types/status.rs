@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::codec::{ChainHash, text_form};
+use crate::types::codec::{Hash, text_form};
 use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
@@ -159,8 +159,9 @@ pub struct CheckpointId {
     pub round: Round,
     /// The last position before it.
     pub position: Position,
-    /// The hash of the world's whole state there.
-    pub hash: ChainHash,
+    /// The hash of the world's whole state there. It is not cut short, since liars can vary that
+    /// state, and 2⁶⁴ tries would give them a false one with the same 128 bits.
+    pub hash: Hash,
 }
 
 text_form!(CheckpointId, "checkpoint");

@@ -1,5 +1,6 @@
 //! The promises, one story at a time.
 
+mod attacks;
 mod council;
 mod disks;
 mod keys;

@@ -54,11 +54,11 @@ fn recovery_by(village: &Village, signer: usize, roll: &Roll) -> OwnerCommand {
     OwnerCommand::Recovery(Recovery::sign(&village.world, &owner, roll, now))
 }
 
-fn enact(village: &mut Village, index: usize, command: &OwnerCommand) -> Result<(), Rejected> {
+pub fn enact(village: &mut Village, index: usize, command: &OwnerCommand) -> Result<(), Rejected> {
     village.with(index, |peer, now| peer.enact(now, command))
 }
 
-fn begin_recovery(village: &mut Village, index: usize) -> OwnerCommand {
+pub fn begin_recovery(village: &mut Village, index: usize) -> OwnerCommand {
     let roll = call_roll(village, index);
     let command = recovery_by(village, OWNER, &roll);
     enact(village, index, &command).unwrap();

@@ -34,7 +34,10 @@ fn lands_beside_victim(roster: &Roster, certified: bool, number: u32, chain: u8)
         Application::new((&world.id(), SCHEME), &joiner, contact(number), Round(1), 0);
     let (mut roster, join) = (roster.clone(), Change::Join(Box::new(application)));
     let rules = (&world.id(), &mut Gate::new(&world), SCHEME);
-    let slot = roster.apply(rules, (Round(1), &[chain; 32]), Slot(1), &join).expect("it is let in");
+    let slot = roster
+        .apply(rules, (Round(1), &[chain; 32]), Slot(1), &join)
+        .unwrap()
+        .expect("it is let in");
     roster.neighbours(Some(VICTIM), Round(1) + WINDOW).contains(&slot)
 }
 

@@ -13,7 +13,7 @@ use crate::chain::change::{Application, Change, Slot};
 use crate::chain::council::{Council, Notary, Term, Verdict};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
-use crate::chain::sum::{Signer, Statement, Sum};
+use crate::chain::sum::{Anchor, Signer, Statement, Sum};
 use crate::params::WINDOW;
 use crate::types::codec::{pack, unpack};
 use crate::types::{CouncilSettings, Hash, Identity, PeerId, Round, Scheme, VoteSecret, World};
@@ -254,7 +254,10 @@ fn is_sound(term: &Term, round: Round, keys: &[Key], liars: usize) -> bool {
         keys[seat].1 += 1;
         judge(statement, all, &keys)
     });
-    let elsewhere = Statement { anchor: anchor.map(|byte| !byte), ..statement };
+    let elsewhere = Statement {
+        anchor: Anchor { chain: anchor.chain.map(|byte| !byte), ..anchor },
+        ..statement
+    };
     proofs.contains(&all)
         && proofs.iter().all(|a| proofs.iter().all(|b| (a & b).count_ones() as usize > liars))
         && swapped.into_iter().all(|verdict| verdict == Verdict::False)

@@ -1,0 +1,158 @@
+//! Attacks on the council that once worked. The journal tells how each was found.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use murmuration_core::wire::{Application, Change, Frame, Header, Message, Signer, Signers, Sum};
+use murmuration_core::{Phase, Round, Scheme};
+
+use crate::owner::{begin_recovery, enact, recover};
+use crate::village::{Village, identity};
+
+const HOST: usize = 0;
+const LIAR: usize = 1;
+
+/// The host goes on for a minute after a backup, and the liar keeps all that it is sent. The owner then
+/// recovers the world from that backup, and the liar comes back as a follower.
+fn recovered_from_a_backup() -> (Village, Vec<Vec<u8>>) {
+    let mut village = Village::of(2);
+    let (backup, kept) = (village.houses[HOST].disk.clone(), Rc::new(RefCell::new(Vec::new())));
+    let keeping = kept.clone();
+    village.censor = Some(Box::new(move |_, to, datagram| {
+        keeping.borrow_mut().extend((to == LIAR).then(|| datagram.to_vec()));
+        false
+    }));
+    village.run(50.0);
+    (0..5).for_each(|_| assert!(village.accepts(HOST, "given up")));
+    village.run(10.0);
+    village.censor = None;
+
+    village.swap_disk(LIAR, Vec::new());
+    village.swap_disk(HOST, backup);
+    village.start(HOST, HOST);
+    recover(&mut village, HOST);
+    village.followers.insert(LIAR);
+    village.start(LIAR, HOST);
+    village.settle();
+    (village, kept.take())
+}
+
+/// Has the liar send the host each frame just before its round.
+fn replay(village: &mut Village, frames: &[(Round, Frame)]) {
+    for _ in 0..120 {
+        let head = village.with(HOST, |peer, now| peer.status(now).round);
+        for (_, frame) in frames.iter().filter(|(it, _)| (head + 20..head + 30).contains(it)) {
+            let mut datagram = Vec::new();
+            frame.write(&mut datagram);
+            village.with(HOST, |it, now| it.handle_datagram(now, identity(LIAR).id(), &datagram));
+        }
+        village.run(0.5);
+    }
+}
+
+#[test]
+fn a_vote_from_the_history_that_the_owner_gave_up_cannot_stop_the_recovered_world() {
+    let (mut village, kept) = recovered_from_a_backup();
+    let old_seat = u16::from(identity(HOST).id() > identity(LIAR).id());
+    // A vote does not sign its seat's number, and the host is now a whole council.
+    let as_certificate = |frame| {
+        let Ok(Frame::Message(Message::Vote { vote, .. } | Message::Sum(vote))) = frame else {
+            return None;
+        };
+        let [signer] = vote.signers.unpack(2).ok()?[..] else { return None };
+        let signers = Signers::pack([Signer { seat: 0, ..signer }].into_iter())?;
+        let certificate = Message::Certificate(Sum { signers, ..Sum::clone(&vote) }.into());
+        (signer.seat == old_seat).then_some((vote.statement.round, Frame::Message(certificate)))
+    };
+    let frames = kept.iter().flat_map(|datagram| Frame::parse(datagram));
+    replay(&mut village, &Vec::from_iter(frames.filter_map(as_certificate)));
+    assert_eq!(village.phase(HOST), Phase::Live);
+    assert!(village.with(HOST, |peer, now| peer.status(now).counters.dropped_forged) > 0);
+}
+
+#[test]
+fn a_parcel_from_the_history_that_the_owner_gave_up_is_not_delivered_in_the_recovered_world() {
+    let (mut village, kept) = recovered_from_a_backup();
+    let balls = kept.iter().flat_map(|it| Frame::parse(it)).filter_map(|frame| match frame {
+        Ok(ball @ Frame::Ball(_, parcel)) => Some((Header::peek(parcel).ok()?.round, ball)),
+        _ => None,
+    });
+    replay(&mut village, &Vec::from_iter(balls));
+    assert_eq!(village.story(HOST), [""; 0]);
+    assert!(village.with(HOST, |peer, now| peer.status(now).counters.dropped_forged) > 0);
+}
+
+#[test]
+fn a_recovery_that_a_power_cut_undid_has_misled_nobody() {
+    let mut village = Village::of(5);
+    (1..5).for_each(|index| village.cut_power(index));
+    village.rekeyed.insert(1);
+    village.start(1, 0);
+    let command = begin_recovery(&mut village, 0);
+    village.cut_power(0);
+    village.run(1.0);
+    // The owner got no answer, and sends the same command again.
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(10.0);
+    enact(&mut village, 0, &command).unwrap();
+    village.cut.clear();
+    village.settle();
+    assert!(village.accepts(1, "one recovery"));
+}
+
+#[test]
+fn a_sponsor_of_a_false_proof_of_possession_cannot_keep_everyone_checking_more() {
+    let mut village = Village::of(10);
+    let mut sponsor = |scheme, number| {
+        let (mut contact, head) = village.with(LIAR, |peer, now| {
+            let status = peer.status(now);
+            (status.contact, status.round)
+        });
+        contact.id = identity(number).id();
+        let rules = (&village.world.id(), scheme);
+        let application = Application::new(rules, &identity(number), contact, head, 0);
+        village.with(LIAR, |it, now| it.publish_change(now, Change::Join(application.into())));
+        village.run(2.0);
+        village.with(HOST, |peer, _| peer.members())
+    };
+    // This village signs in the other scheme.
+    assert_eq!(sponsor(Scheme::Bls, 100), 10);
+    assert_eq!(sponsor(Scheme::Insecure, 101), 10, "its next application was checked");
+}
+
+fn possible_liars_percent(village: &mut Village) -> u8 {
+    village.with(HOST, |peer, now| peer.status(now).council.possible_liars_percent)
+}
+
+#[test]
+fn liars_cannot_erase_the_warning_about_their_share_by_joining_again() {
+    let mut village = Village::of(20);
+    (13..20).for_each(|index| village.cut_power(index));
+    village.run(30.0);
+    assert_eq!(possible_liars_percent(&mut village), 15);
+    for _ in 0..3 {
+        (1..3).for_each(|it| village.with(it, |peer, now| peer.publish_change(now, Change::Leave)));
+        village.run(20.0);
+        assert_eq!(village.with(HOST, |peer, _| peer.members()), 13);
+    }
+    assert_eq!(possible_liars_percent(&mut village), 15);
+}
+
+#[test]
+fn followers_do_not_dilute_the_warning() {
+    let mut village = Village::with_settings(20, |it| it.followers.extend(10..24));
+    (6..10).for_each(|index| village.cut_power(index));
+    village.run(30.0);
+    (20..24).for_each(|_| _ = village.add(HOST));
+    village.settle();
+    assert_eq!(possible_liars_percent(&mut village), 16);
+}
+
+#[test]
+fn a_recovery_raises_the_warning_as_evictions_do() {
+    let mut village = Village::of(20);
+    (8..20).for_each(|index| village.cut_power(index));
+    recover(&mut village, HOST);
+    assert_eq!(possible_liars_percent(&mut village), 24);
+}
