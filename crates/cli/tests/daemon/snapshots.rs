@@ -135,3 +135,24 @@ fn a_lone_host_with_little_retention_serves_all_that_it_retains_after_its_snapsh
     assert!(get(&newcomer, position) == (position, b"state".to_vec()));
     assert_same_events(&host, &newcomer, position, last);
 }
+
+#[test]
+fn a_quiet_host_drops_its_empty_rounds_and_still_gives_a_newcomer_every_event() {
+    // A checkpoint comes every 4,096 rounds, which take about 2 MB of log.
+    let world = World::with("--round-ms 5");
+    let host = world.start("host", "--found --retention-mib 1").live();
+    host.publish_all(&payloads(3, 1));
+    for round in [4096, 8400] {
+        eventually("a checkpoint", || {
+            (host.status()["round"].as_u64() > Some(round)).then_some(())
+        });
+    }
+    let status = host.status();
+    let bytes = |key: &str| key.split('.').fold(&status, |it, key| &it[key]).as_u64().unwrap();
+    assert!(bytes("retained_bytes") < bytes("totals.log_written_bytes") * 2 / 3, "{status}");
+    drop(host);
+    let host = world.start("host", "--retention-mib 1").live();
+    let newcomer = world.start("newcomer", &format!("--join {}", host.contact));
+    host.publish_all(&payloads(1, 1));
+    assert_same_events(&host, &newcomer, 0, 4);
+}
