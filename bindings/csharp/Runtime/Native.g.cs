@@ -69,6 +69,21 @@ namespace Murmuration
         internal static extern Code murmuration_load_snapshot(void* peer, ulong at_least);
 
         /// <summary>
+        ///  Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The answer
+        ///  comes in a few seconds, as a `ROLL` item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_call_roll", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_call_roll(void* peer, ulong tag);
+
+        /// <summary>
+        ///  Goes on without the members that were missing from the last `ROLL` polled, if the world still
+        ///  holds there. It can lose accepted events, so first show the owner that item's `data`. The outcome
+        ///  comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_recover", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_recover(void* peer, byte* owner_key_file, ulong tag);
+
+        /// <summary>
         ///  Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_poll", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -228,9 +243,9 @@ namespace Murmuration
         /// </summary>
         public fixed byte checkpoint[256];
         /// <summary>
-        ///  Why it is in this state, in a sentence for people.
+        ///  Why it is in this state, for people. While it is holding, this names who is needed.
         /// </summary>
-        public fixed byte reason[256];
+        public fixed byte reason[1024];
     }
 
 
@@ -315,6 +330,15 @@ namespace Murmuration
         ///  The key that you looked up with `tag` has no event, and gets none unless you publish it again.
         /// </summary>
         Never,
+        /// <summary>
+        ///  The roll that you called with `tag`: `count` members are missing, and a recovery would keep
+        ///  every event up to `position`. `data` tells the owner who they are, and what could be lost.
+        /// </summary>
+        Roll,
+        /// <summary>
+        ///  The recovery that you asked for with `tag` is on the disk, and the world goes on.
+        /// </summary>
+        Recovered,
     }
 
     /// <summary>

@@ -124,6 +124,30 @@ namespace Murmuration
         public void LoadSnapshot(ulong atLeast = 0) =>
             handle.Use(peer => Native.murmuration_load_snapshot((void*)peer, atLeast));
 
+        /// <summary>
+        /// Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The task completes in
+        /// <see cref="Poll"/>, in a few seconds.
+        /// </summary>
+        /// <returns>
+        /// <see cref="Kind.Roll"/>, with how many are missing and a text for the owner, or else <see cref="Kind.Refused"/>
+        /// or <see cref="Kind.Unknown"/>.
+        /// </returns>
+        public Task<Item> CallRollAsync()
+        {
+            var call = new OpenCall(null) { LookUp = new TaskCompletionSource<Item>(TaskCreationOptions.RunContinuationsAsynchronously) };
+            Begin(call, (peer, tag) => Native.murmuration_call_roll((void*)peer, tag));
+            return call.LookUp.Task;
+        }
+
+        /// <summary>
+        /// Goes on without the members that were missing from the last roll call, if the world still holds there. It can
+        /// lose accepted events, so first show the owner that call's text. The task completes in <see cref="Poll"/>.
+        /// </summary>
+        public Task RecoverAsync(string ownerKeyFile) => Begin(new OpenCall(null), (peer, tag) =>
+        {
+            fixed (byte* text = Interop.CString(ownerKeyFile)) return Native.murmuration_recover((void*)peer, text, tag);
+        });
+
         /// <summary>Leaves the world gracefully, which takes up to 10 s. Dispose of the peer afterwards.</summary>
         public Task LeaveAsync()
         {
@@ -185,7 +209,7 @@ namespace Murmuration
     internal sealed class OpenCall : TaskCompletionSource<ulong>
     {
         readonly string key;
-        /// <summary>A look-up takes any answer here, as it is.</summary>
+        /// <summary>A look-up or a roll call takes any answer here, as it is.</summary>
         internal TaskCompletionSource<Item> LookUp;
 
         internal OpenCall(string key) : base(TaskCreationOptions.RunContinuationsAsynchronously) { this.key = key; }

@@ -24,6 +24,7 @@ static class Contract
         Until(() => left.IsCompleted);
         left.Wait();
         Check(!cat.Poll().Any(), "a peer that has left is quiet");
+        TheOwnerGoesOnWithoutBob(ann, bob);
         foreach (Peer peer in Seen.Keys) peer.Dispose();
         Console.WriteLine("The C# contract holds.");
     }
@@ -93,6 +94,20 @@ static class Contract
         Until(() => Events(again).Any(item => item.Text == ""));
         Check(Events(again).Select(item => item.Text).SequenceEqual(new[] { "é", "" }), "delivered once");
         return again;
+    }
+
+    static void TheOwnerGoesOnWithoutBob(Peer ann, Peer bob)
+    {
+        string name = bob.Status.Id.Substring(0, 8);
+        bob.Dispose();
+        Seen.Remove(bob);
+        Until(() => ann.Status.State == State.Holding);
+        Task<Item> roll = ann.CallRollAsync();
+        Finish(roll);
+        Check(roll.Result.Count == 1 && roll.Result.Text.Contains(name), "Bob is missing");
+        Finish(ann.RecoverAsync("wörld.toml.owner-key"));
+        Until(() => ann.Status.State == State.Live);
+        Finish(ann.PublishAsync("alone"));
     }
 
     static PeerOptions Options(string name, Peer through) => new PeerOptions

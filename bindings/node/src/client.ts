@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Fate, Item, Receipt, Snapshot, Status } from "./types.js";
+import type { Fate, Item, Receipt, Roll, Snapshot, Status } from "./types.js";
 import { parseItem, Refused, Unknown } from "./types.js";
 
 /** The peer sends a heartbeat after 5 s, and answers a publish within 10 s. */
@@ -136,6 +136,21 @@ export class Client {
     const { response, body } = await this.#call({ method: "GET", path }, 404);
     if (response.statusCode === 404) return undefined;
     return { position: Number(response.headers["murmuration-position"]), data: body };
+  }
+
+  /** Asks who is there and what a recovery would lose. It takes a few seconds. */
+  async callRoll(): Promise<Roll> {
+    const { body } = await this.#call({ method: "POST", path: "/v1/roll-call" });
+    return JSON.parse(body.toString());
+  }
+
+  /**
+   * Goes on without those missing from `roll`, given the path of the owner's key. It can lose
+   * accepted events, so first show the owner `roll.summary`.
+   */
+  async recover(roll: Roll, ownerKey: string): Promise<void> {
+    const body = JSON.stringify({ roll, owner_key: readFileSync(ownerKey, "utf8") });
+    await this.#call({ method: "POST", path: "/v1/recovery", body }, 204);
   }
 
   /** The whole lines of one connection, until it breaks. */

@@ -5,5 +5,5 @@
 
 export { Client, type ClientOptions } from "./client.js";
 export { createWorld, Peer, type PeerOptions } from "./peer.js";
-export type { Event, Fate, Item, LateGap, LostGap, Receipt, Snapshot, Status } from "./types.js";
+export type { Event, Fate, Item, LateGap, LostGap, Receipt, Roll, Snapshot, Status } from "./types.js";
 export { MurmurationError, Refused, Stopped, Unknown } from "./types.js";

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { createRequire } from "node:module";
 
-import type { Fate, Item, Receipt, Snapshot, Status } from "./types.js";
+import type { Fate, Item, Receipt, Roll, Snapshot, Status } from "./types.js";
 import { parseItem, Refused, Stopped, Unknown } from "./types.js";
 
 /** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
@@ -133,6 +133,19 @@ export class Peer {
   async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
     return ok === null ? undefined : { position: ok, data };
+  }
+
+  /** Asks who is there and what a recovery would lose. It takes a few seconds. */
+  async callRoll(): Promise<Roll> {
+    return (await this.#call({ call: "call_roll" })).ok;
+  }
+
+  /**
+   * Goes on without those missing from `roll`, given the path of the owner's key. It can lose
+   * accepted events, so first show the owner `roll.summary`.
+   */
+  async recover(roll: Roll, ownerKey: string): Promise<void> {
+    await this.#call({ call: "recover", roll, owner_key: ownerKey });
   }
 
   /** Leaves the world gracefully, which takes up to 10 s, and frees the port and directory. */

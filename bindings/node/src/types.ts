@@ -62,6 +62,15 @@ export interface Status {
   checkpoint: string | null;
 }
 
+/** Who answered a roll call. A recovery from it keeps every event up to `position`. */
+export interface Roll {
+  /** Who is needed and what could be lost, to show to the owner. */
+  summary: string;
+  position: number;
+  /** The contacts of the members that did not answer. */
+  missing: string[];
+}
+
 /** A call failed. `code` is the API's error code, or `unreachable`. */
 export class MurmurationError extends Error {
   constructor(

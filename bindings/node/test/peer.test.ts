@@ -99,3 +99,22 @@ test("the README's example runs in a project that installs the package", () => {
     /^Ann sees that (Ann|Bob) won\nBob sees that \1 won\n$/,
   );
 });
+
+test("the owner goes on without the missing, embedded or through a daemon", async (t) => {
+  const daemons = await threePeers(t);
+  const world = join(dirname(daemons[0].data), "world.toml");
+  const recover = async (at: Peer | Client, missing: number) => {
+    await waitUntil(async () => (await at.status()).state === "holding");
+    const roll = await at.callRoll();
+    assert.equal(roll.missing.length, missing);
+    assert.match(roll.summary, /could be lost/);
+    await at.recover(roll, `${world}.owner-key`);
+  };
+  await Promise.all(daemons.slice(1).map((daemon) => daemon.kill()));
+  await recover(daemons[0].client, 2);
+  const peer = await enter(t, world, newFolder(), daemons[0].contact);
+  await daemons[0].kill();
+  await recover(peer, 1);
+  await peer.live();
+  assert.equal((await peer.publish("alone")).position, 1);
+});

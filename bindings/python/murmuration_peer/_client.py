@@ -21,12 +21,14 @@ from ._types import (
     MurmurationError,
     Receipt,
     Refused,
+    Roll,
     Snapshot,
     Status,
     Unknown,
     parse,
     parse_fate,
     parse_item,
+    parse_roll,
 )
 
 # The peer sends a heartbeat after 5 s, and answers a publish within 10 s.
@@ -140,6 +142,18 @@ class Client:
         if response.status == 404:
             return None
         return Snapshot(int(response.headers["Murmuration-Position"]), body)
+
+    def call_roll(self) -> Roll:
+        """Asks who is there and what a recovery would lose. It takes a few seconds."""
+        return parse_roll(json.loads(self._call("POST", "/v1/roll-call")[1]))
+
+    def recover(self, roll: Roll, owner_key: str | os.PathLike[str]) -> None:
+        """Goes on without those missing from `roll`, given the path of the owner's key.
+
+        It can lose accepted events, so first show the owner `roll.summary`.
+        """
+        body = json.dumps({"roll": roll.report, "owner_key": Path(owner_key).read_text()})
+        self._call("POST", "/v1/recovery", body.encode(), allow=204)
 
     def _call(
         self,

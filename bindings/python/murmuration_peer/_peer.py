@@ -20,6 +20,7 @@ from ._types import (
     Item,
     Receipt,
     Refused,
+    Roll,
     Snapshot,
     Status,
     StillPending,
@@ -28,6 +29,7 @@ from ._types import (
     parse,
     parse_fate,
     parse_item,
+    parse_roll,
 )
 
 _T = TypeVar("_T")
@@ -135,6 +137,17 @@ class Peer:
             return None if position is None else Snapshot(position, data)
 
         return self._call("snapshot", decode, at_least=at_least).result()
+
+    def call_roll(self) -> Roll:
+        """Asks who is there and what a recovery would lose. It takes a few seconds."""
+        return self._call("call_roll", lambda it, _: parse_roll(it)).result()
+
+    def recover(self, roll: Roll, owner_key: _Path) -> None:
+        """Goes on without those missing from `roll`, given the path of the owner's key.
+
+        It can lose accepted events, so first show the owner `roll.summary`.
+        """
+        self._call("recover", _plain, roll=roll.report, owner_key=os.fspath(owner_key)).result()
 
     def leave(self) -> None:
         """Leaves the world gracefully, which takes up to 10 s, and frees the port and directory."""

@@ -105,6 +105,23 @@ class Status:
         return f"the peer is {self.state} ({self.reason})"
 
 
+@dataclass(frozen=True)
+class Roll:
+    """Who answered a roll call. A recovery from it keeps every event up to `position`."""
+
+    summary: str
+    """Who is needed and what could be lost, to show to the owner."""
+    position: int
+    missing: list[str]
+    """The contacts of the members that did not answer."""
+    report: dict[str, Any]
+    """All of it, as the API's `Roll`."""
+
+
+def parse_roll(it: dict[str, Any]) -> Roll:
+    return parse(Roll, {**it, "report": it})
+
+
 class MurmurationError(Exception):
     """A call failed. `code` is the API's error code, or `unreachable`."""
 

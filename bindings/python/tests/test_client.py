@@ -122,3 +122,14 @@ def test_a_publish_that_the_world_cannot_seal_looks_pending(peers: list[Daemon])
     for peer in peers[1:]:
         peer.process.send_signal(signal.SIGCONT)
     assert peers[0].client.publish("bid", key=publication.key).result().position == 1
+
+
+def test_the_owner_goes_on_without_the_dead(peers: list[Daemon]) -> None:
+    client = peers[0].client
+    for peer in peers[1:]:
+        peer.kill()
+    wait_until(lambda: client.status().state == "holding")
+    roll = client.call_roll()
+    assert sorted(roll.missing) == sorted(peer.contact for peer in peers[1:])
+    client.recover(roll, peers[0].data.parent / "world.toml.owner-key")
+    assert client.publish("alone").result(120).position == 1

@@ -171,3 +171,18 @@ def test_the_readme_example_runs(tmp_path: Path) -> None:
     example = [sys.executable, "-Werror", "-c", readme.split("```python")[1].split("```")[0]]
     output = subprocess.check_output(example, cwd=tmp_path, text=True, timeout=120)
     assert output in (f"Ann sees that {it} won\nBob sees that {it} won\n" for it in ("Ann", "Bob"))
+
+
+def test_the_owner_goes_on_without_bob(tmp_path: Path) -> None:
+    ann, key = enter(tmp_path, "ann"), tmp_path / "world.toml.owner-key"
+    bob = enter(tmp_path, "bob", ann.status().contact)
+    with pytest.raises(Refused, match="not holding"):
+        ann.recover(ann.call_roll(), key)
+    bob.stop()
+    wait_until(lambda: bob.id[:8] in ann.status().reason)
+    roll = ann.call_roll()
+    assert roll.missing == [bob.status().contact] and "could be lost" in roll.summary
+    ann.recover(roll, key)
+    ann.wait_until_live(120)
+    assert ann.publish("alone").result(120).position == 1
+    ann.stop()

@@ -72,6 +72,11 @@ enum MurmurationKind
   MURMURATION_KIND_PENDING,
   // The key that you looked up with `tag` has no event, and gets none unless you publish it again.
   MURMURATION_KIND_NEVER,
+  // The roll that you called with `tag`: `count` members are missing, and a recovery would keep
+  // every event up to `position`. `data` tells the owner who they are, and what could be lost.
+  MURMURATION_KIND_ROLL,
+  // The recovery that you asked for with `tag` is on the disk, and the world goes on.
+  MURMURATION_KIND_RECOVERED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -174,8 +179,8 @@ typedef struct {
   char contact[256];
   // What other peers may put in `trust`. Empty until it has one.
   char checkpoint[256];
-  // Why it is in this state, in a sentence for people.
-  char reason[256];
+  // Why it is in this state, for people. While it is holding, this names who is needed.
+  char reason[1024];
 } MurmurationStatus;
 
 #ifdef __cplusplus
@@ -221,6 +226,17 @@ MurmurationCode murmuration_put_snapshot(MurmurationPeer *peer,
 // Asks for a snapshot at or after `at_least`: this peer's newest, or else one that other peers
 // agree on. No event is polled until the answer has been, which is `SNAPSHOT` or `NO_SNAPSHOT`.
 MurmurationCode murmuration_load_snapshot(MurmurationPeer *peer, uint64_t at_least);
+
+// Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The answer
+// comes in a few seconds, as a `ROLL` item with your `tag`.
+MurmurationCode murmuration_call_roll(MurmurationPeer *peer, uint64_t tag);
+
+// Goes on without the members that were missing from the last `ROLL` polled, if the world still
+// holds there. It can lose accepted events, so first show the owner that item's `data`. The outcome
+// comes later, as an item with your `tag`.
+MurmurationCode murmuration_recover(MurmurationPeer *peer,
+                                    const char *owner_key_file,
+                                    uint64_t tag);
 
 // Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
 MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);

@@ -12,7 +12,7 @@ use std::ffi::c_char;
 use std::path::Path;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{Position, WorldFile};
+use murmuration::{OwnerKey, Position, WorldFile};
 use peer::Peer;
 use types::{Code, Item, Options, Status};
 
@@ -124,6 +124,32 @@ pub unsafe extern "C" fn murmuration_put_snapshot(
 pub unsafe extern "C" fn murmuration_load_snapshot(peer: *mut Peer, at_least: u64) -> Code {
     guard(|| {
         unsafe { required(peer, "peer")?.as_ref() }.load_snapshot(Position(at_least));
+        Ok(Code::Ok)
+    })
+}
+
+/// Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The answer
+/// comes in a few seconds, as a `ROLL` item with your `tag`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_call_roll(peer: *mut Peer, tag: u64) -> Code {
+    guard(|| {
+        unsafe { required(peer, "peer")?.as_ref() }.call_roll(tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Goes on without the members that were missing from the last `ROLL` polled, if the world still
+/// holds there. It can lose accepted events, so first show the owner that item's `data`. The outcome
+/// comes later, as an item with your `tag`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_recover(
+    peer: *mut Peer,
+    owner_key_file: *const c_char,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let key = OwnerKey::load(Path::new(text(owner_key_file, "owner_key_file")?));
+        required(peer, "peer")?.as_ref().recover(&key.map_err(Failure::failed)?, tag)?;
         Ok(Code::Ok)
     })
 }

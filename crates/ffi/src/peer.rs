@@ -1,11 +1,11 @@
 //! A peer, its stream and its open calls, merged into one queue of items for a frame loop.
 
 use std::fmt::Display;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use murmuration::{
-    Bytes, Delivery, Gap, KeyFate, Node, Options, Pending, Position, PublishError, Snapshot,
-    Stopped, Subscription,
+    Bytes, CommandError, Delivery, Gap, KeyFate, Node, Options, OwnerKey, Pending, Position,
+    PublishError, Roll, Snapshot, Stopped, Subscription, describe_recovery,
 };
 
 use crate::boundary::Failure;
@@ -18,6 +18,8 @@ type Filled = (Item, Bytes);
 pub struct Peer {
     pub(crate) node: Node,
     inbox: Mutex<Inbox>,
+    /// The last that was polled.
+    roll: Arc<Mutex<Option<Roll>>>,
 }
 
 struct Inbox {
@@ -37,7 +39,7 @@ impl Peer {
         let node = Node::start(options).map_err(Failure::failed)?;
         let (snapshot, calls, lent) = Default::default();
         let inbox = Inbox { stream: node.subscribe(after), applied: after, snapshot, calls, lent };
-        Ok(Self { node, inbox: Mutex::new(inbox) })
+        Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
     }
 
     pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, tag: u64) {
@@ -69,6 +71,29 @@ impl Peer {
         });
     }
 
+    pub(crate) fn call_roll(&self, tag: u64) {
+        let last = self.roll.clone();
+        self.expect(self.node.call_roll(), tag, move |outcome| {
+            outcome.map_or_else(refused, |roll| {
+                let (position, count) = (roll.position.0, roll.missing.len() as u64);
+                let summary = describe_recovery(&roll).into();
+                *lock(&last) = Some(roll);
+                (Item { position, count, ..Item::new(Kind::Roll) }, summary)
+            })
+        });
+    }
+
+    pub(crate) fn recover(&self, owner: &OwnerKey, tag: u64) -> Result<(), Failure> {
+        let roll =
+            lock(&self.roll).clone().ok_or_else(|| Failure::failed("call the roll first"))?;
+        self.expect(self.node.recover(owner, &roll), tag, move |outcome| match outcome {
+            Ok(()) => at(Kind::Recovered, roll.position),
+            Err(CommandError::Unknown) => at(Kind::Unknown, Position(0)),
+            Err(refusal) => refused(refusal),
+        });
+        Ok(())
+    }
+
     pub(crate) fn load_snapshot(&self, at_least: Position) {
         self.inbox().snapshot = Some(self.node.snapshot(at_least));
     }
@@ -89,7 +114,12 @@ impl Peer {
         }))
     }
 
-    fn expect<T: Send + 'static>(&self, mut call: Pending<T>, tag: u64, describe: fn(T) -> Filled) {
+    fn expect<T: Send + 'static>(
+        &self,
+        mut call: Pending<T>,
+        tag: u64,
+        describe: impl Fn(T) -> Filled + Send + 'static,
+    ) {
         self.inbox().calls.push(Box::new(move || {
             let (item, data) = describe(call.try_take()?);
             Some((Item { tag, ..item }, data))
@@ -97,7 +127,7 @@ impl Peer {
     }
 
     fn inbox(&self) -> MutexGuard<'_, Inbox> {
-        self.inbox.lock().expect("a peer is freed after a panic")
+        lock(&self.inbox)
     }
 }
 
@@ -139,6 +169,10 @@ impl Inbox {
         drop(self.calls.remove(index));
         Some(outcome)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a peer is freed after a panic")
 }
 
 fn at(kind: Kind, position: Position) -> Filled {

@@ -79,6 +79,11 @@ pub enum Kind {
     Pending,
     /// The key that you looked up with `tag` has no event, and gets none unless you publish it again.
     Never,
+    /// The roll that you called with `tag`: `count` members are missing, and a recovery would keep
+    /// every event up to `position`. `data` tells the owner who they are, and what could be lost.
+    Roll,
+    /// The recovery that you asked for with `tag` is on the disk, and the world goes on.
+    Recovered,
 }
 
 /// Something that happened. Numbers that its kind does not name are zero.
@@ -134,8 +139,8 @@ pub struct Status {
     pub contact: [c_char; 256],
     /// What other peers may put in `trust`. Empty until it has one.
     pub checkpoint: [c_char; 256],
-    /// Why it is in this state, in a sentence for people.
-    pub reason: [c_char; 256],
+    /// Why it is in this state, for people. While it is holding, this names who is needed.
+    pub reason: [c_char; 1024],
 }
 
 impl Item {

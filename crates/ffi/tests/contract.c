@@ -70,6 +70,24 @@ static void the_stream_follows_on_from_a_snapshot(MurmurationPeer *peer) {
   assert(next(peer, MURMURATION_KIND_EVENT).position == 2);
 }
 
+static void the_owner_goes_on_without_a_friend(MurmurationPeer *peer) {
+  MurmurationStatus status;
+  const char *key = "world.toml.owner-key";
+  assert(murmuration_recover(peer, key, 20) == MURMURATION_CODE_FAILED);
+  murmuration_status(peer, &status);
+  murmuration_free(start_live((MurmurationOptions){
+      .world_file = "world.toml", .data_dir = "bob", .listen = "127.0.0.1:0", .join = status.contact}));
+  while (!murmuration_status(peer, &status) && !strstr(status.reason, "needs 1 of these")) nap();
+
+  murmuration_call_roll(peer, 21);
+  MurmurationItem item = next(peer, MURMURATION_KIND_ROLL);
+  assert(item.tag == 21 && item.count == 1 && item.position == 2 && item.length > 0);
+  assert(murmuration_recover(peer, key, 22) == MURMURATION_CODE_OK);
+  assert(next(peer, MURMURATION_KIND_RECOVERED).tag == 22);
+  while (!murmuration_status(peer, &status) && status.state != MURMURATION_STATE_LIVE) nap();
+  assert(status.members == 1);
+}
+
 int main(void) {
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};
@@ -84,6 +102,7 @@ int main(void) {
   MurmurationItem item = next(peer, MURMURATION_KIND_EVENT);
   assert(item.position == 2 && item.length == 3 && !memcmp(item.data, "a\0b", 3));
   the_stream_follows_on_from_a_snapshot(peer);
+  the_owner_goes_on_without_a_friend(peer);
   assert(murmuration_leave(peer) == MURMURATION_CODE_OK);
   assert(murmuration_poll(peer, &item) == MURMURATION_CODE_STOPPED);
   murmuration_free(peer);

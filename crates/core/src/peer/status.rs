@@ -14,7 +14,7 @@ impl End {
             ),
             Self::Overruled => (
                 Phase::Diverged,
-                "the owner recovered the world from a history that lacks this peer's last rounds; keep its data directory as evidence, and join again with a new one",
+                "the owner recovered the world from a history that lacks this peer's last rounds; move its `log` folder away, start it with --join, and have the game read the stream afresh",
             ),
             Self::Left => (Phase::Holding, "it has left the world"),
         }
