@@ -63,7 +63,7 @@ class Record:
 
 
 def without_forfeits(entries):
-    """An owner's restart may lose what only the missing had, and nothing else."""
+    """An owner's recovery may lose what only the missing had, and nothing else."""
     for forfeit in [entry for entry in entries if entry["kind"] == "forfeit"]:
         gone = forfeit["peers"]
         calls = {e["call"] for e in entries if e["kind"] == "call" and e["peer"] in gone}
