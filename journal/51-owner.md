@@ -1,5 +1,7 @@
 # The owner's restart, and certificates without a wall clock
 
+*The restart is now called a recovery, and [97](97-recovery.md) replaces the first half of this entry.*
+
 Neither was a matter of speed, so the options were weighed on paper and only the winners were built.
 
 ## Restart
