@@ -43,7 +43,10 @@ and their owners replay.
 
 ## What falls short
 
-- A lost log costs a replay of up to ten minutes: 160 MB at the reference workload. We did not time that.
+- A lost log costs a replay of up to ten minutes: 160 MB at the reference workload. Simulated once, with 20 peers,
+  2,000 keyed events a second and 100 Mbit/s down, the peer took about 25 s to be live. Nothing was delivered twice, but that
+  is longer than the lab allows a restart, and it failed the run for 2,932 hung calls, with 7,774 misses. Fetching only the
+  rounds with the peer's own keys would cure it for a light publisher, at the price of a second way to check history.
 - If the log is old or empty *and* nobody retains those ten minutes, every key that the peer does not know is
   answered "unknown" until the forgotten ones expire. Events without a key still go.
 - Keys belong to an identity. A folder that is lost whole is a new publisher, and its retry is a new event.

@@ -10,7 +10,10 @@ log reported, up to a whole interval between checkpoints, could be read by its o
 among them led nowhere. At 1 GiB that is half a percent of the log; at 1 MiB it can be nearly all.
 
 Each checkpoint now begins a segment, and the log is dropped in whole stretches between checkpoints, and only
-if seven eighths of the retention is left. What a peer reports is what it can serve. Fetching blocks backwards from a
+if seven eighths of the retention is left. What a peer reports is what it can serve: on real processes, with a snapshot at the
+oldest retained event, a newcomer got a gap in three runs of three before 8aaf736, and in none of three after.
+The price is that a log of 1 MiB grew to 3 MB in those runs, the distance between two checkpoints.
+Fetching blocks backwards from a
 checkpoint would also have worked, at the price of a second way to check history.
 
 A snapshot that is more than twice the retention old is still let go, and a newcomer then waits for the next.
