@@ -11,8 +11,9 @@ use crate::types::{
     Signature, VoteKey, VoteSignature, World,
 };
 
-/// How long a signed application can be used.
-pub(crate) const APPLICATION_ROUNDS: u64 = 4 * WINDOW;
+/// How long a signed application can be used. Joining and leaving each take a window, so it has
+/// expired before its peer can be off the roster again, and have erased its vote key.
+pub(crate) const APPLICATION_ROUNDS: u64 = 2 * WINDOW;
 /// A recovery has a bit for each of this many slots, which fills its parcel. Survivors in higher slots
 /// join again by themselves.
 const RECOVERED_SLOTS: u32 = 3200;

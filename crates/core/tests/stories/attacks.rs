@@ -121,6 +121,37 @@ fn a_sponsor_of_a_false_proof_of_possession_cannot_keep_everyone_checking_more()
     assert_eq!(sponsor(Scheme::Insecure, 101), 10, "its next application was checked");
 }
 
+#[test]
+fn a_visitor_that_has_erased_its_vote_key_cannot_be_seated_again_with_its_old_application() {
+    for tenths in (0..32).step_by(4) {
+        let mut village = Village::of(3);
+        village.run(f64::from(tenths) / 10.0);
+        let kept = Rc::new(RefCell::new(None));
+        let keeping = kept.clone();
+        village.censor = Some(Box::new(move |_, _, datagram| {
+            for frame in Frame::parse(datagram) {
+                if let Ok(Frame::Message(Message::Apply(application))) = frame {
+                    keeping.replace(Some(application));
+                }
+            }
+            false
+        }));
+        let visitor = village.add(HOST);
+        while village.phase(visitor) != Phase::Live {
+            village.run(0.01);
+        }
+        village.with(visitor, |peer, now| peer.publish_change(now, Change::Leave));
+        village.with(visitor, |peer, now| peer.leave(now));
+        let join = Change::Join(kept.take().unwrap());
+        for _ in 0..100 {
+            village.with(LIAR, |peer, now| peer.publish_change(now, join.clone()));
+            village.run(0.1);
+        }
+        assert!(village.houses[visitor].left);
+        assert_eq!(village.with(HOST, |peer, _| peer.members()), 3, "{tenths} tenths in");
+    }
+}
+
 fn possible_liars_percent(village: &mut Village) -> u8 {
     village.with(HOST, |peer, now| peer.status(now).council.possible_liars_percent)
 }
