@@ -213,8 +213,10 @@ impl Terms {
 
 fn must_go_on(council: &Council, seat: impl Fn(PeerIx) -> Seat) -> bool {
     let at_least = |worst| council.count(|peer| seat(peer) <= worst);
+    // A lone seat bears no rollback, and holds if it hears that the world was ahead of its disk.
+    let trusted = if council.seats.len() == 1 { Seat::Restarted } else { Seat::RolledBack };
     at_least(Seat::StayedUp) >= council.quorum()
-        || at_least(Seat::RolledBack) >= council.quorum_after_restarts()
+        || at_least(trusted) >= council.quorum_after_restarts()
         // Two seats decide nothing without each other, so either's log has all that matters.
         || (council.seats.len() == 2 && at_least(Seat::Blank) == 2 && at_least(Seat::RolledBack) == 1)
 }
@@ -268,7 +270,7 @@ mod tests {
         for seats in ["U", "R", "UB", "UUD", "URR", "UURD", "UUUBB", "RRRRD", "UUUUUULDDD"] {
             assert!(judge(seats).0, "{seats} must go on");
         }
-        for seats in ["B", "UD", "BB", "URD", "URB", "UURDD", "UUUUULDDDD", "UUUUURLDDD"] {
+        for seats in ["B", "O", "UD", "BB", "URD", "URB", "UURDD", "UUUUULDDDD", "UUUUURLDDD"] {
             assert!(!judge(seats).0, "{seats} may hold");
         }
     }
