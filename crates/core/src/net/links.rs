@@ -17,8 +17,6 @@ use crate::wire::{Frame, Heartbeat, Message};
 
 /// How many links a peer keeps for others' sake alone.
 const MAX_GUESTS: usize = 128;
-/// A probe goes to this many links, the nearest, so that no one downlink limits it. A guess.
-const PROBED_LINKS: usize = 16;
 /// What the dialler sends in a handshake, and how far ahead of the uplink handshakes may begin.
 const HANDSHAKE_BYTES: usize = 2800;
 const HANDSHAKE_LEAD: Duration = Duration::from_millis(150);
@@ -192,17 +190,12 @@ impl Net {
             return self.uplink.be_alone();
         }
         self.uplink.review_delays(self.now, self.cpu_lag.turns(2));
-        let mut timed = neighbours.to_vec();
-        timed.retain(|&id| self[id].is_timed(self.now));
-        timed.sort_unstable_by_key(|&id| (self[id].distance(), id));
-        timed.truncate(if 2 * timed.len() > neighbours.len() { PROBED_LINKS } else { 0 });
-        let farthest = timed.last().map_or(Duration::ZERO, |&id| self[id].distance());
-        self.uplink.review_probe(
-            self.now,
-            timed,
-            2 * farthest + Duration::from_millis(100),
-            (busy, self.cpu_lag.is_felt()),
-        );
+        self.uplink.finish_probe(self.now, self.cpu_lag.is_felt());
+        let timed = neighbours.iter().filter(|&&id| self[id].is_timed(self.now));
+        let timed: Vec<_> = timed.map(|&id| (self[id].distance(), id)).collect();
+        if 2 * timed.len() > neighbours.len() {
+            self.uplink.start_probe(self.now, timed, busy && !self.cpu_lag.is_felt());
+        }
     }
 
     /// Acknowledges a packet of another peer's probe.
@@ -318,7 +311,7 @@ impl Net {
             }
         }
         let Datagram { to, route, mut bytes, queued, heartbeat_at, .. } =
-            self.pacer.pop(now, late)?;
+            self.pacer.pop(now, late, self.uplink.is_congested)?;
         self.pacer.occupy(now, late, self.uplink.time_to_send(bytes.len() + PACKET_OVERHEAD_BYTES));
         if let Some(at) = heartbeat_at.filter(|_| now > queued) {
             let fraction = now.since(queued).div_duration_f64(self.round) * 256.0;

@@ -1,7 +1,7 @@
 //! Holds datagrams back, so that they reach the modem no faster than the line carries them.
 //!
 //! A modem's queue may hold 10 ms or a second, and a peer cannot ask which. So a burst waits here,
-//! where nothing is dropped, and the modem only ever gets the next few milliseconds of it.
+//! and the modem only ever gets the next few milliseconds of it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,8 +15,8 @@ pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
 const BURST: Duration = Duration::from_millis(5);
 /// The pacer is woken this long before the line runs dry, which is how late tokio's timers fire.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
-/// A datagram that has waited this long goes regardless. That bounds the queue, and keeps a peer
-/// alive whose rate is far too low. A guess, at under half of the silence that marks a link dead.
+/// A datagram that has waited this long is dropped if the line is congested. Otherwise it goes, as
+/// the rate may be too low. A guess, at under half of the silence that marks a link dead.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
 /// A datagram takes its place in the queue as if it had come this many milliseconds later. So the urgent pass
@@ -74,12 +74,17 @@ impl Pacer {
         self.queue.insert(self.queue.partition_point(|it| place(it) <= place(&datagram)), datagram);
     }
 
-    /// The next datagram, if it may go now.
-    pub fn pop(&mut self, now: Time, late: Duration) -> Option<Datagram> {
+    /// The next datagram, if it may go now. Heartbeats are never dropped, as they measure loss.
+    pub fn pop(&mut self, now: Time, late: Duration, congested: bool) -> Option<Datagram> {
         let has_room = self.has_room(now, late);
-        let next = self.queue.pop_front_if(|it| has_room || now.since(it.queued) > LONGEST_WAIT)?;
-        self.waiting_bytes -= next.bytes.len() + PACKET_OVERHEAD_BYTES;
-        Some(next)
+        loop {
+            let next =
+                self.queue.pop_front_if(|it| has_room || now.since(it.queued) > LONGEST_WAIT)?;
+            self.waiting_bytes -= next.bytes.len() + PACKET_OVERHEAD_BYTES;
+            if has_room || !congested || next.heartbeat_at.is_some() {
+                return Some(next);
+            }
+        }
     }
 
     /// Notes that something was released that takes the line this long. What was overdue does not

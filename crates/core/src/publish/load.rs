@@ -41,12 +41,8 @@ impl Load {
         }
     }
 
-    pub fn all(&self) -> f64 {
-        self.value[0]
-    }
-
     pub fn is_crowded(&self) -> bool {
-        self.all() > CROWDED
+        self.value[0] > CROWDED
     }
 
     /// The usage up to which any publisher may go on with `small` events, or with large ones.

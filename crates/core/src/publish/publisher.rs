@@ -24,15 +24,13 @@ use crate::params::DEADLINE_ROUNDS;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket, Time};
 
-/// A publisher that has been silent this long sends its next event at once, since it is unlikely to
-/// have company under the signature. That leaves fewer parcels to race the round's end.
-const QUIET_ROUNDS: u64 = 3;
-/// A parcel keeps the time of its first call if it leaves in the first quarter of the next round.
-const GRACE_TICKS: u8 = 64;
-/// How many changes to the roster may wait, and how many parcels they may take from events at a time.
+/// A parcel keeps the time of its first call if it leaves in the first quarter of the next round,
+/// which is worth 20 to 50 ms (journal 86).
+const GRACE_FRACTION: u8 = 64;
+/// Bounds, all guesses: the changes to the roster that may wait, the parcels that they may take from
+/// events at a time, and the retries that may wait on one call.
 const MAX_CHANGES: usize = 256;
 const MAX_CHANGE_PARCELS: usize = 4;
-/// How many retries may wait on one call.
 const MAX_TICKETS: usize = 64;
 
 /// The most that a parcel adds to its items.
@@ -59,7 +57,6 @@ pub(crate) struct Publisher {
     changes: VecDeque<Change>,
     /// When the oldest thing that waits was asked for, and whether it should go before the round ends.
     waiting: Option<((Round, u8), bool)>,
-    last_call: Round,
     /// Stamped and not yet sealed, by round.
     flights: VecDeque<Flight>,
     /// The sequence number after the last flight's.
@@ -75,6 +72,8 @@ struct Call {
     key: Option<u64>,
 }
 
+/// What was stamped for one round.
+#[derive(Default)]
 struct Flight {
     round: Round,
     parcels: Vec<Hash>,
@@ -90,7 +89,6 @@ impl Publisher {
             queue_bytes: 0,
             changes: VecDeque::new(),
             waiting: None,
-            last_call: Round(0),
             flights: VecDeque::new(),
             sequence: 0,
             floor: Round(0),
@@ -157,9 +155,9 @@ impl Publisher {
         }
     }
 
+    /// What waits goes at the end of its round, under one signature, or as soon as it fills a parcel.
     fn wait(&mut self, clock: (Round, u8)) {
-        let quiet = std::mem::replace(&mut self.last_call, clock.0) + QUIET_ROUNDS < clock.0;
-        self.waiting.get_or_insert((clock, false)).1 |= quiet || self.queue_bytes > ITEM_ROOM;
+        self.waiting.get_or_insert((clock, false)).1 |= self.queue_bytes > ITEM_ROOM;
     }
 
     /// The round at whose end something must be stamped.
@@ -171,7 +169,7 @@ impl Publisher {
     /// it would have left the uplink.
     pub fn due(&self, clock: (Round, u8)) -> Option<(Round, u8)> {
         let (asked, hurry) = self.waiting?;
-        let in_time = clock.0 == asked.0 || (clock.0 == asked.0 + 1 && clock.1 < GRACE_TICKS);
+        let in_time = clock.0 == asked.0 || (clock.0 == asked.0 + 1 && clock.1 < GRACE_FRACTION);
         let stamp = if in_time { asked } else { (clock.0, 0) };
         ((hurry || clock.0 != asked.0) && self.floor <= clock.0)
             .then_some(stamp.max((self.floor, 0)))
@@ -189,7 +187,7 @@ impl Publisher {
             self.sequence = ledger.account(slot).sequence;
         }
         if self.flights.back().is_none_or(|flight| flight.round != round) {
-            self.flights.push_back(Flight { round, parcels: Vec::new(), calls: Vec::new() });
+            self.flights.push_back(Flight { round, ..Flight::default() });
         }
         let mut flight = self.flights.pop_back().expect("there is one by now");
         let mut parcels = Vec::new();
@@ -265,8 +263,7 @@ impl Publisher {
             }
         }
         let flight = self.flights.pop_front_if(|flight| flight.round == block.round());
-        let Flight { parcels, mut calls, .. } =
-            flight.unwrap_or(Flight { round: block.round(), parcels: vec![], calls: vec![] });
+        let Flight { parcels, mut calls, .. } = flight.unwrap_or_default();
         if !parcels.starts_with(&counted) {
             // Sent before a restart, or by a copy of this peer: sequence numbers prove nothing now.
             self.queue.extend(calls);
@@ -290,7 +287,6 @@ impl Publisher {
             calls.extend(flight.calls);
         }
         self.floor = self.floor.max(last + 1);
-        net.uplink.doubt(net.now);
         net.counters.restamped_events += calls.len() as u64;
         // Calls that the world has kept past their deadline gain nothing by a refusal now.
         let held = calls.first().is_some_and(|it| net.now.since(it.made) > 2 * expiry(net));

@@ -160,7 +160,7 @@ impl Fetcher {
     /// Asks the server with the most room for an object. Returns false if none has any.
     pub fn order(&mut self, net: &mut Net, object: Object) -> bool {
         let most = (MAX_SERVERS * PIECES_PER_SERVER) >> self.failures;
-        if self.downloads.len() >= if net.uplink.downlink_queues() { FEW_PIECES } else { most } {
+        if self.downloads.len() >= if net.uplink.downlink_queues { FEW_PIECES } else { most } {
             return false;
         }
         let mut best = (0, None);

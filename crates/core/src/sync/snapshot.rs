@@ -125,7 +125,7 @@ impl Assembly {
             match download.poll(net) {
                 Fate::Pending if net.now < deadline => self.downloads.push((deadline, download)),
                 Fate::Done(bytes) if self.take(download.object, &bytes).is_some() => {
-                    self.width = if net.uplink.downlink_queues() {
+                    self.width = if net.uplink.downlink_queues {
                         self.width.div_ceil(2)
                     } else {
                         MAX_DOWNLOADS.min(self.width + 1)
