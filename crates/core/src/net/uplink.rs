@@ -63,6 +63,7 @@ pub(crate) struct Uplink {
     /// The queue at the last review, and the least since the last cut, which may be another's. That
     /// is unknown for one review after a cut, whose heartbeats left before the cut could show.
     queue_s: f64,
+    standing_queue_s: Option<f64>,
     /// The loss and the delay that both ways have, which are the path's and not our modem's.
     path_loss: f64,
     noise_s: f64,
@@ -121,8 +122,8 @@ impl Uplink {
 
     /// Starts a probe on `links`, each with its round trip, if one is due. Once two have agreed it
     /// takes a `busy` world, so an idle one costs nothing and measures again as soon as it wakes.
-    pub fn start_probe(&mut self, now: Time, links: Vec<(Duration, LinkId)>, _busy: bool) {
-        if self.probe.is_none() && now >= self.next_probe && self.pause == PROBE_PAUSE.0 {
+    pub fn start_probe(&mut self, now: Time, links: Vec<(Duration, LinkId)>, busy: bool) {
+        if self.probe.is_none() && now >= self.next_probe && (busy || self.pause == PROBE_PAUSE.0) {
             self.probe = Some(Probe::new(self.gain * self.bytes_per_s, links));
         }
     }
@@ -149,19 +150,18 @@ impl Uplink {
         self.path_loss += (back_loss.min(loss) - self.path_loss) / 8.0;
         self.noise_s += (2.0 * back_s.min(out_s) - self.noise_s) / 8.0;
         self.queue_s = (out_s - cpu_lag.as_secs_f64()).max(0.0);
-        // LEDBAT++: shrink in proportion to the delay over the target, halve on loss, and else grow
-        // by a constant. Probes only stand in for slow start.
-        let over = (self.queue_s - self.noise_s) / LONG_QUEUE_S - 1.0;
+        let least_s = self.queue_s.min(self.standing_queue_s.unwrap_or(f64::MAX));
+        let Some(standing_s) = self.standing_queue_s.replace(least_s) else { return };
+        let growing = self.queue_s > standing_s + LONG_QUEUE_S + self.noise_s;
         let overflowing =
             self.queue_s > SHORT_QUEUE_S.max(self.noise_s) && loss > self.path_loss + OVERFLOW_LOSS;
-        let rate = self.bytes_per_s;
-        if (overflowing || over > 0.0) && sent > BYTES_PER_S.0 {
+        if (growing || overflowing) && sent > BYTES_PER_S.0 {
+            // Half, as in TCP, so that the queue drains. Probes then find the rest again.
             self.line_bytes_per_s *= 1.0 - loss;
-            self.set_rate(rate * if overflowing { 0.5 } else { (1.0 - over).max(0.5) });
-        } else {
-            self.set_rate((rate + self.found / 32.0).min(self.found.max(rate)));
+            self.set_rate((sent.min(self.bytes_per_s) / 2.0).max(self.bytes_per_s / 4.0));
+            (self.probe, self.standing_queue_s, self.is_congested) = (None, None, true);
+            (self.next_probe, self.pause, self.gain) = (now + PROBE_PAUSE.0, PROBE_PAUSE.0, GAIN.0);
         }
-        self.is_congested = self.bytes_per_s < HEADROOM * self.found;
     }
 
     fn set_rate(&mut self, bytes_per_s: f64) {
