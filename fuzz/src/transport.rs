@@ -69,7 +69,7 @@ impl Network {
                 self.router(from).send(now, id, Some(route), datagram.to_vec().into());
             }
             Step::TellRelay(from, Blob(bytes)) => {
-                self.router(from).tell_relay(now, address(0), bytes.to_vec().into());
+                self.router(from).send_to_relay(now, address(0), bytes.to_vec().into());
             }
             Step::Stranger(to, Blob(packet), padded) => {
                 let packet = [packet, &[0; 1200][..usize::from(padded) * 1200]].concat();

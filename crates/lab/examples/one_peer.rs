@@ -1,13 +1,13 @@
 //! What one peer of a big world costs its machine. Linux only.
 //!
 //! ```text
-//! murmuration-lab tape scenarios/skyreach.toml --seconds 60 --out skyreach.tape
-//! cargo run --release -p murmuration-lab --example one_peer -- skyreach.tape
+//! murmuration-lab record scenarios/skyreach.toml --seconds 60 --out skyreach.inputs
+//! cargo run --release -p murmuration-lab --example one_peer -- skyreach.inputs
 //! ```
 //!
-//! The tape is played to the shipped core at its real pace, with nothing memoised. Every datagram
+//! The recording is played to the shipped core at its real pace, with nothing memoised. Every datagram
 //! on it also comes in over a real link from a child process, every datagram of the core's goes out
-//! over one, and every record is synced to a real log. The core takes its inputs from the tape
+//! over one, and every record is synced to a real log. The core takes its inputs from the recording
 //! rather than from those, so that it keeps to the course that its 9,999 peers answered.
 //!
 //! This is an example rather than a command of the lab so that it has the players' allocator.
@@ -27,7 +27,7 @@ use murmuration::lab::{self, LogThread};
 use murmuration::seam::Transport;
 use murmuration::{Bytes, Contact, Options, World};
 use murmuration_core::{Config, Identity, Output, Peer, Scheme, Shared, Ticket, Time, Trust};
-use murmuration_lab::tape::{self, Input};
+use murmuration_lab::recording::{self, Input};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -40,7 +40,7 @@ async fn main() -> Result<()> {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
         [path] => measure(path.as_ref()).await,
         [path, _child] => speak_for_the_world(path.as_ref()).await,
-        _ => bail!("usage: one_peer TAPE"),
+        _ => bail!("usage: one_peer RECORDING"),
     }
 }
 
@@ -61,7 +61,7 @@ impl Player {
     fn give(&mut self, now: Time, input: Input) -> Result<()> {
         let peer = &mut self.peer;
         match input {
-            Input::Start { .. } => bail!("the tape starts twice"),
+            Input::Start { .. } => bail!("the recording starts twice"),
             Input::Broadcast { payload, key } => drop(peer.broadcast(now, payload, key.as_deref())),
             Input::Datagram { from, bytes, .. } => peer.handle_datagram(now, from, &bytes),
             Input::Timeout => peer.handle_timeout(now),
@@ -71,7 +71,10 @@ impl Player {
                 let status = peer.status(now);
                 let on_course =
                     (status.position, status.counters.bytes_sent) == (position, bytes_sent);
-                ensure!(on_course, "the core has changed since this tape was made; make another");
+                ensure!(
+                    on_course,
+                    "the core has changed since this recording was made; make another"
+                );
             }
         }
         let mut appends = Vec::new();
@@ -90,24 +93,25 @@ impl Player {
         Ok(())
     }
 
-    /// Plays the tape up to `until`. Returns the log's totals, unless the tape ends first.
+    /// Plays the recording up to `until`. Returns the log's totals, unless the recording ends first.
     async fn play(
         &mut self,
-        tape: &mut Peekable<impl Iterator<Item = (Time, Input)>>,
+        recording: &mut Peekable<impl Iterator<Item = (Time, Input)>>,
         instant_of: impl Fn(Time) -> Instant,
         until: Instant,
     ) -> Result<Option<murmuration::LogStats>> {
         let mut alarm = pin!(sleep(Duration::ZERO));
         poll_fn(|cx| {
             let now = Instant::now();
-            while let Some((time, input)) = tape.next_if(|&(time, _)| instant_of(time) <= now) {
+            while let Some((time, input)) = recording.next_if(|&(time, _)| instant_of(time) <= now)
+            {
                 self.give(time, input)?;
             }
             self.transport.rest(true);
             while self.transport.poll(cx).is_ready() {}
             let log = self.log.poll(cx)?;
-            if tape.peek().is_none() || until <= now {
-                return Poll::Ready(Ok(tape.peek().map(|_| log)));
+            if recording.peek().is_none() || until <= now {
+                return Poll::Ready(Ok(recording.peek().map(|_| log)));
             }
             while alarm.as_mut().poll(cx).is_ready() {
                 alarm.as_mut().reset(Instant::now() + TICK);
@@ -134,10 +138,10 @@ impl Player {
 }
 
 async fn measure(path: &Path) -> Result<()> {
-    let mut tape = tape::play(path)?.peekable();
-    let Some((start, Input::Start { world, secret, contact, recovered, seed })) = tape.next()
+    let mut recording = recording::play(path)?.peekable();
+    let Some((start, Input::Start { world, secret, contact, recovered, seed })) = recording.next()
     else {
-        bail!("this is not a tape");
+        bail!("this is not a recording");
     };
     let dir = tempfile::tempdir()?;
     let options = options(&world, dir.path());
@@ -166,7 +170,9 @@ async fn measure(path: &Path) -> Result<()> {
     let began = Instant::now();
     println!("second  members     MiB  events/s   CPU %    in/s   out/s  Mbit/s syncs/s disk MB/s");
     let (mut until, mut before) = (began + REPORT_EVERY, player.totals(Default::default())?);
-    while let Some(log) = player.play(&mut tape, |time| began + time.since(start), until).await? {
+    while let Some(log) =
+        player.play(&mut recording, |time| began + time.since(start), until).await?
+    {
         let pages = procfs::process::Process::myself()?.statm()?.resident;
         let mib = (pages * procfs::page_size()) as f64 / f64::from(1 << 20);
         let members = player.peer.status(start + (until - began)).members;
@@ -182,16 +188,16 @@ async fn measure(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Sends each of the tape's datagrams from a socket with its sender's key.
+/// Sends each of the recording's datagrams from a socket with its sender's key.
 async fn speak_for_the_world(path: &Path) -> Result<()> {
-    let mut tape = tape::play(path)?;
-    let Some((start, Input::Start { world, .. })) = tape.next() else {
-        bail!("this is not a tape")
+    let mut recording = recording::play(path)?;
+    let Some((start, Input::Start { world, .. })) = recording.next() else {
+        bail!("this is not a recording")
     };
     let options = options(&world, Path::new(""));
     let to: Contact = std::io::stdin().lines().next().context("no contact")??.parse()?;
     let (began, mut speakers) = (Instant::now(), HashMap::new());
-    for (time, input) in tape {
+    for (time, input) in recording {
         let Input::Datagram { from, secret, bytes } = input else { continue };
         if began + time.since(start) > Instant::now() {
             sleep_until(began + time.since(start)).await;

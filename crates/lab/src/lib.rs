@@ -9,11 +9,11 @@ pub mod history;
 pub mod link;
 pub mod misses;
 pub mod progress;
+pub mod recording;
 pub mod report;
 pub mod scenario;
 pub mod schedule;
 pub mod sim;
 #[cfg(target_os = "linux")]
 pub mod swarm;
-pub mod tape;
 pub mod textbook;

@@ -27,7 +27,7 @@ enum Command {
     /// Simulate networks so bad that deadlines are missed, and compare with the prediction.
     Misses(murmuration_lab::misses::MissesArgs),
     /// Simulate a scenario, and record one peer's inputs for the `one_peer` benchmark.
-    Tape(Box<murmuration_lab::tape::TapeArgs>),
+    Record(Box<murmuration_lab::recording::RecordArgs>),
     /// Run a scenario on real processes, sockets and disks, on one machine or several.
     #[cfg(target_os = "linux")]
     Swarm(Box<murmuration_lab::swarm::SwarmArgs>),
@@ -76,7 +76,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Fuzz(args) => args.run(),
         Command::Misses(args) => args.run(),
-        Command::Tape(args) => args.run(),
+        Command::Record(args) => args.run(),
         #[cfg(target_os = "linux")]
         Command::Swarm(args) => args.run(),
         #[cfg(target_os = "linux")]

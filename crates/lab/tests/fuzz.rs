@@ -7,7 +7,7 @@ use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
 use rayon::prelude::*;
 
-/// Seeds that once split: a fence was set from the clocks of jurors that were themselves behind.
+/// Seeds that once split: a fence was set from the clocks of neighbours that were themselves behind.
 const SPLITS: [u64; 2] = [1519, 2859];
 
 /// Seeds that once got stuck, by cause. They must recover, with no excuse.
@@ -18,7 +18,7 @@ const REGRESSIONS: &[&[u64]] = &[
     &[586, 648, 2230, 4384],
     // A publisher that misjudged its uplink stamped the same events again for ever.
     &[297, 850, 2102, 2551, 2700, 4254],
-    // A laggard asked for lists so often that it stayed over its ration.
+    // A laggard asked for lists so often that it stayed over its rate limit.
     &[128, 1106, 1287, 1797],
     // The only voter that some newcomers knew stopped, and they asked no later one.
     &[5439],

@@ -21,7 +21,7 @@ use tokio::time::Sleep;
 use crate::data_dir::VOTE_KEY;
 use crate::disk_thread::Done;
 use crate::node::State;
-use crate::owner::{Errand, Errands, Standing};
+use crate::owner::{OwnerTask, OwnerTasks, Standing};
 use crate::seam::Incoming;
 use crate::secret_file::erase_secret;
 use crate::{KeyFate, Options, PublishError, Stopped, lock};
@@ -56,7 +56,7 @@ pub(crate) enum Request {
 /// An order from a handle.
 pub(crate) enum Order {
     TellWhenLive(oneshot::Sender<Result<(), Stopped>>),
-    Errand(Errand),
+    OwnerTask(OwnerTask),
     Leave,
     Stop,
     FetchSnapshot(Position, oneshot::Sender<Option<Snapshot>>),
@@ -94,7 +94,7 @@ pub(crate) struct Driver {
     snapshot_reply: Option<oneshot::Sender<Option<Snapshot>>>,
     /// These have threads of their own, so that the log never waits for them.
     snapshot_reads: JoinSet<(Ticket, Bytes)>,
-    errands: Errands,
+    owner_tasks: OwnerTasks,
     standing: Standing,
     awaiting_live: Vec<oneshot::Sender<Result<(), Stopped>>>,
 }
@@ -123,7 +123,7 @@ impl Driver {
             hopes: if is_new { options.join.clone() } else { Vec::new() },
             snapshot_reply: None,
             snapshot_reads: JoinSet::new(),
-            errands: Errands::default(),
+            owner_tasks: OwnerTasks::default(),
             standing,
             awaiting_live: Vec::new(),
         }
@@ -174,7 +174,7 @@ impl Driver {
         self.take_datagrams(peer, cx)?;
         self.take_snapshot_reads(peer, cx);
         self.expire_calls();
-        self.errands.review(peer, self.state.now());
+        self.owner_tasks.review(peer, self.state.now());
         if !self.awaiting_live.is_empty() && peer.status(self.now()).phase == Phase::Live {
             self.awaiting_live.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
         }
@@ -205,7 +205,9 @@ impl Driver {
             match order {
                 None | Some(Order::Stop) => return Err(Stopped::Shutdown),
                 Some(Order::TellWhenLive(reply)) => self.awaiting_live.push(reply),
-                Some(Order::Errand(errand)) => self.errands.begin(peer, self.state.now(), errand),
+                Some(Order::OwnerTask(task)) => {
+                    self.owner_tasks.begin(peer, self.state.now(), task)
+                }
                 Some(Order::Leave) => self.leave(peer),
                 Some(Order::FetchSnapshot(at_least, reply)) => {
                     self.snapshot_reply = Some(reply);

@@ -81,7 +81,7 @@ impl Node {
     /// history. Asking takes 2 s, and 10 ms more for each member that does not answer.
     pub fn call_roll(&self) -> Pending<Result<Roll, CommandError>> {
         let (reply, answer) = Pending::new(Err(CommandError::Unknown));
-        let _ = self.orders.send(Order::Errand(Errand::CallRoll(reply)));
+        let _ = self.orders.send(Order::OwnerTask(OwnerTask::CallRoll(reply)));
         answer
     }
 
@@ -94,45 +94,45 @@ impl Node {
     /// Puts an owner's command into effect, and answers once this peer's history holds it.
     pub fn enact(&self, command: OwnerCommand) -> Pending<Result<(), CommandError>> {
         let (reply, answer) = Pending::new(Err(CommandError::Unknown));
-        let _ = self.orders.send(Order::Errand(Errand::Enact(Box::new(command), reply)));
+        let _ = self.orders.send(Order::OwnerTask(OwnerTask::Enact(Box::new(command), reply)));
         answer
     }
 }
 
 /// A request that is answered later.
-pub(crate) enum Errand {
+pub(crate) enum OwnerTask {
     CallRoll(Sender<Result<Roll, CommandError>>),
     Enact(Box<OwnerCommand>, Sender<Result<(), CommandError>>),
 }
 
 /// The requests that are under way, each with when it began.
 #[derive(Default)]
-pub(crate) struct Errands(Vec<(Instant, Errand)>);
+pub(crate) struct OwnerTasks(Vec<(Instant, OwnerTask)>);
 
-impl Errands {
-    pub fn begin(&mut self, peer: &mut Peer, now: Time, errand: Errand) {
-        let begun = match &errand {
-            Errand::CallRoll(_) => peer.call_roll(now),
-            Errand::Enact(command, _) => peer.enact(now, command),
+impl OwnerTasks {
+    pub fn begin(&mut self, peer: &mut Peer, now: Time, task: OwnerTask) {
+        let begun = match &task {
+            OwnerTask::CallRoll(_) => peer.call_roll(now),
+            OwnerTask::Enact(command, _) => peer.enact(now, command),
         };
-        match (begun, errand) {
-            (Err(rejected), Errand::Enact(_, reply)) => drop(reply.send(Err(rejected.into()))),
-            (Err(rejected), Errand::CallRoll(reply)) => drop(reply.send(Err(rejected.into()))),
-            (Ok(()), errand) => self.0.push((Instant::now(), errand)),
+        match (begun, task) {
+            (Err(rejected), OwnerTask::Enact(_, reply)) => drop(reply.send(Err(rejected.into()))),
+            (Err(rejected), OwnerTask::CallRoll(reply)) => drop(reply.send(Err(rejected.into()))),
+            (Ok(()), task) => self.0.push((Instant::now(), task)),
         }
     }
 
     /// Answers those that are done.
     pub fn review(&mut self, peer: &Peer, now: Time) {
-        for (began, errand) in std::mem::take(&mut self.0) {
-            match (errand, peer.roll()) {
-                (Errand::CallRoll(reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
-                (Errand::Enact(command, reply), _) if peer.has_enacted(&command) => {
+        for (began, task) in std::mem::take(&mut self.0) {
+            match (task, peer.roll()) {
+                (OwnerTask::CallRoll(reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
+                (OwnerTask::Enact(command, reply), _) if peer.has_enacted(&command) => {
                     let _ = reply.send(Ok(()));
                 }
-                (Errand::CallRoll(_), None) if peer.status(now).phase == Phase::Diverged => {}
-                (Errand::Enact(..), _) if began.elapsed() >= COMMAND_TIMEOUT => {}
-                (errand, _) => self.0.push((began, errand)),
+                (OwnerTask::CallRoll(_), None) if peer.status(now).phase == Phase::Diverged => {}
+                (OwnerTask::Enact(..), _) if began.elapsed() >= COMMAND_TIMEOUT => {}
+                (task, _) => self.0.push((began, task)),
             }
         }
     }

@@ -31,7 +31,7 @@ pub(super) const TOTALS: &[Total] = &[
     ("late_events", "Events dropped because their place had passed.", |c, _| c.late_events),
     ("restamped_events", "Own events stamped again after missing a round.", |c, _| c.restamped_events),
     ("contested_rounds", "Rounds that took more than one attempt.", |c, _| c.contested_rounds),
-    ("sieges", "Floods that made this peer limit every publisher.", |c, _| c.throttles),
+    ("throttles", "Floods that made this peer limit every publisher.", |c, _| c.throttles),
     ("muted_rounds", "Rounds for which this peer was muted for flooding.", |c, _| c.muted_rounds),
     ("snapshots_fetched", "Snapshots fetched from other peers.", |c, _| c.snapshots_fetched),
     ("log_written_bytes", "Bytes appended to the log.", |_, s| s.log.bytes_written),

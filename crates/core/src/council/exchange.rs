@@ -178,7 +178,7 @@ impl Exchange {
     }
 
     /// The counts for the same step as a statement, whatever their sets.
-    fn rivals(&self, statement: Statement) -> impl Iterator<Item = &Count> {
+    fn same_step(&self, statement: Statement) -> impl Iterator<Item = &Count> {
         let [first, last] = [ParcelSet::EMPTY, Digest([0xff; 32])];
         let sets =
             Statement { digest: first, ..statement }..=Statement { digest: last, ..statement };
@@ -199,7 +199,7 @@ impl Exchange {
             return false;
         };
         let is_new = self.clients.insert(from, net.now).is_none();
-        let voters = || self.rivals(statement).flat_map(|count| &count.tally.votes);
+        let voters = || self.same_step(statement).flat_map(|count| &count.tally.votes);
         let (has_voted, all_are_in) =
             (voters().any(|it| it.from == part.from), voters().count() + 1 >= self.clients.len());
         // Idle seats wake only once a round, and nobody waits for a quiet batch.
@@ -224,7 +224,7 @@ impl Exchange {
         let Some(part) = self.part(ledger, (from, attempt), sum) else { return };
         let its_own = |count: &&Count| count.tally.sums.iter().any(|it| it.from == part.from);
         if council.collectors().contains(&part.from)
-            && self.rivals(statement).filter(its_own).count() <= SUMS_PER_COLLECTOR
+            && self.same_step(statement).filter(its_own).count() <= SUMS_PER_COLLECTOR
         {
             self.collectors.on_sum(from);
             let count = self.counts.entry(statement).or_default();
@@ -246,7 +246,7 @@ impl Exchange {
         for statement in Vec::from_iter(due.map(|(&statement, _)| statement)) {
             let council = &ledger.term(statement.round).council;
             let all_votes: usize =
-                self.rivals(statement).map(|count| count.tally.votes.len()).sum();
+                self.same_step(statement).map(|count| count.tally.votes.len()).sum();
             let count = self.counts.get_mut(&statement).expect("it is due");
             let (me, all) = (self.me, council.collectors().iter().map(|&seat| council.id(seat)));
             if std::mem::take(&mut count.changed)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Sum;
-use crate::store::record::Ballots;
+use crate::store::record::Votes;
 use crate::types::{Round, Time};
 use crate::vote::{Attempt, Digest, Step, Voter};
 
@@ -122,7 +122,7 @@ impl Seat {
     }
 
     /// What the log lacks.
-    pub fn note(&mut self, round: Round) -> Option<Ballots> {
+    pub fn note(&mut self, round: Round) -> Option<Votes> {
         (std::mem::replace(&mut self.noted, self.voter) != self.voter).then(|| {
             let first_set = std::mem::replace(&mut self.noted_sets, self.sets.len());
             self.note_from(round, first_set)
@@ -130,21 +130,21 @@ impl Seat {
     }
 
     /// All that the log has been given, for a checkpoint.
-    pub fn whole_note(&self, round: Round) -> Option<Ballots> {
+    pub fn whole_note(&self, round: Round) -> Option<Votes> {
         (self.noted != Voter::default()).then(|| self.note_from(round, 0))
     }
 
-    fn note_from(&self, round: Round, first_set: usize) -> Ballots {
+    fn note_from(&self, round: Round, first_set: usize) -> Votes {
         let (sets, certificates) = (self.sets[first_set..].to_vec(), self.certificates().cloned());
-        Ballots { round, voter: self.noted, sets, certificates: certificates.collect() }
+        Votes { round, voter: self.noted, sets, certificates: certificates.collect() }
     }
 
-    pub fn on_synced(&mut self, note: &Ballots) {
+    pub fn on_synced(&mut self, note: &Votes) {
         self.synced = note.voter;
     }
 
     /// Takes back what an earlier run wrote.
-    pub fn recover(&mut self, note: &Ballots) {
+    pub fn recover(&mut self, note: &Votes) {
         (self.voter, self.noted, self.synced) = (note.voter, note.voter, note.voter);
         self.sets.extend_from_slice(&note.sets);
         self.noted_sets = self.sets.len();

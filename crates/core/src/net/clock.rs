@@ -75,7 +75,7 @@ impl Clock {
 
     /// How far behind it may be. A slow timer keeps it lagging between corrections, and spoils the
     /// measured delays as well, until [`Timer`] has put that right.
-    pub fn doubt(&self, now: Time) -> Duration {
+    pub fn uncertainty(&self, now: Time) -> Duration {
         let round = Duration::from_micros(self.round_us as u64);
         if self.lagged.is_some_and(|then| now.since(then) < round * 8) {
             round * 2

@@ -4,7 +4,7 @@
 //! the same problem, and this follows WebRTC's answer, Google Congestion Control (Carlucci et al.,
 //! 2016): [probes](crate::net::probe) find the rate, and a growing delay or loss cuts it. The
 //! [pacer](crate::net::pacer) enforces it, and gossip takes on only the roles that it affords.
-//! `journal/85-congestion-control.md` has the rival, and the runs behind the numbers.
+//! `journal/85-congestion-control.md` has the alternative, and the runs behind the numbers.
 
 use std::time::Duration;
 
@@ -96,7 +96,7 @@ impl Uplink {
     }
 
     /// Measures again soon, because the timer was wrong.
-    pub fn doubt(&mut self, now: Time) {
+    pub fn measure_again(&mut self, now: Time) {
         (self.next_probe, self.pause) = (self.next_probe.min(now + PROBE_PAUSE.0), PROBE_PAUSE.0);
     }
 

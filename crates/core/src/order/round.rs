@@ -18,7 +18,7 @@ use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::order::suggestion::{self, Choice, Suggestions};
 use crate::params;
-use crate::store::record::Ballots;
+use crate::store::record::Votes;
 use crate::types::{Identity, Round, Time};
 use crate::vote::{Attempt, Step};
 
@@ -99,7 +99,7 @@ impl OpenRound {
     }
 
     /// Takes back what this peer wrote before a restart.
-    pub fn recover(&mut self, net: &mut Net, note: &Ballots) {
+    pub fn recover(&mut self, net: &mut Net, note: &Votes) {
         for set in &note.sets {
             self.repair.keep(set.clone());
             for parcel in set.parcels() {

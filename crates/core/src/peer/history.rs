@@ -94,10 +94,10 @@ impl Peer {
     fn recover_notes(&mut self, notes: &[&NoteKind]) {
         let replica = self.replica.as_mut().expect("the ledger is recovered first");
         for note in notes {
-            if let NoteKind::Ballots(ballots) = note
-                && let Some(open) = replica.window.open_mut(ballots.round)
+            if let NoteKind::Votes(votes) = note
+                && let Some(open) = replica.window.open_mut(votes.round)
             {
-                open.recover(&mut self.net, ballots);
+                open.recover(&mut self.net, votes);
             }
         }
         self.log.resume(&replica.ledger);
@@ -153,7 +153,7 @@ impl Peer {
     pub(super) fn write_checkpoint(&mut self, lost: Option<Gap>) {
         let Some(replica) = &self.replica else { return };
         let notes = replica.window.rounds().filter_map(|it| it.seat.as_ref()?.whole_note(it.round));
-        let notes = notes.map(NoteKind::Ballots);
+        let notes = notes.map(NoteKind::Votes);
         let notes = notes.chain(self.fence.notes()).collect();
         let checkpoint = Checkpoint {
             ledger: self.shared.checkpoint(replica.ledger.clone()),

@@ -43,7 +43,7 @@ impl Peer {
             match (frame, link) {
                 (Err(_), _) => self.net.counters.dropped_malformed += 1,
                 (Ok(Frame::Heartbeat(heartbeat)), _) => {
-                    self.proclaim(from, &heartbeat);
+                    self.send_recovery_if_missed(from, &heartbeat);
                     link = self.on_heartbeat(from, link, heartbeat);
                 }
                 (Ok(Frame::Message(message)), _) => {

@@ -3,13 +3,12 @@
 //! This file has the calls that a driver makes. The rest is by occasion:
 //!
 //! - a datagram comes: [`inbound`], with [`arrivals`] and [`requests`];
-//! - time passes: [`tick`], with [`vote`], [`proofs`], [`heartbeat`] and, once a round, [`chores`];
+//! - time passes: [`tick`], with [`vote`], [`proofs`], [`heartbeat`] and, once a round, [`upkeep`];
 //! - the head moves: [`history`], or [`behind`] if the world has gone ahead;
 //! - the driver asks: [`status`], [`keys`], [`snapshots`] and [`owner`].
 
 mod arrivals;
 mod behind;
-mod chores;
 pub(crate) mod config;
 mod heartbeat;
 mod history;
@@ -23,6 +22,7 @@ mod requests;
 mod snapshots;
 mod status;
 mod tick;
+mod upkeep;
 mod vote;
 
 use std::net::SocketAddr;
@@ -105,7 +105,7 @@ pub struct Peer {
     search: Option<Search>,
     /// The position that the game last asked for a snapshot from.
     snapshot_wanted: Option<Position>,
-    errands: owner::Errands,
+    owner_tasks: owner::Tasks,
     tickets: u64,
     times: tick::Times,
     /// Late events that have yet to be reported.
@@ -187,7 +187,7 @@ impl Peer {
             server: Server::default(),
             search: None,
             snapshot_wanted: None,
-            errands: owner::Errands::default(),
+            owner_tasks: owner::Tasks::default(),
             tickets: 0,
             times: tick::Times::new(now),
             late: 0,
@@ -255,8 +255,8 @@ impl Peer {
             match after_sync {
                 AfterSync::Output(output) => self.net.outputs.push_back(output),
                 AfterSync::Noted(note) => {
-                    if let NoteKind::Ballots(ballots) = &note.0 {
-                        self.on_ballots_synced(ballots);
+                    if let NoteKind::Votes(votes) = &note.0 {
+                        self.on_votes_synced(votes);
                     }
                 }
             }

@@ -24,7 +24,7 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The owner's business that is under way at this peer.
 #[derive(Default)]
-pub(super) struct Errands {
+pub(super) struct Tasks {
     roll_call: Option<Poll<Presence>>,
     /// When that began, or the last one did.
     called: Time,
@@ -56,16 +56,16 @@ impl Peer {
         if self.end.is_some() {
             return Err(Rejected::NotHolding);
         }
-        if !std::mem::replace(&mut self.errands.is_awaited, true) {
-            self.errands.roll_call = Some(roll_call::begin(&replica.ledger, self.me));
-            self.errands.called = self.net.now;
+        if !std::mem::replace(&mut self.owner_tasks.is_awaited, true) {
+            self.owner_tasks.roll_call = Some(roll_call::begin(&replica.ledger, self.me));
+            self.owner_tasks.called = self.net.now;
         }
         Ok(())
     }
 
     /// The result of the last [`call_roll`](Self::call_roll), once it is over.
     pub fn roll(&self) -> Option<&Roll> {
-        self.errands.roll.as_ref().filter(|_| !self.errands.is_awaited)
+        self.owner_tasks.roll.as_ref().filter(|_| !self.owner_tasks.is_awaited)
     }
 
     /// Starts to put an owner command into effect. [`has_enacted`](Self::has_enacted) says when it
@@ -81,11 +81,11 @@ impl Peer {
             OwnerCommand::Revoke(revocation)
                 if revocation.is_authentic(&world, self.world.owner) =>
             {
-                if phase != Phase::Live || self.errands.revocations.len() == MAX_REVOCATIONS {
+                if phase != Phase::Live || self.owner_tasks.revocations.len() == MAX_REVOCATIONS {
                     return Err(Rejected::NotLive);
                 }
-                self.errands.revocations.push(*revocation);
-                self.errands.publish_at = Time(0);
+                self.owner_tasks.revocations.push(*revocation);
+                self.owner_tasks.publish_at = Time(0);
             }
             OwnerCommand::Recovery(terms) if terms.is_authentic(&world, self.world.owner) => {
                 self.countersign(terms)?
@@ -125,9 +125,9 @@ impl Peer {
         let (rules, contact) = ((&ledger.world, self.notary.scheme), self.membership.contact);
         let own = Application::new(rules, &self.identity, contact, ledger.head, self.fence.nonce);
         let recovery = Countersigned::new(&ledger.world, &self.identity, terms.clone(), own);
-        let survivors = self.errands.roll.iter().flat_map(|roll| &roll.survivors);
+        let survivors = self.owner_tasks.roll.iter().flat_map(|roll| &roll.survivors);
         let dismissed = survivors.filter(|it| it.slot.is_none()).take(NEIGHBOURS);
-        self.errands.untold = dismissed.map(|it| it.id).collect();
+        self.owner_tasks.untold = dismissed.map(|it| it.id).collect();
         self.deliver(Arc::new(vec![recovery.parcel].into()), None);
         Ok(())
     }
@@ -141,36 +141,35 @@ impl Peer {
     }
 
     /// Moves the roll call along, and publishes revocations until they are sealed.
-    pub(super) fn run_errands(&mut self) {
+    pub(super) fn review_owner_tasks(&mut self) {
         if let Some(recovery) = self.durable_recovery() {
-            for survivor in self.errands.untold.drain(..) {
+            for survivor in self.owner_tasks.untold.drain(..) {
                 self.net.send_message(survivor, None, recovery.clone());
             }
         }
         let Some(replica) = &self.replica else { return };
         let (ledger, own) = (&replica.ledger, self.presence(&replica.ledger));
-        let (errands, net) = (&mut self.errands, &mut self.net);
+        let (tasks, net) = (&mut self.owner_tasks, &mut self.net);
         // Where everyone is linked to everyone, it costs little to know at all times who is missing.
-        if errands.roll_call.is_none()
+        if tasks.roll_call.is_none()
             && ledger.members() <= FULL_MESH
             && self.times.is_stalled(net)
-            && net.now.since(errands.called) >= net.time_to_seal()
+            && net.now.since(tasks.called) >= net.time_to_seal()
         {
-            (errands.roll_call, errands.called) =
-                (Some(roll_call::begin(ledger, self.me)), net.now);
+            (tasks.roll_call, tasks.called) = (Some(roll_call::begin(ledger, self.me)), net.now);
         }
-        let may_fetch = net.now.since(self.times.progress.max(errands.called)) < FETCH_PATIENCE;
-        if let Some(poll) = &mut errands.roll_call
+        let may_fetch = net.now.since(self.times.progress.max(tasks.called)) < FETCH_PATIENCE;
+        if let Some(poll) = &mut tasks.roll_call
             && poll.advance(net)
             && !(may_fetch && poll.answers().any(|(_, it)| it.head > ledger.head))
         {
-            errands.roll = Some(roll_call::count(poll, ledger, self.me, own));
-            (errands.roll_call, errands.is_awaited) = (None, false);
+            tasks.roll = Some(roll_call::count(poll, ledger, self.me, own));
+            (tasks.roll_call, tasks.is_awaited) = (None, false);
         }
-        errands.revocations.retain(|revocation| !ledger.gate.has_revoked(revocation));
-        if !errands.revocations.is_empty() && net.now >= errands.publish_at {
-            errands.publish_at = net.now + net.time_to_seal();
-            for &revocation in &errands.revocations {
+        tasks.revocations.retain(|revocation| !ledger.gate.has_revoked(revocation));
+        if !tasks.revocations.is_empty() && net.now >= tasks.publish_at {
+            tasks.publish_at = net.now + net.time_to_seal();
+            for &revocation in &tasks.revocations {
                 self.publisher
                     .change(replica.clock.read(net.now), Change::Revoke(Box::new(revocation)));
             }
@@ -188,7 +187,7 @@ impl Peer {
     /// Takes an answer to the roll call. One who is ahead is asked for its history.
     pub(super) fn on_present(&mut self, from: PeerId, presence: Presence) {
         if let (Some(poll), Some(Replica { ledger, .. })) =
-            (&mut self.errands.roll_call, &self.replica)
+            (&mut self.owner_tasks.roll_call, &self.replica)
             && poll.on_answer(from, presence)
             && presence.head > ledger.head
             && let Some(contact) = ledger.roster.address(from)
@@ -198,7 +197,7 @@ impl Peer {
     }
 
     /// Tells of the last recovery, now and then, if a heartbeat may come from a history without it.
-    pub(super) fn proclaim(&mut self, to: PeerId, heartbeat: &Heartbeat) {
+    pub(super) fn send_recovery_if_missed(&mut self, to: PeerId, heartbeat: &Heartbeat) {
         let Some(Replica { ledger, window, .. }) = &self.replica else { return };
         let Some(recovery) = &ledger.recovery else { return };
         let unaware = heartbeat.head <= recovery.terms.after

@@ -136,7 +136,7 @@ impl Peer {
         let is_current = |roll: &&Roll| {
             phase == Phase::Holding && replica.is_some_and(|it| it.ledger.head == roll.head)
         };
-        let roll = self.errands.roll.as_ref().filter(is_current).filter(|_| self.end.is_none());
+        let roll = self.owner_tasks.roll.as_ref().filter(is_current).filter(|_| self.end.is_none());
         Status {
             phase,
             reason: roll.map_or(reason.to_owned(), |roll| format!("{reason}. {}", roll.shortfall)),

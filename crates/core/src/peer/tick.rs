@@ -23,7 +23,7 @@ pub(super) struct Times {
     last_tick: Time,
     /// When it last signed anything. Peers that are short of time put more under one signature.
     stamped: Time,
-    next_chores: Time,
+    next_upkeep: Time,
     /// When the head last moved, or had no reason to.
     pub progress: Time,
     /// The world counts as busy until then.
@@ -47,7 +47,7 @@ impl Times {
             next_tick: now,
             last_tick: now,
             stamped: now,
-            next_chores: now,
+            next_upkeep: now,
             progress: now,
             busy_until: now,
             next_late_report: now,
@@ -60,9 +60,9 @@ impl Times {
         }
     }
 
-    /// Brings the chores forward.
+    /// Brings the upkeep forward.
     pub fn hurry(&mut self, now: Time) {
-        (self.next_tick, self.next_chores) = (now, now);
+        (self.next_tick, self.next_upkeep) = (now, now);
     }
 
     /// Whether the next round is long overdue.
@@ -95,9 +95,9 @@ impl Peer {
             return self.finish_leaving();
         }
         self.on_arrivals();
-        if now >= self.times.next_chores {
-            self.times.next_chores = now + self.net.round;
-            self.chores();
+        if now >= self.times.next_upkeep {
+            self.times.next_upkeep = now + self.net.round;
+            self.upkeep();
         } else if self.replica.is_none() {
             self.look_ahead();
         }
@@ -110,7 +110,7 @@ impl Peer {
         self.flush();
         self.advance_search();
         self.server.serve(&mut self.net);
-        self.times.next_tick = self.times.next_tick.min(self.times.next_chores);
+        self.times.next_tick = self.times.next_tick.min(self.times.next_upkeep);
         let is_greeting = || self.net.links().any(|(_, link)| link.heartbeat_sent_at.is_none());
         if self.is_busy() || self.catchup.is_busy() || self.server.is_busy() || is_greeting() {
             self.tick_soon();
@@ -145,7 +145,7 @@ impl Peer {
         let next = self.publisher.next_payload();
         let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
         let sending = self.gossip.time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
-        let sent = replica.clock.read(net.now + sending + replica.clock.doubt(net.now));
+        let sent = replica.clock.read(net.now + sending + replica.clock.uncertainty(net.now));
         if let Some(stamp @ (round, _)) = self.publisher.due(sent)
             && self.gossip.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.times.stamped) >= net.cpu_lag.turns(4)

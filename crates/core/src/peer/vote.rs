@@ -10,7 +10,7 @@ use crate::council::seat::Cast;
 use crate::gossip::push::ANSWER_BACKLOG;
 use crate::order::window::Window;
 use crate::params::{FOLLOW_ROUNDS, QUIET_BATCH};
-use crate::store::record::{Ballots, NoteKind};
+use crate::store::record::{NoteKind, Votes};
 use crate::types::{PeerId, Round, Time};
 use crate::vote::Step;
 
@@ -95,7 +95,7 @@ impl Peer {
             }
             let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
             if let Some(note) = unsealed.and_then(|seat| seat.note(round)) {
-                self.log.append(net, NoteKind::Ballots(note).into());
+                self.log.append(net, NoteKind::Votes(note).into());
             }
             if open.has_substance() {
                 self.times.note_traffic(net);
@@ -105,7 +105,7 @@ impl Peer {
     }
 
     /// These votes are now durable, and may be sent.
-    pub(super) fn on_ballots_synced(&mut self, note: &Ballots) {
+    pub(super) fn on_votes_synced(&mut self, note: &Votes) {
         let open = self.replica.as_mut().and_then(|replica| replica.window.open_mut(note.round));
         if let Some(seat) = open.and_then(|open| open.seat.as_mut()) {
             seat.on_synced(note);
@@ -216,7 +216,7 @@ impl Peer {
         };
         self.exchange.on_certificate(net, from);
         let statement = sum.statement;
-        let rival = statement.rounds().find_map(|round| {
+        let conflict = statement.rounds().find_map(|round| {
             let differs = |own: &&Arc<Sum>| {
                 (own.statement.digest, own.statement.anchor) != (statement.digest, statement.anchor)
             };
@@ -230,14 +230,14 @@ impl Peer {
         });
         let lacking =
             statement.rounds().find(|&round| window.open(round).is_some_and(|it| it.lacks(sum)));
-        let Some(round) = rival.map(|(round, _)| round).or(lacking) else { return };
+        let Some(round) = conflict.map(|(round, _)| round).or(lacking) else { return };
         let is_known = net.find(from).is_some() || ledger.roster.find(from).is_some();
         if !is_known || self.exchange.is_banned(from) {
             net.counters.dropped_over_limit += 1;
             return;
         }
         let term = window.recent(round).map_or_else(|| ledger.term(round), |recent| &recent.term);
-        match (self.notary.judge(term, sum), rival) {
+        match (self.notary.judge(term, sum), conflict) {
             (Verdict::False, _) => self.exchange.ban(net, from),
             (Verdict::Certificate, None) => self.learn(sum),
             (Verdict::Certificate, Some((_, own))) => {

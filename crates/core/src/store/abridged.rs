@@ -35,20 +35,20 @@ enum Entry {
 impl Note {
     /// The round whose parcels it holds, if it holds any.
     pub fn round_held(&self) -> Option<Round> {
-        let NoteKind::Ballots(ballots) = &self.0 else { return None };
-        (!self.parcels().is_empty()).then_some(ballots.round)
+        let NoteKind::Votes(votes) = &self.0 else { return None };
+        (!self.parcels().is_empty()).then_some(votes.round)
     }
 
     fn parcels(&self) -> &[Arc<Parcel>] {
-        let NoteKind::Ballots(ballots) = &self.0 else { return &[] };
-        ballots.sets.first().map_or(&[], |set| set.parcels())
+        let NoteKind::Votes(votes) = &self.0 else { return &[] };
+        votes.sets.first().map_or(&[], |set| set.parcels())
     }
 
     /// A note that holds the parcels of `block`, for testing logs.
     #[cfg(feature = "lab")]
     pub fn holding(block: &Block) -> Self {
         let (round, sets) = (block.round(), vec![block.set.clone()]);
-        Self(NoteKind::Ballots(super::record::Ballots {
+        Self(NoteKind::Votes(super::record::Votes {
             round,
             voter: Default::default(),
             sets,

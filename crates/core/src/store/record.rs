@@ -54,7 +54,7 @@ impl Record {
 
 /// A seat's votes in one round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ballots {
+pub(crate) struct Votes {
     pub round: Round,
     pub voter: Voter,
     /// The sets that it has newly prevoted. Were those lost in a power cut everywhere, a set could be
@@ -70,7 +70,7 @@ pub struct Note(pub(crate) NoteKind);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum NoteKind {
-    Ballots(Ballots),
+    Votes(Votes),
     /// The log holds all of the peer's votes from this round on.
     Memory(Round),
     /// Whether the log before this may be an old copy, as far as the driver can tell.

@@ -219,8 +219,8 @@ impl Fetcher {
             };
             score.slow = false;
             self.piece_time = Some((self.piece_time.unwrap_or(took) * 3 + took) / 4);
-            for rival in self.downloads.extract_if(.., |download| download.object == object) {
-                self.scores.entry(rival.server.id).or_default().slow |= rival.started < started;
+            for copy in self.downloads.extract_if(.., |download| download.object == object) {
+                self.scores.entry(copy.server.id).or_default().slow |= copy.started < started;
             }
             return Some((server.id, object, bytes));
         }

@@ -95,7 +95,7 @@ impl Search {
                 self.assembly.get_or_insert_with(|| Assembly::new(offer)).servers = servers;
             }
             None if !over => self.survey = Some(survey),
-            None if survey.is_telling() => {
+            None if survey.is_conclusive() => {
                 net.outputs.push_back(Output::Snapshot(None));
                 return None;
             }

@@ -41,7 +41,7 @@ impl Survey {
     }
 
     /// Whether at least half have answered, so that finding nothing means something.
-    pub fn is_telling(&self) -> bool {
+    pub fn is_conclusive(&self) -> bool {
         2 * self.poll.answers().count() >= self.poll.asked()
     }
 
@@ -80,7 +80,7 @@ impl Survey {
 mod tests {
     use super::*;
 
-    /// One letter a peer: `a` and `b` hold rival snapshots at position 10, `n` holds only one at 20,
+    /// One letter a peer: `a` and `b` hold different snapshots at position 10, `n` holds only one at 20,
     /// `-` holds none, `s` is seeking and `.` is silent. Gives the letter that is believed.
     fn believed(peers: &str, members: usize, over: bool) -> Option<char> {
         let contact = |index| Contact {

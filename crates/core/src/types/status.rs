@@ -203,7 +203,6 @@ pub struct Counters {
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
     /// How often a flood made it limit every publisher for a while.
-    #[serde(rename = "sieges")]
     pub throttles: u64,
     /// Rounds in which it could not publish, because its neighbours had it muted for flooding.
     pub muted_rounds: u64,

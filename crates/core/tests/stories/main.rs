@@ -237,7 +237,7 @@ fn the_only_voter_gets_back_from_its_followers_what_its_disk_lost() {
 }
 
 #[test]
-fn no_follower_talks_the_only_voter_out_of_a_ballot() {
+fn no_follower_talks_the_only_voter_out_of_a_vote() {
     let (mut village, old_disk) = bereft_of_its_founder();
     // Unseen by the other, it votes for an event, and loses power as soon as that is synced.
     village.isolate(&[0]);
@@ -248,12 +248,12 @@ fn no_follower_talks_the_only_voter_out_of_a_ballot() {
     village.run(1.0);
     village.cut_power(0);
     let House { disk, events, .. } = &mut village.houses[0];
-    let is_ballot = |record: &Record| {
+    let is_vote = |record: &Record| {
         let mut bytes = Vec::new();
         record.encode(&mut bytes);
         bytes.windows(6).any(|part| part == b"my own")
     };
-    disk.truncate(disk.iter().position(is_ballot).unwrap() + 1);
+    disk.truncate(disk.iter().position(is_vote).unwrap() + 1);
     events.clear();
 
     village.cut.clear();

@@ -118,7 +118,7 @@ impl Protocol for Gang {
             at_work: self.plot.load_begins < at,
             forked: false,
             acted: Round(0),
-            pulses: BTreeMap::new(),
+            heartbeats: BTreeMap::new(),
             pen: pen::Pen::default(),
             loot: relay::Loot::default(),
             outputs: VecDeque::new(),
@@ -157,7 +157,7 @@ struct Cheater {
     /// The last round in which it took its turn.
     acted: Round,
     /// What each link last said.
-    pulses: BTreeMap<PeerId, Heartbeat>,
+    heartbeats: BTreeMap<PeerId, Heartbeat>,
     pen: pen::Pen,
     loot: relay::Loot,
     outputs: VecDeque<Output>,
@@ -182,8 +182,9 @@ impl Cheater {
     /// Its honest links, in a random order.
     fn victims(&mut self) -> Vec<PeerId> {
         let mut victims = self.peer.view();
-        self.pulses.retain(|peer, _| victims.contains(peer));
-        victims.retain(|peer| self.pulses.contains_key(peer) && !self.plot.members.contains(peer));
+        self.heartbeats.retain(|peer, _| victims.contains(peer));
+        victims
+            .retain(|peer| self.heartbeats.contains_key(peer) && !self.plot.members.contains(peer));
         self.rng.shuffle(&mut victims);
         victims
     }
@@ -220,8 +221,8 @@ impl Cheater {
         let mut frames = Vec::new();
         for mut frame in Frame::parse(&datagram).flatten() {
             match &mut frame {
-                Frame::Heartbeat(pulse) => {
-                    self.lie_in_heartbeat(pulse, self.pulses.get(&to).cloned())
+                Frame::Heartbeat(heartbeat) => {
+                    self.lie_in_heartbeat(heartbeat, self.heartbeats.get(&to).cloned())
                 }
                 Frame::Message(message) => self.lie_in_message(message),
                 _ => {}
@@ -257,8 +258,8 @@ impl Node for Cheater {
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
         for frame in Frame::parse(bytes).flatten() {
             match frame {
-                Frame::Heartbeat(pulse) => _ = self.pulses.insert(from, pulse),
-                Frame::Ball(pen::ERRAND, parcel) => self.run_errand(parcel),
+                Frame::Heartbeat(heartbeat) => _ = self.heartbeats.insert(from, heartbeat),
+                Frame::Ball(pen::FOR_ACCOMPLICE, parcel) => self.push_for_accomplice(parcel),
                 Frame::Ball(_, parcel) => self.overhear(from, parcel),
                 Frame::Message(message) => {
                     self.fork_for(now, from, &message);

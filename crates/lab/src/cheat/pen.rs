@@ -35,7 +35,7 @@ const MOST_BACKDATING: u64 = 16;
 /// A backdated bid's payload, which ends in its number of rounds and names a counter in the report.
 const BACKDATED: &str = "delivered_backdated_by_";
 /// The reach that asks an accomplice to pass a ball on at once.
-pub const ERRAND: u32 = FAR - 1;
+pub const FOR_ACCOMPLICE: u32 = FAR - 1;
 
 /// Keeps a cheater's parcels in sequence as far as it can, so that they count.
 #[derive(Default)]
@@ -121,7 +121,7 @@ impl Cheater {
                 let parcel = self.sign(header, &[Item::Event(bid.as_bytes(), None)]);
                 let mut links = self.peer.view();
                 links.retain(|link| self.plot.members.contains(link));
-                let ball = [Frame::Ball(ERRAND, &parcel.bytes)];
+                let ball = [Frame::Ball(FOR_ACCOMPLICE, &parcel.bytes)];
                 match self.rng.choice(links) {
                     Some(accomplice) => self.send(accomplice, None, &ball),
                     None => self.attack(way, victims, &ball),
@@ -155,7 +155,7 @@ impl Cheater {
     }
 
     /// Hands an accomplice's late parcel to every link.
-    pub(super) fn run_errand(&mut self, parcel: &[u8]) {
+    pub(super) fn push_for_accomplice(&mut self, parcel: &[u8]) {
         let victims = self.victims();
         self.attack(Cheat::StampPast, &victims, &[Frame::Ball(FAR, parcel)]);
     }

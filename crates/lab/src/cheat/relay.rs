@@ -109,7 +109,7 @@ impl Cheater {
             // It spares its own sources. Were they to cut it off too, it would fall behind the
             // world, and all its other ways would come to nothing.
             let mut others = victims.to_vec();
-            others.retain(|victim| !self.pulses[victim].flags.announcing);
+            others.retain(|victim| !self.heartbeats[victim].flags.announcing);
             self.attack(Cheat::FloodRequests, &others, &requests);
         }
     }

@@ -37,7 +37,7 @@ fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
 }
 
 #[test]
-fn two_faced_publishers_are_barred_before_they_divide_many_rounds() {
+fn equivocating_publishers_are_barred_before_they_divide_many_rounds() {
     let report = simulate(&scenario(&[Cheat::Equivocate]), true);
     assert_eq!(report.failures, [""; 0]);
     // A world that has just started contests some rounds by itself.
@@ -61,7 +61,7 @@ fn flooders_are_muted_and_nobody_else_is() {
         scenario.world.capacity_bytes_per_s = Some(capacity);
         let report = simulate(&scenario, true);
         assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
-        assert_eq!(report.counters["sieges"] > 0, way == Cheat::FloodEvents);
+        assert_eq!(report.counters["throttles"] > 0, way == Cheat::FloodEvents);
         assert_eq!((report.counters["cheaters_muted"], report.counters["muted_rounds"]), (6, 0));
     }
 }
@@ -75,7 +75,7 @@ fn honest_publishers_that_swamp_the_world_are_not_muted() {
     // A throttle's first rounds can take over 40 rounds to seal.
     report.failures.retain(|failure| !failure.starts_with("hung_calls"));
     assert_eq!(report.failures, [""; 0]);
-    assert!(report.counters["sieges"] > 0);
+    assert!(report.counters["throttles"] > 0);
     assert_eq!(report.counters["muted_rounds"], 0);
 }
 

@@ -17,7 +17,7 @@ use super::intercept::{Interceptor, Plan};
 use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
 use super::processor::Processor;
-use super::snapshots::Shelf;
+use super::snapshots::SnapshotStore;
 use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
@@ -61,7 +61,7 @@ pub struct Host {
     timer: Timer,
     disk: Disk,
     game: Game,
-    shelf: Shelf,
+    snapshot_store: SnapshotStore,
     conditions: InForce,
     paused: bool,
     next_second: Micros,
@@ -104,7 +104,7 @@ impl Host {
             timer: Timer::new(),
             disk: Disk::new(log, retained_blocks, rng.random()),
             game: Game::default(),
-            shelf: Shelf::default(),
+            snapshot_store: SnapshotStore::default(),
             conditions: InForce::default(),
             paused: false,
             next_second: stage.origin % SECOND,
@@ -273,7 +273,8 @@ impl Host {
                 }
                 Output::Snapshot(found) => {
                     if let Some(core) = Process::core(&mut self.process)
-                        && let Err(fault) = self.shelf.load(found, &outside.stage.states, core)
+                        && let Err(fault) =
+                            self.snapshot_store.load(found, &outside.stage.states, core)
                     {
                         outside.observe(now, self.peer, What::Failed(fault));
                     }
@@ -288,7 +289,7 @@ impl Host {
             return self.process.iter_mut().for_each(|process| process.unread.push(record.clone()));
         }
         if let Some(core) = Process::core(&mut self.process) {
-            self.shelf.read(&record, &outside.stage.states, core);
+            self.snapshot_store.read(&record, &outside.stage.states, core);
         }
         if let Some(what) = self.game.read(record) {
             outside.observe(now, self.peer, what);
@@ -321,7 +322,7 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.paused) else { return };
         self.transport.sweep(now, outside);
         if let Some(core) = process.node.peer_mut() {
-            self.shelf.ask(self.timer.read(now), core);
+            self.snapshot_store.ask(self.timer.read(now), core);
         }
         let status = process.node.status(self.timer.read(now));
         if status.phase == Phase::Diverged && !std::mem::replace(&mut process.diverged, true) {
@@ -436,7 +437,7 @@ impl Host {
         }) {
             Ok(mut node) => {
                 if let Some(core) = node.peer_mut() {
-                    self.shelf.restart(core);
+                    self.snapshot_store.restart(core);
                 }
                 self.process = Some(Process::new(node));
             }
@@ -457,7 +458,7 @@ impl Host {
             }
             schedule::Disk::Empty => {
                 self.disk.erase();
-                self.shelf = Shelf::default();
+                self.snapshot_store = SnapshotStore::default();
             }
         }
         let forgot = !matches!(disk, schedule::Disk::Same);

@@ -43,14 +43,14 @@ impl States {
 
 /// One game's snapshots. They are on its disk, and outlive its peer's crashes.
 #[derive(Default)]
-pub struct Shelf {
+pub struct SnapshotStore {
     held: Vec<Manifest>,
     /// The end of a lost gap that no snapshot has bridged yet.
     lost_through: Option<Position>,
     asking: bool,
 }
 
-impl Shelf {
+impl SnapshotStore {
     /// Follows the stream. A game that lacks events makes no snapshots.
     pub fn read(&mut self, record: &Record, states: &States, peer: &mut Peer) {
         match *record {

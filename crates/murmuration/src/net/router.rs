@@ -138,12 +138,12 @@ impl Router {
         self.next_ask = now + ASK_EVERY;
         self.homes.renew(now);
         for home in self.homes.relays().collect::<Vec<_>>() {
-            self.tell_relay(now, home, Message::WhereAmI.encode());
+            self.send_to_relay(now, home, Message::WhereAmI.encode());
         }
     }
 
     /// Queues an encoded message for a relay.
-    pub fn tell_relay(&mut self, now: Instant, relay: SocketAddr, message: Bytes) {
+    pub fn send_to_relay(&mut self, now: Instant, relay: SocketAddr, message: Bytes) {
         if self.links.send(now, Far::Relay(relay), message, true).is_some() {
             self.links.dial(now, Far::Relay(relay), Path::Direct(relay));
         }
@@ -166,7 +166,7 @@ impl Router {
                     self.incoming.push_back(Incoming::Datagram { from, bytes, arrived });
                 }
                 News::Datagram { from: Far::Relay(relay), bytes, .. } => {
-                    self.hear_relay(now, relay, &bytes);
+                    self.on_relay(now, relay, &bytes);
                 }
                 News::Datagram { from: Far::Client(client), path, bytes } => {
                     self.serve_client(now, client, path.remote(), &bytes);
@@ -180,7 +180,7 @@ impl Router {
         }
     }
 
-    fn hear_relay(&mut self, now: Instant, relay: SocketAddr, bytes: &[u8]) {
+    fn on_relay(&mut self, now: Instant, relay: SocketAddr, bytes: &[u8]) {
         match Message::decode(bytes) {
             Some(Message::Envelope(peer, packet)) => {
                 let path = Path::Relayed { relay, peer: Tag(peer) };
@@ -226,7 +226,7 @@ impl Router {
             match path {
                 Path::Direct(to) => return Some((to, source, bytes)),
                 Path::Relayed { relay, peer } => {
-                    self.tell_relay(now, relay, Message::Envelope(peer.0, &bytes).encode());
+                    self.send_to_relay(now, relay, Message::Envelope(peer.0, &bytes).encode());
                 }
             }
         }

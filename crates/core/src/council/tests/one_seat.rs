@@ -13,7 +13,7 @@ use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signers, Statement, Sum};
 use crate::council::fence::Fence;
 use crate::council::seat::{Cast, Seat};
-use crate::store::record::{Ballots, NoteKind};
+use crate::store::record::{self, NoteKind};
 use crate::types::{Identity, Round, Time, VoteSignature};
 use crate::vote::{Attempt, Digest, Memory, Step, Voter};
 
@@ -76,8 +76,8 @@ impl Size {
 struct Driven {
     seat: Seat,
     fence: Fence,
-    unsynced: VecDeque<Arc<Ballots>>,
-    synced: Vec<Arc<Ballots>>,
+    unsynced: VecDeque<Arc<record::Votes>>,
+    synced: Vec<Arc<record::Votes>>,
     /// The log's note of the round from which it is complete.
     logged_from: Option<Round>,
 }

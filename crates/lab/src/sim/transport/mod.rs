@@ -243,7 +243,7 @@ impl Transport {
         }
         match lane {
             Lane::Peers => Some(self.deliver(now, from.peer, datagram)),
-            Lane::FromRelay => self.hear_relay(now, Endpoint { run: 0, ..from }, datagram, outside),
+            Lane::FromRelay => self.on_relay(now, Endpoint { run: 0, ..from }, datagram, outside),
             Lane::ToRelay => {
                 self.serve_client(now, from, datagram, outside);
                 None
@@ -258,7 +258,7 @@ impl Transport {
         Incoming::Datagram(from, datagram)
     }
 
-    fn hear_relay<'a>(
+    fn on_relay<'a>(
         &mut self,
         now: Micros,
         relay: Endpoint,

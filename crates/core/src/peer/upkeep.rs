@@ -11,7 +11,7 @@ use crate::types::stats::quantile;
 use crate::types::{Phase, Round};
 
 impl Peer {
-    pub(super) fn chores(&mut self) {
+    pub(super) fn upkeep(&mut self) {
         self.review_links();
         self.review_timing();
         self.look_ahead();
@@ -19,7 +19,7 @@ impl Peer {
         self.pull_proofs();
         self.review_council();
         self.review_standing();
-        self.run_errands();
+        self.review_owner_tasks();
         if self.late > 0 && self.net.now >= self.times.next_late_report {
             self.times.next_late_report = self.net.now + self.net.patience(10, 100);
             self.report_late();
@@ -82,7 +82,7 @@ impl Peer {
             for link in net.links_mut() {
                 link.forget_timing();
             }
-            net.uplink.doubt(net.now);
+            net.uplink.measure_again(net.now);
         }
         let timed =
             |link: &Link| link.alive && link.heartbeat.flags.on_time && link.round_trip.is_some();

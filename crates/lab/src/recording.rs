@@ -1,7 +1,7 @@
 //! Records all that one simulated peer is given, so that it can be given again for real.
 //!
 //! No one machine can run 10,000 real peers to measure one of them. But the core is deterministic:
-//! given the same inputs, it does the same work. The `one_peer` example plays a tape at its real
+//! given the same inputs, it does the same work. The `one_peer` example plays a recording at its real
 //! pace, with real sockets and a real disk.
 
 use std::collections::HashMap;
@@ -25,7 +25,7 @@ use crate::progress::Progress;
 use crate::schedule::{Action, PeerIx, Schedule};
 use crate::sim::{Boot, Node, Options, Protocol, Shipped, Simulation};
 
-/// One call to the taped peer. The fields are that call's arguments.
+/// One call to the recorded peer. The fields are that call's arguments.
 #[derive(Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the calls are documented on `Peer`")]
 pub enum Input {
@@ -59,7 +59,7 @@ pub enum Input {
     },
 }
 
-/// Reads a tape's inputs and their times, one by one.
+/// Reads a recording's inputs and their times, one by one.
 pub fn play(path: &Path) -> io::Result<impl Iterator<Item = (Time, Input)> + use<>> {
     let mut file = BufReader::new(File::open(path)?);
     Ok(std::iter::from_fn(move || {
@@ -67,15 +67,16 @@ pub fn play(path: &Path) -> io::Result<impl Iterator<Item = (Time, Input)> + use
         file.read_exact(&mut length).ok()?;
         let mut entry = vec![0; u32::from_le_bytes(length) as usize];
         file.read_exact(&mut entry).ok()?;
-        let (micros, input) = postcard::from_bytes(&entry).expect("the tape is of this version");
+        let (micros, input) =
+            postcard::from_bytes(&entry).expect("the recording is of this version");
         Some((Time(micros), input))
     }))
 }
 
-/// What `murmuration-lab tape` takes.
+/// What `murmuration-lab record` takes.
 #[derive(Debug, clap::Args)]
-pub struct TapeArgs {
-    /// Write the tape here.
+pub struct RecordArgs {
+    /// Write the recording here.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
@@ -84,8 +85,8 @@ pub struct TapeArgs {
     options: Options,
 }
 
-impl TapeArgs {
-    /// Simulates the scenario, and tapes an ordinary publisher on the best class of link.
+impl RecordArgs {
+    /// Simulates the scenario, and records an ordinary publisher on the best class of link.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let schedule = Schedule::new(&self.run.scenario()?);
         let is_left_alone = |chosen: PeerIx| {
@@ -130,7 +131,7 @@ impl Reel {
         let entry = postcard::to_stdvec(&(now.0, input)).expect("inputs always encode");
         let mut file = self.file.lock().expect("no writer panicked");
         let framed = [&(entry.len() as u32).to_le_bytes()[..], &entry].concat();
-        file.write_all(&framed).expect("there is room for the tape");
+        file.write_all(&framed).expect("there is room for the recording");
     }
 }
 
@@ -163,17 +164,17 @@ impl Protocol for Taping {
         };
         self.reel.write(boot.now, start);
         let (reel, landmark) = (self.reel.clone(), boot.now);
-        Ok(Box::new(Taped { node: Shipped.start(boot)?, reel, landmark }))
+        Ok(Box::new(Recorded { node: Shipped.start(boot)?, reel, landmark }))
     }
 }
 
-struct Taped {
+struct Recorded {
     node: Box<dyn Node>,
     reel: Arc<Reel>,
     landmark: Time,
 }
 
-impl Node for Taped {
+impl Node for Recorded {
     fn broadcast(
         &mut self,
         now: Time,
@@ -212,11 +213,11 @@ impl Node for Taped {
     }
 
     fn leave(&mut self, _: Time) {
-        unreachable!("the taped peer was chosen because it stays");
+        unreachable!("the recorded peer was chosen because it stays");
     }
 
     fn jump_clock(&mut self, _: Time, _: ClockJump) {
-        unreachable!("the taped peer was chosen because its clock is left alone");
+        unreachable!("the recorded peer was chosen because its clock is left alone");
     }
 
     fn poll_output(&mut self) -> Option<Output> {
