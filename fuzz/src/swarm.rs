@@ -138,7 +138,7 @@ impl<'a> Swarm<'a> {
         let members = contacts.iter().copied().zip(identities.iter().map(key));
         let logs = Peer::genesis(&world, &Vec::from_iter(members.take(MEMBERS.into())), [0; 32]);
         let hosts = logs.into_iter().chain([Vec::new()]).map(|log| Host { log, ..Host::default() });
-        let (hosts, shared) = (hosts.collect(), Shared::new().with_scheme(Scheme::Insecure));
+        let (hosts, shared) = (hosts.collect(), Shared::unshared(Scheme::Insecure));
         let (now, snapshot, in_flight) = Default::default();
         let cheat = Cheat::new(world.id(), identities[0].clone());
         let mut swarm =
@@ -224,7 +224,6 @@ impl<'a> Swarm<'a> {
             contacts: self.contacts[..1].to_vec(),
             found: false,
             trust: Trust::default(),
-            shared: self.shared.clone(),
         };
         let host = &mut self.hosts[index];
         let start = host.log.iter().rposition(|record| matches!(record, Record::Checkpoint(_)));
@@ -233,7 +232,13 @@ impl<'a> Swarm<'a> {
             record.encode(&mut bytes);
             Record::decode(&bytes).expect("a peer can read whatever it was led to write")
         });
-        let peer = Peer::new(config, recovered.collect(), [index as u8; 32], self.now)?;
+        let peer = Peer::simulated(
+            config,
+            self.shared.clone(),
+            recovered.collect(),
+            [index as u8; 32],
+            self.now,
+        )?;
         (host.peer, host.appended) = (Some(peer), LogIndex(0));
         Ok(())
     }

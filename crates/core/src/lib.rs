@@ -19,12 +19,21 @@ mod publish;
 mod store;
 mod sync;
 mod types;
+
+// The lab plays liars, so it needs the votes and the frames.
+#[cfg(feature = "lab")]
 pub mod vote;
+#[cfg(not(feature = "lab"))]
+mod vote;
+#[cfg(feature = "lab")]
 pub mod wire;
+#[cfg(not(feature = "lab"))]
+mod wire;
 
 pub use chain::block::Block;
 pub use chain::change::Recovery;
 pub use chain::gate::{Barred, Gate};
+#[cfg(feature = "lab")]
 pub use chain::memo::Shared;
 pub use chain::recovery::{OwnerCommand, Rejected};
 pub use io::output::{Output, Read};

@@ -118,11 +118,6 @@ impl Voter {
         self.attempt
     }
 
-    /// The set that it is locked on.
-    pub fn lock(&self) -> Option<Certified> {
-        self.lock
-    }
-
     /// Whether it has precommitted in this attempt.
     pub fn has_precommitted(&self) -> bool {
         self.lock.is_some_and(|lock| lock.attempt == self.attempt)

@@ -8,13 +8,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::chain::change::{Application, Change, Slot};
-pub use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX};
-pub use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
+pub use crate::chain::change::{Application, Slot};
+pub use crate::chain::parcel::ParcelId;
+pub use crate::chain::sum::Sum;
 use crate::types::codec::{Reader, pack, put_number, put_sized, unpack};
-pub use crate::types::{ChainHash, Hash, Malformed, Offers, VoteKey, VoteSignature};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round};
+pub use crate::types::{Hash, Malformed, Offers};
 use crate::vote::{Digest, Memory};
+// What the frames carry, for the lab's liars to forge.
+#[cfg(feature = "lab")]
+pub use crate::{
+    chain::change::Change,
+    chain::parcel::{HELLO_INDEX, Header, Item, Parcel, SUGGESTION_INDEX},
+    chain::sum::{Anchor, Signer, Signers, Statement},
+    types::{ChainHash, VoteKey, VoteSignature},
+};
 
 /// One part of a datagram.
 #[derive(Clone, Debug, PartialEq)]

@@ -22,12 +22,6 @@ const LEVELS: &[&[&str]] = &[
     &["peer", "forecast"],
 ];
 
-/// Imports that break the rules and are still to be removed, as (importer, imported).
-const EXCEPTIONS: &[(&str, &str)] = &[
-    // `Log` takes `Net` only for its outputs.
-    ("io/durable", "net/links"),
-];
-
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.
 type Sources = BTreeMap<String, String>;
 
@@ -177,33 +171,24 @@ fn fault(imports: &Imports, (from, to): &(String, String)) -> Option<&'static st
     }
 }
 
-fn faults(sources: &Sources, exceptions: &[(&str, &str)]) -> Vec<String> {
+fn faults(sources: &Sources) -> Vec<String> {
     let all = imports(sources);
-    let mut rest = all.clone();
-    let mut faults = Vec::new();
-    for &(from, to) in exceptions {
-        let import = (from.to_owned(), to.to_owned());
-        if !rest.remove(&import) || fault(&all, &import).is_none() {
-            faults.push(format!("{from} -> {to}: no longer needs its exception"));
-        }
-    }
-    for import @ (from, to) in &rest {
-        faults.extend(fault(&rest, import).map(|why| format!("{from} -> {to}: {why}")));
-    }
-    faults
+    let describe =
+        |it @ (from, to): &_| fault(&all, it).map(|why| format!("{from} -> {to}: {why}"));
+    all.iter().filter_map(describe).collect()
 }
 
 #[test]
 fn imports_go_downward_and_form_no_cycle() {
     let mut sources = Sources::new();
     read_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), "", &mut sources);
-    let faults = faults(&sources, EXCEPTIONS);
+    let faults = faults(&sources);
     assert!(faults.is_empty(), "\n{}\n", faults.join("\n"));
 }
 
 #[test]
 fn each_kind_of_wrong_import_is_found() {
-    let with = |code: &str, exceptions: &[(&str, &str)]| {
+    let with = |code: &str| {
         let files = [
             ("", "pub use types::Round;"),
             ("types", "pub struct Round;"),
@@ -214,15 +199,13 @@ fn each_kind_of_wrong_import_is_found() {
             ("store/b", "use super::c::C;"),
             ("store/c", "use crate::store::a::A;"),
         ];
-        faults(&files.map(|(name, code)| (name.into(), shipped_code(code))).into(), exceptions)
+        faults(&files.map(|(name, code)| (name.into(), shipped_code(code))).into())
     };
     let sound = "use crate::types::Round; // crate::net\n#[cfg(test)]\nmod tests {\n crate::net\n}";
-    assert_eq!(with(sound, &[]), [""; 0]);
-    assert_eq!(with("fn f() { crate::net::send() }", &[]), ["store/a -> net: not downward"]);
+    assert_eq!(with(sound), [""; 0]);
+    assert_eq!(with("fn f() { crate::net::send() }"), ["store/a -> net: not downward"]);
     let nested = "use crate::{types::{Round as R}, wire::*,\n};";
-    assert_eq!(with(nested, &[]), ["store/a -> wire: not downward"]);
-    assert_eq!(with("use crate::Round;", &[]), ["store/a -> : not downward"]);
-    assert!(with("use super::B;", &[]).contains(&"store/a -> store/b: in a cycle".into()));
-    assert_eq!(with("use super::B;", &[("store/a", "store/b")]), [""; 0]);
-    assert_eq!(with("", &[("store/a", "net")]), ["store/a -> net: no longer needs its exception"]);
+    assert_eq!(with(nested), ["store/a -> wire: not downward"]);
+    assert_eq!(with("use crate::Round;"), ["store/a -> : not downward"]);
+    assert!(with("use super::B;").contains(&"store/a -> store/b: in a cycle".into()));
 }

@@ -149,7 +149,7 @@ async fn measure(path: &Path) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?);
     let mut child = child.arg(path).arg("child").stdin(Stdio::piped()).spawn()?;
     let (Contact { addr, relay, .. }, identity) = (contact, Identity::from_secret(secret));
-    let (contacts, shared) = (Vec::new(), Shared::new().with_scheme(Scheme::Insecure));
+    let (contacts, shared) = (Vec::new(), Shared::unshared(Scheme::Insecure));
     let config = Config {
         never_ran: false,
         world,
@@ -159,9 +159,8 @@ async fn measure(path: &Path) -> Result<()> {
         contacts,
         found: false,
         trust: Trust::default(),
-        shared,
     };
-    let mut peer = Peer::new(config, recovered, seed, start)?;
+    let mut peer = Peer::simulated(config, shared, recovered, seed, start)?;
     peer.assume_first_run();
     let mut player = Player { peer, transport, log: LogThread::open(&options)?, events: 0 };
 

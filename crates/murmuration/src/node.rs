@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use murmuration_core::{Config, Identity, Peer, Record, RecoverError, Shared, Time};
+use murmuration_core::{Config, Identity, Peer, Record, RecoverError, Time};
 use serde::Serialize;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::watch;
@@ -163,7 +163,6 @@ impl Node {
             found: options.found,
             never_ran,
             trust: options.trust,
-            shared: Shared::new(),
         };
         let peer = Peer::new(config, recovered, random(), timer.time_at(Instant::now()));
         let mut peer = peer.map_err(|error| match error {

@@ -17,8 +17,6 @@ use crate::types::{Round, Time};
 pub(crate) const MAX_PARCELS: usize = 1 << 13;
 /// How many requests one link may owe answers to.
 const MAX_OWED: u16 = 512;
-/// A link's share of failures is an average over about this many requests.
-const REMEMBERED_REQUESTS: f32 = 64.0;
 
 pub(crate) struct Pool {
     round: Round,
@@ -382,7 +380,7 @@ fn settle(net: &mut Net, from: LinkId, failed: Option<bool>) {
     if let Some(link) = net.get_mut(from) {
         link.owed = link.owed.saturating_sub(1);
         if let Some(failed) = failed {
-            link.failure_share += (f32::from(failed) - link.failure_share) / REMEMBERED_REQUESTS;
+            link.score.on_request(failed);
         }
     }
 }

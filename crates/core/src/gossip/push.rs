@@ -31,8 +31,6 @@ pub(crate) const SPARE_BACKLOG: Duration = Duration::from_millis(15);
 const PLANNED_BYTES_PER_S: f64 = 300e3;
 /// The most that a peer pushes for one publisher next to it, as a share of the stream.
 const FIRST_HAND_SHARE: f64 = 0.5;
-/// How long a link that fails most requests is used only for want of others.
-const DOUBT_ROUNDS: u16 = 300;
 /// How many links a peer tells of a publisher's two versions. All but one peer in 3,000 hear of it.
 const PROOF_COPIES: usize = 8;
 /// A publisher with little uplink still sends this many copies, in case some are lost.
@@ -106,8 +104,7 @@ pub(crate) struct Gossip {
 /// What asking a link for something costs in time, allowing for the requests that it fails.
 pub(crate) fn cost(link: &Link) -> Duration {
     let slow = Duration::from_secs_f64(ANSWER_BYTES / unpack_rate(link.heartbeat.uplink).max(1.0));
-    let doubt = Duration::from_secs(link.doubt.into());
-    link.distance().mul_f32(1.0 + 4.0 * link.failure_share) + slow + doubt
+    link.score.cost(link.distance()) + slow
 }
 
 /// The same for a large object, which a link serves from a part of its uplink.
@@ -332,9 +329,7 @@ impl Gossip {
         let far = far.iter().find(|&&(_, id)| net[id].source).or(net.rng.choice(far));
         for link in net.links_mut() {
             link.source = false;
-            link.failure_share *= 0.99;
-            link.doubt =
-                if link.failure_share > 0.5 { DOUBT_ROUNDS } else { link.doubt.saturating_sub(1) };
+            link.score.review();
         }
         for &(_, id) in near.iter().take(params::SOURCES).chain(far) {
             net[id].source = true;

@@ -142,7 +142,7 @@ impl Repair {
             self.reset(net);
             net.counters.dropped_forged += 1;
             if let Some(link) = net.get_mut(from) {
-                link.failure_share = 1.0;
+                link.score.on_forgery();
             }
         }
         false

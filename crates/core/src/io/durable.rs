@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use crate::chain::ledger::Ledger;
 use crate::io::output::Output;
-use crate::net::Net;
 use crate::store::record::{Note, Record};
 use crate::types::{LogIndex, Position, Round};
 
@@ -39,7 +38,7 @@ impl Log {
     }
 
     /// Appends a record, and arranges what follows from it.
-    pub fn append(&mut self, net: &mut Net, record: Record) {
+    pub fn append(&mut self, outputs: &mut VecDeque<Output>, record: Record) {
         self.appended = self.appended + 1;
         let after_sync = match &record {
             Record::Checkpoint(_) => None,
@@ -48,13 +47,13 @@ impl Log {
             Record::Gap(gap) => Some(AfterSync::Output(Output::Gap(*gap))),
         };
         self.waiting.extend(after_sync.map(|after_sync| (self.appended, after_sync)));
-        net.outputs.push_back(Output::Append(record));
+        outputs.push_back(Output::Append(record));
     }
 
     /// Puts out `output` once all that has been appended is synced.
-    pub fn then(&mut self, net: &mut Net, output: Output) {
+    pub fn then(&mut self, outputs: &mut VecDeque<Output>, output: Output) {
         if self.is_synced() {
-            net.outputs.push_back(output);
+            outputs.push_back(output);
         } else {
             self.waiting.push_back((self.appended, AfterSync::Output(output)));
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::chain::parcel::ParcelId;
 use crate::net::pacer::Class;
+use crate::net::score::Score;
 use crate::types::{Contact, PeerId, Round, Time};
 use crate::wire::Heartbeat;
 
@@ -57,10 +58,7 @@ pub(crate) struct Link {
     pub listener: bool,
     /// Parcels asked of it and neither received nor given up on.
     pub owed: u16,
-    /// The recent share of requests that it left unanswered.
-    pub failure_share: f32,
-    /// For how many more rounds it comes last, because it failed most requests or sent a forgery.
-    pub doubt: u16,
+    pub score: Score,
     pub round_trip: Option<Duration>,
     /// The least delays out and back.
     floors: Option<[Floor; 2]>,
@@ -155,8 +153,7 @@ impl Link {
             source: false,
             listener: false,
             owed: 0,
-            failure_share: 0.0,
-            doubt: 0,
+            score: Score::default(),
             round_trip: None,
             floors: None,
             pace_from: None,

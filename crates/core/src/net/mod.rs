@@ -8,6 +8,7 @@ pub(crate) mod pacer;
 pub(crate) mod poll;
 pub(crate) mod probe;
 pub(crate) mod rate_limit;
+mod score;
 pub(crate) mod uplink;
 
 pub(crate) use self::links::Net;

@@ -196,9 +196,9 @@ impl OpenRound {
         let holds =
             |&id: &LinkId| net.get(id).is_some_and(|it| it.alive) && self.is_held_by(net, id);
         let mut holders = Vec::from_iter(net.places().filter(holds));
-        // If over a third are doubted, the fault is more likely this peer's own.
-        if 3 * holders.iter().filter(|&&id| net[id].doubt > 0).count() <= holders.len() {
-            holders.retain(|&id| net[id].doubt == 0);
+        // If over a third are penalised, the fault is more likely this peer's own.
+        if 3 * holders.iter().filter(|&&id| net[id].score.is_penalised()).count() <= holders.len() {
+            holders.retain(|&id| !net[id].score.is_penalised());
         }
         let here = self.repair.obtain(net, &mut self.pool, digest, &holders);
         // A peer that waits for many parcels is overloaded rather than unlucky.

@@ -70,9 +70,11 @@ impl Peer {
     /// time: a parcel that is not among them is checked by itself.
     fn check_together(&self, arrivals: &Arrivals) -> Vec<Arc<Parcel>> {
         let mut new: Vec<Arc<Parcel>> = Vec::new();
-        let Some(replica) = self.replica.as_ref().filter(|_| !self.shared.remembers()) else {
+        #[cfg(feature = "lab")]
+        if self.shared.remembers() {
             return new;
-        };
+        }
+        let Some(replica) = &self.replica else { return new };
         for (_, arrival) in &arrivals.frames {
             if let Arrival::Ball(at) = arrival
                 && let bytes = &arrivals.parcels[at.clone()]

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use crate::chain::gate::Barred;
-use crate::chain::memo::Shared;
 use crate::sync::trust::Trust;
 use crate::types::{Contact, Identity, World};
 
@@ -26,8 +25,6 @@ pub struct Config {
     pub never_ran: bool,
     /// Whom it believes about a checkpoint, if it cannot follow the proofs up to one.
     pub trust: Trust,
-    /// Its memo of pure results.
-    pub shared: Shared,
 }
 
 /// Why a peer cannot start.

@@ -20,8 +20,10 @@ impl Peer {
     pub(super) fn found(&mut self, vote_key: VoteKey, seed: &Hash) {
         let ledger = Ledger::founded(&self.world, &[(self.membership.contact, vote_key)], seed);
         let ledger = Arc::new(ledger.certified(self.identity.certificate()));
-        self.log
-            .append(&mut self.net, Record::Checkpoint(Arc::new(Checkpoint::bare(ledger.clone()))));
+        self.log.append(
+            &mut self.net.outputs,
+            Record::Checkpoint(Arc::new(Checkpoint::bare(ledger.clone()))),
+        );
         self.adopt(ledger);
         self.fence.lift();
     }
@@ -54,7 +56,7 @@ impl Peer {
         if let Some(gap) = checkpoint.lost
             && rest.iter().all(|record| matches!(record, Record::Note(_)))
         {
-            self.log.append(&mut self.net, Record::Gap(gap));
+            self.log.append(&mut self.net.outputs, Record::Gap(gap));
         }
         let replica = self.replica.as_mut().expect("just adopted");
         let mut notes: Vec<&NoteKind> = checkpoint.notes.iter().collect();
@@ -102,7 +104,7 @@ impl Peer {
         }
         self.log.resume(&replica.ledger);
         if self.fence.is_blank() {
-            self.log.append(&mut self.net, NoteKind::Nonce(self.fence.nonce).into());
+            self.log.append(&mut self.net.outputs, NoteKind::Nonce(self.fence.nonce).into());
         }
         let last = replica.window.last_voted();
         replica.clock = Clock::new(self.net.now, self.net.round, last + 1);
@@ -138,9 +140,9 @@ impl Peer {
             }
         }
         let block = self.shared.apply(&mut replica.ledger, set, proof);
-        self.log.append(net, Record::Block(block.clone()));
+        self.log.append(&mut net.outputs, Record::Block(block.clone()));
         if let Some(note) = self.fence.on_block(&block, self.me) {
-            self.log.append(net, note.into());
+            self.log.append(&mut net.outputs, note.into());
         }
         self.publisher.sealed(net, &mut self.log, &replica.ledger, &block);
         self.late += replica.window.slide(net, &replica.ledger, block, term);
@@ -161,9 +163,9 @@ impl Peer {
             keys: self.publisher.keys.saved.clone(),
             lost,
         };
-        self.log.append(&mut self.net, Record::Checkpoint(Arc::new(checkpoint)));
+        self.log.append(&mut self.net.outputs, Record::Checkpoint(Arc::new(checkpoint)));
         if let Some(gap) = lost {
-            self.log.append(&mut self.net, Record::Gap(gap));
+            self.log.append(&mut self.net.outputs, Record::Gap(gap));
         }
     }
 
@@ -172,7 +174,7 @@ impl Peer {
             let count = std::mem::take(&mut self.late);
             self.net.counters.late_events += count;
             self.log.append(
-                &mut self.net,
+                &mut self.net.outputs,
                 Record::Gap(Gap::Late { after: replica.ledger.position, count }),
             );
         }

@@ -135,7 +135,7 @@ impl Peer {
         let Some(parcel) =
             checked.or_else(|| self.shared.verify(&ledger.generation(), author?, bytes))
         else {
-            net[from].failure_share = 1.0;
+            net[from].score.on_forgery();
             net.counters.dropped_forged += 1;
             return;
         };
@@ -242,7 +242,7 @@ impl Peer {
         else {
             return;
         };
-        if self.net[from].doubt > 0 && !self.net[from].source {
+        if self.net[from].score.is_penalised() && !self.net[from].source {
             return;
         }
         let (ledger, attempt) = (&replica.ledger, open.latest_attempt(&self.net));

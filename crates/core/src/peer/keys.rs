@@ -33,7 +33,7 @@ impl Peer {
             if first_payload != fingerprint(payload) {
                 return Err(Refused::KeyReused);
             }
-            self.log.then(&mut self.net, Output::Accepted(ticket, receipt));
+            self.log.then(&mut self.net.outputs, Output::Accepted(ticket, receipt));
             return Ok(true);
         }
         if let Some(joined) = self.publisher.rejoin(&mut self.net, ticket, key, payload) {

@@ -6,10 +6,12 @@ use super::{Peer, Replica};
 use crate::chain::change::{Change, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
+use crate::chain::memo::Shared;
 use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
 use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
 use crate::order::suggestion::{self, Choice, attempt_of};
+use crate::peer::config::{Config, RecoverError};
 use crate::store::record::{Checkpoint, Record};
 use crate::types::codec::{prefix, unpack};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
@@ -31,6 +33,17 @@ pub struct Bearings {
 }
 
 impl Peer {
+    /// As [`Peer::new`], with a simulation's memo and its way to sign votes.
+    pub fn simulated(
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        Self::start(config, shared, recovered, seed, now)
+    }
+
     /// Where it stands, once it is on the roster.
     pub fn bearings(&self, now: Time) -> Option<Bearings> {
         let Replica { ledger, clock, .. } = self.replica.as_ref()?;

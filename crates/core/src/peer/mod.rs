@@ -149,8 +149,17 @@ impl Peer {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, RecoverError> {
-        let Config { world, identity, addr, relay, mut contacts, found, never_ran, trust, shared } =
-            config;
+        Self::start(config, Shared::default(), recovered, seed, now)
+    }
+
+    fn start(
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        let Config { world, identity, addr, relay, mut contacts, found, never_ran, trust } = config;
         let me = identity.id();
         contacts.retain(|contact| contact.id != me);
         if recovered.is_empty() && contacts.is_empty() && !found {

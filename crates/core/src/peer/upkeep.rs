@@ -172,7 +172,7 @@ impl Peer {
         // Without its fence this peer may be looking at an old roster, and today's may list its key.
         let off_roster = is_unlisted && self.fence.is_known() && !self.membership.has_applied;
         self.stop(End::Left);
-        self.log.then(&mut self.net, Output::Left { off_roster });
+        self.log.then(&mut self.net.outputs, Output::Left { off_roster });
     }
 
     /// Whether the roster still counts on this peer. One that stays on it only sees the others

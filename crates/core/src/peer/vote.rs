@@ -95,7 +95,7 @@ impl Peer {
             }
             let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
             if let Some(note) = unsealed.and_then(|seat| seat.note(round)) {
-                self.log.append(net, NoteKind::Votes(note).into());
+                self.log.append(&mut net.outputs, NoteKind::Votes(note).into());
             }
             if open.has_substance() {
                 self.times.note_traffic(net);

@@ -271,7 +271,7 @@ impl Publisher {
         }
         for (call, receipt) in calls.drain(..receipts.len()).zip(receipts) {
             for ticket in call.tickets {
-                log.then(net, Output::Accepted(ticket, receipt));
+                log.then(&mut net.outputs, Output::Accepted(ticket, receipt));
             }
         }
         if counted.len() < parcels.len() {

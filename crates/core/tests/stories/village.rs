@@ -108,7 +108,7 @@ impl Village {
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
             serial: 0,
-            shared: Shared::new().with_scheme(Scheme::Insecure).for_thread(),
+            shared: Shared::new(Scheme::Insecure),
         };
         prepare(&mut village);
         (0..size).for_each(|_| _ = village.add(0));
@@ -143,7 +143,6 @@ impl Village {
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
             trust: self.trusts.get(&index).copied().unwrap_or_default(),
-            shared: self.shared.clone(),
         };
         self.serial += 1;
         self.connections.retain(|&(a, b)| a != index && b != index);
@@ -156,7 +155,10 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        house.peer = Some(Peer::new(config, recovered, seed, self.now).expect("it starts"));
+        house.peer = Some(
+            Peer::simulated(config, self.shared.clone(), recovered, seed, self.now)
+                .expect("it starts"),
+        );
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);

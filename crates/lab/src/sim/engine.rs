@@ -66,7 +66,7 @@ impl<'a> Simulation<'a> {
         for (peer, host) in hosts(&stage).enumerate() {
             dealt[peer % count].push(host);
         }
-        let shared = Shared::new().with_scheme(options.scheme());
+        let shared = Shared::new(options.scheme());
         let shard = |hosts| Shard::new(&stage, hosts, count, shared.for_thread());
         let calls: Box<dyn Iterator<Item = Call>> = Box::new(schedule.calls());
         Self {

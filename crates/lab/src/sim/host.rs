@@ -419,7 +419,6 @@ impl Host {
             never_ran: self.stopped_at == 0,
             contacts,
             trust,
-            shared: outside.shared.clone(),
         };
         self.interceptor.defer(now);
         self.timer.restart(now, Time(self.rng.random_range(0..1 << 40)));
@@ -427,6 +426,7 @@ impl Host {
         match stage.protocol.start(Boot {
             peer,
             config,
+            shared: outside.shared.clone(),
             recovered,
             seed,
             now: self.timer.read(now),

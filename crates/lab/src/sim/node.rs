@@ -6,7 +6,7 @@ use bytes::Bytes;
 use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Config, Contact, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
-    Status, Ticket, Time, World,
+    Shared, Status, Ticket, Time, World,
 };
 
 use super::processor::reported_work_us;
@@ -33,6 +33,8 @@ pub struct Boot {
     pub peer: PeerIx,
     /// Its settings.
     pub config: Config,
+    /// The memo that the simulated peers share.
+    pub shared: Shared,
     /// Its log, from the last checkpoint on.
     pub recovered: Vec<Record>,
     /// Its entropy.
@@ -48,7 +50,8 @@ pub struct Boot {
 impl Boot {
     /// Starts the shipped peer.
     pub fn into_peer(self) -> Result<Peer, RecoverError> {
-        let mut peer = Peer::new(self.config, self.recovered, self.seed, self.now)?;
+        let mut peer =
+            Peer::simulated(self.config, self.shared, self.recovered, self.seed, self.now)?;
         if self.is_first_run {
             peer.assume_first_run();
         }

@@ -99,7 +99,6 @@ fn checkpoint() -> Record {
         contacts: Vec::new(),
         found: true,
         trust: Default::default(),
-        shared: Shared::new(),
     };
     let mut peer = Peer::new(config, Vec::new(), [0; 32], Time(0)).unwrap();
     let checkpoint = std::iter::from_fn(|| peer.poll_output()).find_map(|output| match output {
