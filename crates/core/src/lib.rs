@@ -1,7 +1,149 @@
-//! The Murmuration protocol, without I/O.
+//! The Murmuration protocol, without I/O: one final order of events among thousands of untrusted peers.
 //!
-//! The core never opens a socket, reads a clock, starts a thread or draws its own entropy. The
-//! daemon and the simulator drive the same code.
+//! Events spread by gossip and sort by logical time, as in EpTO ([Matos and others, Middleware
+//! 2015](https://doi.org/10.1145/2814576.2814804)). EpTO delivers an event once it is old enough that
+//! all earlier ones have *almost surely* arrived. Here that age only starts a vote: a committee drawn by
+//! lot agrees on each round's events by Tendermint's rules, and everyone delivers on its proof.
+//!
+//! The core never opens a socket, reads a clock, starts a thread or draws its own entropy. The daemon
+//! and the simulator drive the same [`Peer`], whose documentation has the one rule for doing so.
+//!
+//! # The protocol
+//!
+//! Time is cut into *rounds*, of 100 ms by default. The 32 rounds after a peer's *head* are open, and
+//! go through these rules side by side. Paths are below `src`, and the [glossary](#glossary) has the words.
+//!
+//! **Every member publishes and gossips.**
+//!
+//! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
+//!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
+//!    that names the round (`publish/publisher.rs`).
+//! 2. *Upon signing a parcel,* push it to up to 32 links as a *ball*, with 0.7 copies for each member
+//!    to be shared out among them (`gossip/push.rs`).
+//! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
+//!    on if it has copies left, and announce its name to a few near listeners (`peer/inbound.rs`).
+//! 4. *Upon hearing the name of a parcel that is lacking,* ask for it (`gossip/pool.rs`).
+//!
+//! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
+//! precommit to its log before it sends it. Collectors add the votes up (`council/exchange.rs`).
+//!
+//! 5. *Upon a round becoming stable,* prevote the set of parcels in its pool, and sync those with the
+//!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
+//! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`vote.rs`).
+//! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
+//!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
+//! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
+//!    certificate of prevotes from a later attempt than its lock (`vote.rs`).
+//!
+//! **Every member delivers.** A certificate of precommits is the round's *proof*.
+//!
+//! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
+//!    of its set (`gossip/repair.rs`), and pass the proof on (`peer/proofs.rs`).
+//! 10. *Upon having the proof and the set of the round after the head,* apply the set to the ledger
+//!     (`chain/ledger.rs`), sort its events by (timestamp, broadcaster, sequence) into a [`Block`]
+//!     (`chain/block.rs`), and append that to the log (`peer/history.rs`).
+//! 11. *Upon the block being synced,* deliver it, and accept this peer's own calls in it (`io/durable.rs`).
+//!     Those that the round left out go back to rule 1, in order and under new IDs.
+//! 12. *Upon a parcel that its sealed round lacks,* drop it, and report a late [`Gap`] (`peer/inbound.rs`).
+//!
+//! **The world changes.**
+//!
+//! 13. *Once a round,* send each link a heartbeat (`peer/heartbeat.rs`), and steer the clock toward the
+//!     median of the neighbours' (`net/clock.rs`). Accuse a neighbour that has long been silent
+//!     (`members/membership.rs`). Joins, leaves and accusations are sealed like events (`chain/roster.rs`).
+//! 14. *Upon delivering the last round of a term,* evict the accused who have not answered, and fix the
+//!     council of the term after next (`chain/draw.rs`). No timeout ever replaces a council.
+//! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
+//!     nobody retains them, skip to a trusted checkpoint (`sync/trust.rs`) and report a lost [`Gap`].
+//! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
+//!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
+//!
+//! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
+//! They deliver the *same* events because two quorums share an honest seat: rules 6, 8, 14 and 16.
+//! Gossip, clocks and timeouts decide only which set is sealed, and how soon. `docs/guarantees.md` has
+//! the proof and its assumptions.
+//!
+//! # Departures from EpTO
+//!
+//! | EpTO | Here | Why | Journal |
+//! |---|---|---|---|
+//! | Relays every young event to K peers in every round: K = 23 for 55 rounds, at 10,000 peers | Pushes a parcel until half the peers have it, and the rest pull: 1.2 copies each | Its upload was 480 to 860 times the payload, and its rounds overran our 40 | 02, 11 |
+//! | Delivers an event when it is old enough | Votes when its round is old enough, and delivers on the proof | A peer cannot tell a quiet world from a cut. A cut of 5 s left two worlds, and no report | 02, 10, 82 |
+//! | Is done with an event when its time to live runs out | Asks again until it has the sealed set | Dead links then cost time, and not events | 70 |
+//! | Takes the highest clock that it hears | Steers toward the median, and never follows an event | One packet could drag every clock to its maximum | 02, 14 |
+//! | Gives an event its ID at once | Accepts an event when it is sealed | A late event can be stamped again, and an accepted one is on a quorum's disks | 10, 15 |
+//! | Samples peers from a view that it is given | Draws them from a roster that is itself in the order | A quorum needs a membership that all agree on | 20 |
+//! | Bears crashes and loss | Also bears Byzantine peers, a tenth by default, and disks that forget | The peers are players' machines | 35, 93 |
+//!
+//! The price is that a side without a quorum *holds*: it refuses events until enough seats return.
+//!
+//! # Glossary
+//!
+//! | Word | Meaning | Elsewhere |
+//! |---|---|---|
+//! | world | One order of events, with its own peers and settings | group, chain |
+//! | round | A span of logical time, whose events are sealed together | height, slot |
+//! | head, window | The last round that a peer has applied; the 32 open rounds after it | commit index, pipeline |
+//! | parcel | Some of one publisher's events of one round, in one datagram under one signature | signed batch |
+//! | stamp | To give events their round and timestamp, by signing them in a parcel | |
+//! | ball, reach | A parcel that is being pushed; how many more copies are to be made of it | EpTO's ball |
+//! | pool, set | The parcels that a peer has for a round; those that a vote names, by their digest | mempool, value |
+//! | stable | Old enough that its parcels have almost surely all arrived | EpTO's stable |
+//! | council, seat | The members that vote, 2,048 at most by default; one of them | committee, validator |
+//! | term, epoch | 32 rounds with one council; the rounds between two draws | |
+//! | anchor | The hash of the history that fixed a term's council. Every vote signs it | |
+//! | attempt | One try at sealing a round | Tendermint's round, view |
+//! | suggestion | A set that is put forward for a later attempt | proposal |
+//! | sum, collector | Votes added up into one BLS signature; a seat that adds them | aggregate, aggregator |
+//! | certificate | A sum with a quorum of signers. The type [`Certificate`] is something else: the owner's admission of a player | quorum certificate |
+//! | proof, seal | A certificate of precommits; to make a round final with one | commit, finalise |
+//! | notary | What signs and checks votes | |
+//! | block, ledger | A sealed round's events in order; the state that all peers compute from the blocks | replicated state |
+//! | position | An event's number in the order, the same at every peer | offset |
+//! | roster, slot | The ledger's list of members; a member's index in it | membership |
+//! | link, neighbour | A peer that exchanges heartbeats with this one; one of the 32 that it chose at random | partial view |
+//! | source, listener | A near link that announces parcels to this peer; one that it announces to | lazy push |
+//! | hedge | To ask more peers without waiting for the first | hedged request |
+//! | hello | A small parcel that answers an accusation, or carries a restarted peer's nonce | |
+//! | fence | The first round that no earlier run of a peer can have voted in | |
+//! | note | A log record for the peer's own use, such as its votes | write-ahead record |
+//! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
+//! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
+//! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
+//! | uplink | A peer's line out, which all its links share | |
+//! | owner, recovery | Who holds the world's key; its command to go on without a lost quorum | forced reconfiguration |
+//!
+//! # Reading order
+//!
+//! These follow one event from its call to its delivery, in under 2,000 lines with this page.
+//!
+//! 1. `peer/tick.rs`: the loop that calls everything else.
+//! 2. `gossip/push.rs`: how a parcel reaches everyone.
+//! 3. `vote.rs`: all the rules that safety rests on, with no time, network or signatures.
+//! 4. `order/round.rs`: when a seat votes, and how a peer gets the sealed set.
+//! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
+//! 6. `chain/block.rs`: the sort.
+//!
+//! # Layers
+//!
+//! A module names only those in the rows below its own, and no files form a cycle. A test keeps it so.
+//!
+//! | Modules | Have |
+//! |---|---|
+//! | `peer`, [`forecast`] | The parts joined into a [`Peer`]; the figures to expect of a world |
+//! | `publish`, `members`, `sync` | This peer's own events; its place on the roster; catching up |
+//! | `order` | The open rounds |
+//! | `council` | A seat's votes, and collecting them |
+//! | `gossip` | Bringing parcels to everyone |
+//! | `net` | Links, the clock, and congestion control |
+//! | `io` | Outputs, and what waits for the disk |
+//! | `wire`, `store` | The formats of datagrams and of the log |
+//! | `chain` | What all peers compute alike. It knows no time and no link |
+//! | [`params`] | The numbers that follow from a world's size |
+//! | `types`, `vote` | Plain values; the rules of the vote |
+//!
+//! The `lab` feature adds what only the simulator and the fuzzers need: hooks for faults, a memo that
+//! simulated peers share, signatures that are fast and insecure, and public access to `vote` and `wire`.
 
 #![forbid(unsafe_code)]
 

@@ -209,3 +209,24 @@ fn each_kind_of_wrong_import_is_found() {
     assert_eq!(with("use crate::Round;"), ["store/a -> : not downward"]);
     assert!(with("use super::B;").contains(&"store/a -> store/b: in a cycle".into()));
 }
+
+/// The paths of source files that a page gives in backticks.
+fn files_named(page: &str) -> impl Iterator<Item = &str> {
+    page.split('`').filter(|word| word.ends_with(".rs") && !word.contains(' '))
+}
+
+#[test]
+fn the_guides_name_files_that_exist_and_the_reading_order_fits_one_sitting() {
+    let core = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let read = |name: &str| {
+        let base = if name.starts_with("crates/") { "../.." } else { "src" };
+        fs::read_to_string(core.join(base).join(name)).unwrap_or_else(|_| panic!("no {name}"))
+    };
+    let (front_page, map) = (read("lib.rs"), read("../../../ARCHITECTURE.md"));
+    files_named(&front_page).chain(files_named(&map)).for_each(|name| drop(read(name)));
+
+    let order = front_page.split("//! # ").find(|it| it.starts_with("Reading order")).unwrap();
+    let files = files_named(order).chain(["lib.rs"]);
+    let lines: usize = files.map(|name| read(name).lines().count()).sum();
+    assert!(lines < 2000, "the reading order has grown to {lines} lines");
+}

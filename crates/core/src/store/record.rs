@@ -32,7 +32,7 @@ pub struct DecodeError;
 
 impl Record {
     /// A note for a driver to append to a log that it knows to be a copy, before it starts the peer.
-    /// The seat is then [blank](crate::vote::Memory::Blank) until it has found its fence, however often
+    /// The seat is then blank until it has found its fence, however often
     /// it restarts. The same with `false` takes that back, on the word of the user.
     pub fn copied(is_copy: bool) -> Self {
         NoteKind::Copied(is_copy).into()
