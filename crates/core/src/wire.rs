@@ -146,6 +146,19 @@ pub struct BootstrapInfo {
     pub peers: Vec<Contact>,
 }
 
+/// What a peer tells one that is about to skip to a checkpoint. None of it is proved.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The round that was asked about.
+    pub round: Round,
+    /// Whether it remembers its history there. If not, it is behind, or the round is very old.
+    pub is_known: bool,
+    /// The hash of the checkpoint after that round, if there is one.
+    pub hash: Option<Hash>,
+    /// The round of the checkpoint that it would have the asker start from.
+    pub start: Round,
+}
+
 /// What a collector tells a seat that is choosing among collectors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pong {
@@ -202,10 +215,11 @@ pub enum Message {
     AskBootstrap(Round),
     /// The answer.
     Bootstrap(BootstrapInfo),
-    /// What is the hash of the checkpoint after this round?
-    AskCheckpoint(Round),
-    /// The answer. None if the sender's history has no checkpoint there.
-    Checkpoint(Round, Option<Hash>),
+    /// What is the hash of the checkpoint after the first round, and which one from the second round
+    /// on should I start from?
+    AskCheckpoint(Round, Round),
+    /// The answer.
+    Checkpoint(Testimony),
     /// Send these chunks of an object: a first index, and a bit for each of the 128 from there.
     Fetch(Object, u32, u128),
     /// The answer.

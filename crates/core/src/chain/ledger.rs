@@ -49,6 +49,8 @@ const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
 const CHECKPOINT_ROUNDS: u64 = 4096;
 const CHECKPOINT_BYTES_PER_MEMBER: u64 = 512;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
+/// A checkpoint is fetched in pieces of this size, so that all servers share the roster of 10,000.
+pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
 /// The limits that a world puts on each publisher.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -441,8 +443,14 @@ impl Ledger {
     }
 
     fn fingerprint(&self) -> Hash {
-        blake3::hash(&pack(self)).into()
+        blake3::hash(&outline(&pack(self))).into()
     }
+}
+
+/// The hashes of the pieces of a packed ledger. A checkpoint is named by the hash of this, so that
+/// each piece can be checked by itself.
+pub(crate) fn outline(packed: &[u8]) -> Vec<u8> {
+    packed.chunks(PIECE_BYTES).flat_map(|piece| *blake3::hash(piece).as_bytes()).collect()
 }
 
 fn is_milestone(round: Round) -> bool {

@@ -12,7 +12,7 @@ use crate::params::FOLLOW_ROUNDS;
 use crate::sync::bootstrap;
 use crate::sync::server::Server;
 use crate::types::PeerId;
-use crate::wire::{BootstrapInfo, Message, Object};
+use crate::wire::{BootstrapInfo, Message, Object, Testimony};
 
 /// About what one parcel takes in a list.
 const LIST_ENTRY_BYTES: usize = 3;
@@ -67,6 +67,8 @@ impl Peer {
         let (ticket, recovery) = (self.ticket(), self.durable_recovery());
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let ledger = &replica.ledger;
+        let snapshot = self.server.snapshots.iter().map(|it| it.offer().position).max();
+        let start = |least| bootstrap::start(ledger, snapshot, least);
         match request {
             Message::AskList(round, digest, salt) => {
                 if let Some(set) = replica.window.set(round, digest)
@@ -96,26 +98,20 @@ impl Peer {
             }
             Message::AskNeighbours => proximity::answer(net, to),
             Message::AskBootstrap(least) => {
-                let snapshots = self.server.snapshots.iter().map(|it| it.offer().position);
                 let peers = bootstrap::named_peers(net, to, self.gossip.relays());
-                let info = BootstrapInfo {
-                    head: ledger.head,
-                    start: bootstrap::start(ledger, snapshots.max(), least),
-                    peers,
-                };
+                let info = BootstrapInfo { head: ledger.head, start: start(least), peers };
                 // The asker may be all that is left of a history that the owner has given up.
                 net.send_messages(to, None, recovery.into_iter().chain([Message::Bootstrap(info)]));
             }
-            Message::AskCheckpoint(round) => {
+            Message::AskCheckpoint(round, least) => {
                 let mut all = ledger.checkpoints();
-                if all
-                    .clone()
-                    .next()
-                    .is_some_and(|oldest| (oldest.round..=ledger.head).contains(&round))
-                {
-                    let hash = all.rfind(|it| it.round == round).map(|it| it.hash);
-                    net.send_message(to, None, Message::Checkpoint(round, hash));
-                }
+                let testimony = Testimony {
+                    round,
+                    is_known: round <= ledger.head && all.clone().any(|it| it.round <= round),
+                    hash: all.rfind(|it| it.round == round).map(|it| it.hash),
+                    start: start(least).round,
+                };
+                net.send_message(to, None, Message::Checkpoint(testimony));
             }
             Message::Fetch(object, first, mask) if !says_it_has(net, to, ledger, object) => {
                 self.server.order(net, ticket, to, object, first, mask)

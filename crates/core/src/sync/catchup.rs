@@ -62,13 +62,15 @@ struct Skip {
     assembly: Assembly,
     /// None once the checkpoint is believed.
     vouching: Option<Vouching>,
-    /// If the peer has gone back for its keys, the later checkpoints to fall back on, the next last.
+    /// The round that those who vouched for it would start from.
+    advised: Option<Round>,
+    /// If the peer has gone back to an earlier one, the later checkpoints to fall back on, the next last.
     fallbacks: Option<Vec<CheckpointId>>,
 }
 
 impl Skip {
     fn to(id: CheckpointId, vouching: Option<Vouching>) -> Self {
-        Self { assembly: Assembly::new(id), vouching, fallbacks: None }
+        Self { assembly: Assembly::new(id), vouching, advised: None, fallbacks: None }
     }
 }
 
@@ -100,8 +102,12 @@ impl Catchup {
 
     /// Asks contacts and old members where the world is, now and then.
     pub fn look_around(&mut self, net: &mut Net, own: Option<&Ledger>) {
-        let least = self.least_start.max(own.map_or(Round(0), |own| own.head + 1));
-        self.bootstrap.ask(net, (self.me, own), least);
+        self.bootstrap.ask(net, (self.me, own), self.least(own));
+    }
+
+    /// The earliest round that a checkpoint to skip to can have.
+    fn least(&self, own: Option<&Ledger>) -> Round {
+        self.least_start.max(own.map_or(Round(0), |own| own.head + 1))
     }
 
     /// All who claim to be past `head`, the best first.
@@ -163,9 +169,9 @@ impl Catchup {
         let trusts_contacts =
             self.trust == Trust::Contacts || (is_new && self.trust == Trust::Members);
         let contacts = trusts_contacts.then_some(&self.bootstrap);
-        let vouching =
-            Vouching::new(net, self.me, id, own.filter(|_| !trusts_contacts || !is_new), contacts);
-        Some(Skip::to(id, Some(vouching)))
+        let asker = (self.me, own.map(|own| own.head), self.least(own));
+        let former = own.filter(|_| !trusts_contacts || !is_new);
+        Some(Skip::to(id, Some(Vouching::new(net, asker, id, former, contacts))))
     }
 
     /// Stops fetching, because the peer can follow the world round by round.
@@ -176,10 +182,8 @@ impl Catchup {
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
         self.fetcher.on_message(net, from, message);
-        if let Message::Checkpoint(round, hash) = *message
-            && let Some(Skip { vouching: Some(vouching), .. }) = &mut self.skip
-        {
-            vouching.on_answer(from, round, hash);
+        if let Some(Skip { vouching: Some(vouching), .. }) = &mut self.skip {
+            vouching.on_message(from, message);
         }
     }
 
@@ -188,8 +192,10 @@ impl Catchup {
         while let Some((server, object, bytes)) = self.fetcher.collect(net) {
             let fits = match (object, &mut self.skip) {
                 (Object::Sets(from, count), _) => self.rounds.take(server, from, count, &bytes),
-                (Object::Checkpoint(_, part), Some(skip)) => {
-                    skip.assembly.take(server, part, bytes)
+                (Object::Checkpoint(round, part), Some(skip))
+                    if round == skip.assembly.id.round =>
+                {
+                    skip.assembly.take(part, bytes)
                 }
                 _ => true,
             };
@@ -224,7 +230,13 @@ impl Catchup {
     fn fetch_checkpoint(&mut self, net: &mut Net) -> bool {
         let Some(skip) = &mut self.skip else { return true };
         let verdict = skip.vouching.as_mut().map_or(Some(true), |vouching| vouching.verdict(net));
-        skip.vouching.take_if(|_| verdict == Some(true));
+        if let Some(vouching) = skip.vouching.take_if(|_| verdict == Some(true)) {
+            // Of two in the middle the earlier is taken, which loses less.
+            skip.advised = quantile(vouching.vouchers().map(|(_, start)| start), 0.49);
+            let head = skip.assembly.id.round;
+            let source = |(contact, _)| Source { contact, head, is_heard: true };
+            self.fetcher.trust(vouching.vouchers().map(source).collect());
+        }
         match (verdict, skip.assembly.order(net, &mut self.fetcher)) {
             (None | Some(true), true) | (None, false) => return true,
             (Some(false), _) => self.is_stranded = true,
@@ -255,19 +267,20 @@ impl Catchup {
         self.fetcher.suspect(server);
     }
 
-    /// Turns from a checkpoint that is believed to an earlier one that it names, if it has forgotten
-    /// idempotency keys of this peer's that are still honoured. The replay then brings them.
-    fn go_back_for_keys(&mut self, own: Option<&Ledger>, ledger: &Ledger) -> bool {
+    /// Turns from a checkpoint that is believed to an earlier one that it names: if that was `advised`,
+    /// or if it has forgotten idempotency keys of this peer's that are still honoured. The replay then
+    /// brings them.
+    fn go_back(&mut self, own: Option<&Ledger>, ledger: &Ledger, advised: Option<Round>) -> bool {
         let (_, (position, round)) = ledger.keys.of(self.me);
         let expired = self.target.unwrap_or_default().max(ledger.head) - ledger.keys.life();
-        if position <= own.map_or(Position(0), |own| own.position) || round <= expired {
-            return false;
-        }
+        let lacks_keys = position > own.map_or(Position(0), |own| own.position) && round > expired;
+        let wanted = advised.into_iter().chain(lacks_keys.then_some(expired)).min();
         let ahead =
             ledger.checkpoints().rev().filter(|it| Some(it.round) > own.map(|own| own.head));
         let mut starts = Vec::from_iter(ahead);
-        starts.truncate(starts.partition_point(|it| it.round > expired) + 1);
-        let Some(first) = starts.pop() else { return false };
+        starts
+            .truncate(starts.partition_point(|it| wanted.is_some_and(|then| it.round > then)) + 1);
+        let Some(first) = starts.pop().filter(|_| !starts.is_empty()) else { return false };
         self.skip = Some(Skip { fallbacks: Some(starts), ..Skip::to(first, None) });
         self.fetcher.cancel(|_| true);
         self.rounds = Rounds::default();
@@ -282,16 +295,17 @@ impl Catchup {
         notary: &mut Notary,
     ) -> Option<Progress> {
         let is_ready = |skip: &mut Skip| skip.vouching.is_none() && skip.assembly.is_whole();
-        if let Some(Skip { assembly, fallbacks, .. }) = self.skip.take_if(is_ready) {
-            if let Some(ledger) = assembly.finish() {
-                if fallbacks.is_none() && self.go_back_for_keys(own, &ledger) {
-                    return None;
-                }
-                (self.refusals, self.is_stranded) = (0, false);
-                return Some(Progress::Checkpoint(Arc::new(ledger)));
+        if let Some(Skip { assembly, advised, fallbacks, .. }) = self.skip.take_if(is_ready) {
+            let Some(ledger) = assembly.finish() else {
+                (self.refusals, self.is_stranded) = (0, true);
+                self.fail(net);
+                return None;
+            };
+            if fallbacks.is_none() && self.go_back(own, &ledger, advised) {
+                return None;
             }
-            self.blame(net, assembly.outliner?);
-            self.skip = Some(Skip { fallbacks, ..Skip::to(assembly.id, None) });
+            (self.refusals, self.is_stranded) = (0, false);
+            return Some(Progress::Checkpoint(Arc::new(ledger)));
         }
         match self.rounds.check_next(own?, notary)? {
             Checked::Sealed(set, proof) => {

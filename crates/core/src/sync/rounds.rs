@@ -15,8 +15,8 @@ use crate::net::Net;
 use crate::params::WINDOW;
 use crate::store::record::Record;
 use crate::sync::fetch::{Fetcher, MAX_SERVERS};
-use crate::types::codec::{pack, unpack};
-use crate::types::{PeerId, Round};
+use crate::types::codec::{Reader, pack, unpack};
+use crate::types::{Malformed, PeerId, Round, Signature};
 use crate::wire::Object;
 
 /// About how much is asked of a server at a time. It sends fewer rounds when they pass twice that.
@@ -31,9 +31,21 @@ const MAX_AHEAD_ROUNDS: u64 = 8192;
 /// One round, as a server sends it.
 #[derive(Serialize, Deserialize)]
 struct ServedRound {
-    parcels: Vec<Bytes>,
+    parcels: Vec<ServedParcel>,
     /// On the wire it is left out if it is that of the round before, as in a quiet batch.
     proof: Option<Arc<Sum>>,
+}
+
+/// A parcel that has yet to be parsed. A liar's empty ones would take 32 times their size in memory.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+struct ServedParcel(Bytes);
+
+impl TryFrom<Bytes> for ServedParcel {
+    type Error = Malformed;
+    fn try_from(bytes: Bytes) -> Result<Self, Malformed> {
+        (bytes.len() >= size_of::<Signature>()).then_some(Self(bytes)).ok_or(Malformed)
+    }
 }
 
 /// What a round that was served turns out to be.
@@ -47,8 +59,8 @@ pub(super) enum Checked {
 }
 
 /// About the size of a round with these parcels.
-fn size<'a>(parcels: impl Iterator<Item = &'a Bytes>) -> u64 {
-    (parcels.map(Bytes::len).sum::<usize>() + size_of::<Sum>()) as u64
+fn size<'a>(parcels: impl Iterator<Item = &'a ServedParcel>) -> u64 {
+    (parcels.map(|it| it.0.len()).sum::<usize>() + size_of::<Sum>()) as u64
 }
 
 /// What a server sends for consecutive blocks from `from`; nothing if there are none.
@@ -60,7 +72,8 @@ pub(super) fn pack_sets(shared: &Shared, from: Round, records: &[Record]) -> Opt
         if bytes >= 2 * PIECE_BYTES || block.round() != from + rounds.len() as u64 {
             break;
         }
-        let parcels = Vec::from_iter(block.set.parcels().iter().map(|parcel| parcel.bytes.clone()));
+        let parcels =
+            Vec::from_iter(block.set.parcels().iter().map(|it| ServedParcel(it.bytes.clone())));
         bytes += size(parcels.iter());
         let is_new = last_proof.replace(&block.proof) != Some(&block.proof);
         let proof = block.proof.clone().filter(|_| is_new);
@@ -93,10 +106,11 @@ impl Default for Rounds {
 impl Rounds {
     /// Takes a piece of up to `count` rounds. Returns whether it is well formed.
     pub fn take(&mut self, server: PeerId, from: Round, count: u16, bytes: &[u8]) -> bool {
-        let rounds = unpack::<Vec<ServedRound>>(bytes).unwrap_or_default();
-        if !(1..=count.into()).contains(&rounds.len()) {
+        // The count is read first, since an empty round takes two bytes, and many more in memory.
+        let is_few = Reader(bytes).number().is_ok_and(|rounds| (1..=count).contains(&rounds));
+        let Some(Ok(rounds)) = is_few.then(|| unpack::<Vec<ServedRound>>(bytes)) else {
             return false;
-        }
+        };
         self.round_bytes = size(rounds.iter().flat_map(|it| &it.parcels)) / rounds.len() as u64;
         self.round_bytes += size_of::<Sum>() as u64;
         let mut proof = None;
@@ -149,7 +163,7 @@ impl Rounds {
             self.remove(old);
         }
         let (server, ServedRound { parcels, proof }) = self.remove(round)?;
-        let parse = |bytes| ledger.parse(bytes);
+        let parse = |ServedParcel(bytes)| ledger.parse(bytes);
         let Some(parcels) = parcels.into_iter().map(parse).collect::<Option<Vec<_>>>() else {
             return Some(Checked::False(server));
         };
@@ -171,5 +185,19 @@ impl Rounds {
             Verdict::OtherHistory => Checked::OtherHistory,
             Verdict::False => Checked::False(server),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_of_parcels_that_are_too_short_to_be_signed_is_not_held() {
+        for (length, fits) in [(0, false), (70, true)] {
+            let round = (vec![Bytes::from(vec![0; length]); 1000], None::<Sum>);
+            let (mut rounds, piece) = (Rounds::default(), pack(&vec![round]));
+            assert_eq!(rounds.take(PeerId([0; 32]), Round(9), 1, &piece), fits);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! History is believed on proof, never on a contact's word.
 
+use murmuration_core::wire::{Chunk, Message, Object};
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round, Trust};
 
 use crate::village::Village;
@@ -98,4 +99,101 @@ fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
     village.start(2, newcomer);
     village.settle();
     assert!(village.houses[2].gaps.iter().any(|gap| matches!(gap, Gap::Lost { .. })));
+}
+
+/// Publishes enough for a second checkpoint. Every peer still retains it all.
+fn pass_a_checkpoint(village: &mut Village) {
+    for _ in 0..100 {
+        village.publish(1, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();
+        village.run(0.3);
+    }
+    village.run(2.0);
+}
+
+/// Has the liar name its newest checkpoint and no other peer, and deny that it has earlier rounds.
+fn urge_the_newest_checkpoint(village: &mut Village) {
+    let start = village.with(LIAR, |peer, now| peer.status(now).checkpoint).unwrap();
+    assert!(start.round > Round(0));
+    village.houses[LIAR].retains_from = start.round + 1;
+    village.forger = Some(Box::new(move |from, message| {
+        if let (LIAR, Message::Bootstrap(info)) = (from, message) {
+            (info.start, info.peers) = (start, Vec::new());
+        }
+    }));
+}
+
+/// Loses all that honest peers send to one peer for a while.
+fn hear_only_the_liar(village: &mut Village, index: usize, seconds: f64) {
+    village.cut.extend((0..SIZE).filter(|&from| from != LIAR).map(|from| (from, index)));
+    village.run(seconds);
+    village.cut.clear();
+}
+
+/// Starts a newcomer with three honest contacts and the liar, who answers first.
+fn join_with_the_liar_nearest(village: &mut Village) -> usize {
+    village.more_contacts = vec![1, 2, 3];
+    let newcomer = village.add(LIAR);
+    hear_only_the_liar(village, newcomer, 0.05);
+    village.run(20.0);
+    newcomer
+}
+
+fn assert_nothing_lost(village: &Village, index: usize) {
+    let house = &village.houses[index];
+    assert_eq!(house.gaps.iter().find(|gap| matches!(gap, Gap::Lost { .. })), None);
+    assert!(house.events == village.houses[1].events);
+}
+
+#[test]
+fn one_contact_cannot_outvote_three_by_naming_a_checkpoint_past_their_heads() {
+    let mut village = Village::of(SIZE);
+    assert!(village.accepts(1, "the true world"));
+    village.swap_disk(LIAR, counterfeit_disk());
+    village.start(LIAR, LIAR);
+    urge_the_newest_checkpoint(&mut village);
+    let newcomer = join_with_the_liar_nearest(&mut village);
+    assert_nothing_lost(&village, newcomer);
+}
+
+#[test]
+fn one_contact_cannot_make_a_newcomer_start_later_than_the_others_would() {
+    let mut village = Village::of(SIZE);
+    pass_a_checkpoint(&mut village);
+    urge_the_newest_checkpoint(&mut village);
+    let newcomer = join_with_the_liar_nearest(&mut village);
+    assert_nothing_lost(&village, newcomer);
+}
+
+#[test]
+fn a_liar_cannot_make_a_member_skip_rounds_that_the_others_retain() {
+    for seconds_alone in [2.0, 3.0, 4.0] {
+        let (mut village, member) = (Village::of(SIZE), SIZE - 1);
+        village.cut_power(member);
+        pass_a_checkpoint(&mut village);
+        urge_the_newest_checkpoint(&mut village);
+        village.start(member, LIAR);
+        hear_only_the_liar(&mut village, member, seconds_alone);
+        village.run(20.0);
+        assert_nothing_lost(&village, member);
+    }
+}
+
+#[test]
+fn one_false_outline_does_not_make_a_newcomer_give_up_its_checkpoint() {
+    let mut village = Village::of(SIZE);
+    pass_a_checkpoint(&mut village);
+    // Whoever is asked first is the liar.
+    let mut liar = None;
+    village.forger = Some(Box::new(move |from, message| {
+        if let Message::Chunk(Chunk { object: Object::Checkpoint(_, 0), bytes, version, .. }) =
+            message
+            && *liar.get_or_insert(from) == from
+        {
+            *bytes = vec![7; bytes.len()].into();
+            *version = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
+        }
+    }));
+    let newcomer = village.add(1);
+    village.run(20.0);
+    assert_nothing_lost(&village, newcomer);
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{
     Certificate, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer, PeerId, Phase,
     Read, Receipt, Record, Refused, Round, Scheme, Shared, Snapshot, Ticket, Time, Trust,
@@ -46,6 +47,9 @@ pub struct House {
 /// Takes the time, the receiver and the datagram.
 pub type Censor = Box<dyn FnMut(Time, usize, &[u8]) -> bool>;
 
+/// Takes the sender and a message of its own, and may change that.
+pub type Forger = Box<dyn FnMut(usize, &mut Message)>;
+
 pub struct Village {
     pub world: World,
     pub now: Time,
@@ -57,6 +61,10 @@ pub struct Village {
     pub cut: BTreeSet<(usize, usize)>,
     /// A network that reads each datagram, and loses those for which this says so.
     pub censor: Option<Censor>,
+    /// Rewrites what the liars say.
+    pub forger: Option<Forger>,
+    /// The contacts that a peer is given besides the one that it joins through.
+    pub more_contacts: Vec<usize>,
     /// Gives the peers other vote keys than their own, for a history that somebody has made up.
     pub counterfeit: bool,
     /// The peers that have no vote key.
@@ -100,6 +108,8 @@ impl Village {
             trusts: BTreeMap::new(),
             cut: BTreeSet::new(),
             censor: None,
+            forger: None,
+            more_contacts: Vec::new(),
             counterfeit: false,
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
@@ -139,7 +149,11 @@ impl Village {
             identity,
             addr: contact(index, &self.moved).addr,
             relay: None,
-            contacts: vec![contact(via, &self.moved)],
+            contacts: [via]
+                .iter()
+                .chain(&self.more_contacts)
+                .map(|&it| contact(it, &self.moved))
+                .collect(),
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
             trust: self.trusts.get(&index).copied().unwrap_or_default(),
@@ -279,7 +293,10 @@ impl Village {
         let house = &mut self.houses[index];
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
-                Output::Send { to, route, datagram } => {
+                Output::Send { to, route, mut datagram } => {
+                    if let Some(forger) = &mut self.forger {
+                        datagram = rewrite(&datagram, |message| forger(index, message));
+                    }
                     let to = self.addresses[&to];
                     let pair = (index.min(to), index.max(to));
                     if route == Some(contact(to, &self.moved)) {
@@ -325,6 +342,17 @@ impl Village {
             }
         }
     }
+}
+
+fn rewrite(datagram: &[u8], mut change: impl FnMut(&mut Message)) -> Bytes {
+    let mut bytes = Vec::new();
+    for mut frame in Frame::parse(datagram).flatten() {
+        if let Frame::Message(message) = &mut frame {
+            change(message);
+        }
+        frame.write(&mut bytes);
+    }
+    bytes.into()
 }
 
 impl House {

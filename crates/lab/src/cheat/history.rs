@@ -61,8 +61,9 @@ impl Cheater {
                 info.start = self.false_checkpoint().unwrap_or(info.start);
                 self.count(Cheat::LyingContact);
             }
-            Message::Checkpoint(_, hash) if self.forked || self.does(Cheat::FalseHistory) => {
-                *hash = self.false_checkpoint().map(|it| it.hash);
+            Message::Checkpoint(testimony) if self.forked || self.does(Cheat::FalseHistory) => {
+                testimony.hash = self.false_checkpoint().map(|it| it.hash);
+                testimony.is_known = true;
                 self.count(if self.forked { Cheat::LyingContact } else { Cheat::FalseHistory });
             }
             Message::Chunk(_) | Message::Snapshots(_) if self.does(Cheat::FalseHistory) => {

@@ -135,7 +135,7 @@ impl Cheater {
             Message::Fetch(Object::Sets(bearings.head - self.rng.u64(..200), 1024), 0, u128::MAX),
             Message::Fetch(Object::Checkpoint(checkpoint, 0), 0, u128::MAX),
             Message::AskProofs(bearings.head - 16, u16::MAX),
-            Message::AskCheckpoint(checkpoint),
+            Message::AskCheckpoint(checkpoint, checkpoint),
             Message::AskBootstrap(Round(0)),
             Message::AskSnapshots,
         ];
