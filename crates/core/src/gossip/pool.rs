@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 
 use crate::chain::change::Slot;
-use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, ParcelSet};
+use crate::chain::parcel::{HELLO_INDEX, MAX_PARCEL_BYTES, Parcel, ParcelId, ParcelSet};
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::types::{Round, Time};
@@ -129,15 +129,19 @@ impl Pool {
         kept.filter_map(|entry| entry.parcel.clone()).collect::<Vec<_>>().into()
     }
 
-    /// The share of the punctual publishers whose parcels a set leaves out, barred ones apart.
+    /// The share of the punctual publishers whose parcels a set leaves out, barred ones apart. A
+    /// hello counts for all of them, since nothing bars it, and its author may be evicted without it.
     pub fn slighted_share(&self, set: &ParcelSet) -> f64 {
         let punctual = self.entries.iter().filter(|(_, entry)| entry.punctual && !entry.aside);
         let publishers = |names: &mut dyn Iterator<Item = &ParcelId>| {
             BTreeSet::from_iter(names.map(|name| name.slot)).len() as f64
         };
         let names = punctual.map(|(name, _)| name);
-        publishers(&mut names.clone().filter(|&&name| set.named(name).next().is_none()))
-            / publishers(&mut names.clone()).max(1.0)
+        let slighted = names.clone().filter(|&&name| set.named(name).next().is_none());
+        if slighted.clone().any(|name| name.index == HELLO_INDEX) {
+            return 1.0;
+        }
+        publishers(&mut slighted.clone()) / publishers(&mut names.clone()).max(1.0)
     }
 
     /// The parcel with a name and a version under `salt`.
@@ -382,5 +386,27 @@ fn settle(net: &mut Net, from: LinkId, failed: Option<bool>) {
         if let Some(failed) = failed {
             link.score.on_request(failed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::parcel::Header;
+    use crate::types::Identity;
+
+    #[test]
+    fn leaving_out_a_punctual_hello_is_as_bad_as_leaving_out_everything() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        let mut pool = Pool::new(Round(1), 1 << 20, 0);
+        let parcels = [0, 0, 0, HELLO_INDEX].into_iter().zip(0..).map(|(index, slot)| {
+            let name = ParcelId { slot: Slot(slot), index };
+            let header = Header { round: Round(1), name, sequence: 0, fraction: 0 };
+            Arc::new(Parcel::sign(&[0; 32], &Identity::from_secret([1; 32]), header, &[]))
+        });
+        let parcels = Vec::from_iter(parcels);
+        parcels.iter().for_each(|parcel| _ = pool.insert(&mut net, parcel.clone(), None));
+        assert_eq!(pool.slighted_share(&parcels[1..].to_vec().into()), 0.25);
+        assert_eq!(pool.slighted_share(&parcels[..3].to_vec().into()), 1.0);
     }
 }

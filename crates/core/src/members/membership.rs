@@ -4,6 +4,8 @@
 //! Nothing here keeps track of what was sent. It compares the roster with how things should be,
 //! and asks again now and then until they agree.
 
+use std::collections::BTreeMap;
+
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId};
@@ -11,7 +13,7 @@ use crate::chain::roster::ACCUSATION_ROUNDS;
 use crate::council::fence::Fence;
 use crate::net::Net;
 use crate::params::{self, FULL_MESH, WINDOW};
-use crate::types::{Contact, Identity, Round, Scheme, Time, VoteKey};
+use crate::types::{Contact, Identity, PeerId, Round, Scheme, Time, VoteKey};
 use crate::vote::Thresholds;
 use crate::wire::Message;
 
@@ -56,6 +58,8 @@ pub(crate) struct Membership {
     greeted: Option<Round>,
     /// Since when this peer has been live without a break. Before that, it may have been the deaf one.
     live_since: Option<Time>,
+    /// The newcomers whose applications it has lately looked at, and when.
+    applicants: BTreeMap<PeerId, Time>,
 }
 
 impl Membership {
@@ -70,6 +74,7 @@ impl Membership {
             ask_at: Time(0),
             greeted: None,
             live_since: None,
+            applicants: BTreeMap::new(),
         }
     }
 
@@ -143,6 +148,14 @@ impl Membership {
             self.has_applied = true;
             self.ask_at = net.now + net.time_to_seal();
         }
+    }
+
+    /// Whether to look at a newcomer's application. Each takes a millisecond to check and is sent to
+    /// the whole world, so one that comes much sooner than an honest newcomer asks again is ignored.
+    pub fn hears(&mut self, net: &Net, applicant: PeerId) -> bool {
+        self.applicants.retain(|_, then| net.now.since(*then) < net.time_to_seal() / 2);
+        !self.applicants.contains_key(&applicant)
+            && self.applicants.insert(applicant, net.now).is_none()
     }
 
     /// A hello to publish now, if this member has yet to find its fence or stands suspected. `clock` is

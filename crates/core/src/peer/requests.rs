@@ -85,6 +85,7 @@ impl Peer {
                 let clock = replica.clock.read(net.now);
                 if application.contact.id == to
                     && ledger.roster.find(to).is_none()
+                    && self.membership.hears(net, to)
                     && application.is_valid(&ledger.world, clock.0)
                     && ledger.gate.admits(to, application.certificate.as_ref()).is_ok()
                     && application.possesses_its_key(self.notary.scheme)

@@ -145,8 +145,11 @@ impl Peer {
             || net.now.since(self.times.started) > net.patience(15, 100);
         // The end of the round under way may be too near to reach everyone.
         let soon = clock.read(net.now).0 + 1;
+        // The neighbours that accuse this peer may also say that it is behind.
+        let is_suspected =
+            ledger.roster.find(self.me).is_some_and(|(_, me)| me.suspected.is_some());
         if has_listened
-            && *head_elsewhere <= ledger.head + WINDOW / 2
+            && (*head_elsewhere <= ledger.head + WINDOW / 2 || is_suspected)
             && let Some(hello) =
                 self.membership.hello(net, ledger, &self.identity, &self.fence, soon)
             && let Some(open) = window.open_mut(hello.header.round)

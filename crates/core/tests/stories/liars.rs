@@ -1,6 +1,6 @@
 //! History is believed on proof, never on a contact's word.
 
-use murmuration_core::wire::{Chunk, Message, Object};
+use murmuration_core::wire::{Chunk, Frame, Message, Object};
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round, Trust};
 
 use crate::village::Village;
@@ -115,8 +115,8 @@ fn urge_the_newest_checkpoint(village: &mut Village) {
     let start = village.with(LIAR, |peer, now| peer.status(now).checkpoint).unwrap();
     assert!(start.round > Round(0));
     village.houses[LIAR].retains_from = start.round + 1;
-    village.forger = Some(Box::new(move |from, message| {
-        if let (LIAR, Message::Bootstrap(info)) = (from, message) {
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let (LIAR, Frame::Message(Message::Bootstrap(info))) = (from, frame) {
             (info.start, info.peers) = (start, Vec::new());
         }
     }));
@@ -184,9 +184,9 @@ fn one_false_outline_does_not_make_a_newcomer_give_up_its_checkpoint() {
     pass_a_checkpoint(&mut village);
     // Whoever is asked first is the liar.
     let mut liar = None;
-    village.forger = Some(Box::new(move |from, message| {
-        if let Message::Chunk(Chunk { object: Object::Checkpoint(_, 0), bytes, version, .. }) =
-            message
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let Frame::Message(Message::Chunk(chunk)) = frame
+            && let Chunk { object: Object::Checkpoint(_, 0), bytes, version, .. } = chunk
             && *liar.get_or_insert(from) == from
         {
             *bytes = vec![7; bytes.len()].into();

@@ -3,6 +3,7 @@
 mod attacks;
 mod council;
 mod disks;
+mod gangs;
 mod keys;
 mod liars;
 mod owner;

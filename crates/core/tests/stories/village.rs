@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_core::wire::{Frame, Message};
+use murmuration_core::wire::Frame;
 use murmuration_core::{
     Certificate, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer, PeerId, Phase,
     Read, Receipt, Record, Refused, Round, Scheme, Shared, Snapshot, Ticket, Time, Trust,
@@ -47,8 +47,8 @@ pub struct House {
 /// Takes the time, the receiver and the datagram.
 pub type Censor = Box<dyn FnMut(Time, usize, &[u8]) -> bool>;
 
-/// Takes the sender and a message of its own, and may change that.
-pub type Forger = Box<dyn FnMut(usize, &mut Message)>;
+/// Takes the sender, the receiver and a frame, and may change that.
+pub type Forger = Box<dyn FnMut(usize, usize, &mut Frame)>;
 
 pub struct Village {
     pub world: World,
@@ -295,7 +295,8 @@ impl Village {
             match output {
                 Output::Send { to, route, mut datagram } => {
                     if let Some(forger) = &mut self.forger {
-                        datagram = rewrite(&datagram, |message| forger(index, message));
+                        datagram =
+                            rewrite(&datagram, |frame| forger(index, self.addresses[&to], frame));
                     }
                     let to = self.addresses[&to];
                     let pair = (index.min(to), index.max(to));
@@ -344,12 +345,10 @@ impl Village {
     }
 }
 
-fn rewrite(datagram: &[u8], mut change: impl FnMut(&mut Message)) -> Bytes {
+fn rewrite(datagram: &[u8], mut change: impl FnMut(&mut Frame)) -> Bytes {
     let mut bytes = Vec::new();
     for mut frame in Frame::parse(datagram).flatten() {
-        if let Frame::Message(message) = &mut frame {
-            change(message);
-        }
+        change(&mut frame);
         frame.write(&mut bytes);
     }
     bytes.into()
