@@ -253,7 +253,7 @@ impl Peer {
             ((&*replica.ledger, &self.flood_guard), (payload.len(), self.publisher.queue_bytes()));
         self.admission.admit(&mut self.net, state, (slot, clock.0), bytes)?;
         self.publisher.call((self.net.now, clock), ticket, payload, key);
-        self.times.next_tick = self.net.now;
+        self.times.next_tick = self.times.next_tick.min(self.net.now);
         Ok(ticket)
     }
 

@@ -265,7 +265,7 @@ impl Peer {
         }
         if let Some(round) = news {
             self.exchange.send_down(&ledger.term(round).council, certificate);
-            self.times.next_tick = self.net.now;
+            self.times.next_tick = self.times.next_tick.min(self.net.now);
         }
     }
 }
