@@ -1,0 +1,91 @@
+# The journal
+
+One entry for each decision that had a real alternative: the problem, the options with their numbers, and what failed.
+Entries are records, and are not rewritten when the code moves on. This index says which still hold.
+
+**The protocol has had three forms.** It began as EpTO as published (01, 02). Then each peer sealed rounds by a vote among a private
+sample of 32, its *jury* (10 to 70). That could be split by delays alone (82), and a council replaced it. So in entries up to 70, and in 80 to 84, the latencies and
+costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md) has today's.
+
+**Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
+[90](90-layout.md) has the table, and [the core's front page](../crates/core/src/lib.rs) has today's glossary.
+
+**For the short story,** read 02, 10, 11, 82 and 93.
+
+## The order and the vote
+
+| Entry | About | Holds? |
+|---|---|---|
+| [01](01-textbook-baseline.md) | EpTO as published, built as the baseline | Yes. It runs as `sim --protocol textbook` |
+| [02](02-textbook-failures.md) | Where it fails: bloat, stale views, clock skew, a silent skip | Yes |
+| [10](10-sealed-rounds.md) | From ageing events to sealing rounds | **In part.** Rounds, parcels and stamping again do. Its vote is gone |
+| [13](13-closing.md) | When to close a round | **In part.** The stable age and its grace do. Closing on the jurors' word is gone |
+| [14](14-clock.md) | A clock that one peer cannot move | Yes |
+| [17](17-tiebreak.md) | Sets suggested by lot, for contested rounds | **In part.** Seats now make the suggestions, under Tendermint's locks |
+| [30](30-vote.md) | The sampled vote | **No.** It can be split: 82 |
+| [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
+| [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
+| [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
+| [99](99-attacking-the-council.md) | Attacking the council | Yes |
+
+## Gossip, load and cheaters
+
+| Entry | About | Holds? |
+|---|---|---|
+| [11](11-spread.md) | Push with a reach, then announce and pull | Yes |
+| [12](12-uplink.md) | Finding the uplink's rate | **No.** Pacing and congestion control have replaced it |
+| [15](15-admission.md) | Refusing what does not fit | **In part.** The fair share does. Its bars on heavy publishers are gone: 18 |
+| [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
+| [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
+| [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
+| [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
+
+## Joining, disks and the owner
+
+| Entry | About | Holds? |
+|---|---|---|
+| [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
+| [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
+| [40](40-log.md) | Our own log, or an embedded store | Yes |
+| [46](46-snapshots.md) | The game's snapshots | Yes |
+| [48](48-parcels-once.md) | Writing each parcel once | Yes. Now only seats write parcels before the block |
+| [51](51-owner.md) | The owner's recovery, and certificates without a wall clock | **In part.** Certificates do. 97 replaced the recovery |
+| [94](94-keys.md) | Idempotency keys that outlast the disk | Yes |
+| [95](95-copied-folders.md) | Recognising a copied folder, and a second founding | Yes |
+| [96](96-retention.md) | What a log may drop | Yes |
+| [97](97-recovery.md) | A recovery from any former member's folder | Yes |
+| [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
+
+## Transport, API and code
+
+| Entry | About | Holds? |
+|---|---|---|
+| [41](41-transport.md) | From iroh to plain QUIC | Yes |
+| [42](42-home-routers.md) | Getting through home routers | Yes |
+| [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
+| [44](44-waking-less.md) | Waking once a tick | Yes |
+| [45](45-local-api.md) | The local API | Yes |
+| [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
+| [90](90-layout.md) | The core's folders and words, and its size | Yes |
+| [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |
+
+## Testing and measuring
+
+| Entry | About | Holds? |
+|---|---|---|
+| [49](49-a-leaping-clock.md) | A test that failed once | Yes |
+| [50](50-checker.md) | A checker for three billion deliveries | Yes. 81 makes it stricter |
+| [55](55-simulator.md) | A simulator that runs in windows | Yes |
+| [56](56-fuzzing.md) | What the first fuzzer of scenarios found | **In part.** The method does. Its fence is gone, and 81 withdraws excuses |
+| [57](57-simulator-memory.md) | The simulator's memory and speed | Yes |
+| [60](60-swarm.md) | Real processes without a coordinator | **In part.** 84 moves the injected network below QUIC |
+| [61](61-real-runs.md) | What a hundred real processes showed | As history |
+| [62](62-side-by-side.md) | Being fair to JGroups and NATS | Yes |
+| [63](63-price-of-order.md) | Being fair to unordered gossip | Yes |
+| [64](64-a-thousand-real-peers.md) | A thousand real peers | As history |
+| [66](66-fuzzing.md) | Fuzzing the decoders | Yes |
+| [80](80-audit.md) | An audit from the documents alone | Yes |
+| [81](81-what-the-lab-missed.md) | Seven failures that the lab had passed | Yes |
+| [82](82-a-hostile-network.md) | A network that reads the votes | Yes |
+| [83](83-homes.md) | The internet as homes have it | Yes |
+| [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
