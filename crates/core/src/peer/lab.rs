@@ -210,11 +210,6 @@ impl Peer {
         self.replica.as_ref().map_or(Memory::Blank, |it| self.fence.memory(it.ledger.head + 1))
     }
 
-    /// Whether it votes in the next round on its log's word, because the world has stalled.
-    pub fn trusts_its_disk(&self) -> bool {
-        self.fence.needed && self.memory() == Memory::Restarted
-    }
-
     /// The processor time that its votes' signatures would have taken on a busy machine.
     pub fn signature_us(&self) -> u64 {
         self.notary.spent_us

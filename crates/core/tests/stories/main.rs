@@ -1,4 +1,15 @@
 //! The promises, one story at a time.
+//!
+//! Each story runs a few whole peers in virtual time, in a [`village`]. These are the first to read for
+//! each promise. The lab's checker holds every simulated and real run to the same five.
+//!
+//! | Promise | Stories |
+//! |---|---|
+//! | One order at every peer | `every_peer_delivers_one_order_with_rising_keys`, `delays_alone_never_split_the_vote` |
+//! | At most once, and only if broadcast | `a_retry_with_the_same_key_delivers_once_even_after_a_rolled_back_disk` |
+//! | An accepted event reaches every live peer | `the_small_side_of_a_cut_holds_and_then_catches_up`, `a_world_goes_on_when_every_collector_is_dead` |
+//! | Nothing is slipped in late, or skipped quietly | `an_event_that_misses_its_round_is_stamped_again_ahead_of_its_successors`, `history_past_retention_is_one_explicit_gap` |
+//! | A restarted peer resumes where it was | `an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher` |
 
 mod attacks;
 mod council;
