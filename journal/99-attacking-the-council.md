@@ -27,6 +27,10 @@ The first two have one cause. "An honest seat never signs two histories" is fals
 The anchor kept old votes from *counting*, and that very check made them *evidence*. We could have dropped that evidence in every world that has been
 recovered, which is one line. But then such a world would never again stop on a certificate from another history. The date costs a byte a vote, and about six more after a recovery.
 
+**We missed a tenth, which an audit of real processes found.** After a recovery on the small side of a cut, each side dropped the other
+from its roster, so nobody dialled across when the cut healed, and both worlds ran for good. We had read that an overruled peer stops, and never asked who tells it.
+The ledger now keeps 32 of the dismissed. Members call them at a rate that falls with the recovery's age, and a peer that is overruled tells its links before it stops.
+
 We also corrected a claim. [math.md](../docs/math.md#the-draw) priced a try at the draw at a hash for each of 1,000 liars. But a seed that
 seats few of the first liars can be dropped: each liar gives 0.052 nats of evidence, so giving up at −1 takes about 22 hashes and keeps 63% of the
 good seeds. 2⁸⁰ tries cost 2⁸⁵ hashes, not 2⁹⁰. The bound counts tries, and stands.

@@ -30,6 +30,8 @@ use crate::types::{
 
 /// Certificates expire, mutes are forgotten and checkpoints are written only at multiples of this.
 const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
+/// How many of those that a recovery dismisses are remembered. One that hears of it tells the rest.
+const MAX_GIVEN_UP: usize = 32;
 /// How many checkpoints a ledger can vouch for: at least an hour's, at the reference workload.
 const MAX_CHECKPOINTS: usize = 1024;
 /// The count of recent evictions fades by one part in this many each term: to half in 38 minutes of
@@ -129,6 +131,8 @@ pub(crate) struct Ledger {
     pub keys: RecentKeys,
     /// The owner's last recovery.
     pub recovery: Option<Countersigned>,
+    /// Some of those that it dismissed. They may be running on behind a cut, and must be told.
+    pub given_up: Vec<Contact>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -163,6 +167,7 @@ impl Ledger {
             mutes: Arc::default(),
             keys: RecentKeys::new(world),
             recovery: None,
+            given_up: Vec::new(),
             accounts: vec![Account::default(); founders.len()],
             chain: *seed,
             terms: [term.clone(), term],
@@ -351,6 +356,9 @@ impl Ledger {
         let roster = Arc::make_mut(&mut self.roster);
         roster.reinstate(application);
         let goes = |slot, it: &Member| it.contact.id != terms.peer && !terms.keeps(slot);
+        let going = Vec::from_iter(roster.members().filter(|&(slot, it)| goes(slot, it)));
+        let spread = going.iter().step_by(going.len().div_ceil(MAX_GIVEN_UP).max(1));
+        self.given_up = spread.map(|(_, member)| member.contact).collect();
         self.shrinkage += roster.dismiss_all(round, goes) as f32;
         self.index_councils().expect("every seat still has a vote key");
         self.recovery = Some(recovery);

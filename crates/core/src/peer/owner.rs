@@ -22,6 +22,11 @@ const MAX_REVOCATIONS: usize = 64;
 /// A roll call waits for a longer history that a peer claims, unless none of it has come for this long.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The world as a whole tells one of the dismissed of a recovery once in this many rounds at first, and
+/// later this many times in the recovery's age.
+const TELLING_ROUNDS: u64 = 10;
+const TELLINGS_PER_AGE: u64 = 32;
+
 /// The owner's business that is under way at this peer.
 #[derive(Default)]
 pub(super) struct Tasks {
@@ -140,13 +145,27 @@ impl Peer {
             .then(|| Message::Recovery(recovery.parcel.bytes.clone()))
     }
 
+    /// Tells those whom the last recovery dismissed. If they were only cut off, they have since evicted
+    /// this side, and would never call it. Call this once a round.
+    fn tell_the_dismissed(&mut self) {
+        let Some(message) = self.durable_recovery() else { return };
+        let (Some(Replica { ledger, .. }), net) = (&self.replica, &mut self.net) else { return };
+        for survivor in self.owner_tasks.untold.drain(..) {
+            net.send_message(survivor, None, message.clone());
+        }
+        let age = ledger.recovery.as_ref().map_or(0, |it| ledger.head.since(it.terms.after));
+        let pause = (age / TELLINGS_PER_AGE).max(TELLING_ROUNDS);
+        if net.rng.u64(..pause * ledger.members() as u64) == 0
+            && let Some(&peer) = net.rng.choice(&ledger.given_up)
+            && ledger.roster.find(peer.id).is_none()
+        {
+            net.ask(peer, message);
+        }
+    }
+
     /// Moves the roll call along, and publishes revocations until they are sealed.
     pub(super) fn review_owner_tasks(&mut self) {
-        if let Some(recovery) = self.durable_recovery() {
-            for survivor in self.owner_tasks.untold.drain(..) {
-                self.net.send_message(survivor, None, recovery.clone());
-            }
-        }
+        self.tell_the_dismissed();
         let Some(replica) = &self.replica else { return };
         let (ledger, own) = (&replica.ledger, self.presence(&replica.ledger));
         let (tasks, net) = (&mut self.owner_tasks, &mut self.net);
@@ -230,6 +249,10 @@ impl Peer {
         } else if ledger.fits(&recovery.terms) {
             self.deliver(Arc::new(vec![recovery.parcel].into()), None);
         } else {
+            // The rest of its history would otherwise evict it, and go on.
+            for peer in Vec::from_iter(self.net.links().map(|(_, link)| link.peer)) {
+                self.net.send_message(peer, None, Message::Recovery(recovery.parcel.bytes.clone()));
+            }
             self.stop(End::Overruled);
         }
     }

@@ -102,6 +102,22 @@ fn a_recovery_that_a_power_cut_undid_has_misled_nobody() {
 }
 
 #[test]
+fn the_large_side_of_a_cut_learns_that_it_was_overruled_even_after_both_sides_forgot_each_other() {
+    for (size, small) in [(5, 2), (60, 10)] {
+        let mut village = Village::of(size);
+        village.isolate(&Vec::from_iter(0..small));
+        village.run(5.0);
+        recover(&mut village, HOST);
+        village.run(30.0);
+        assert_eq!(village.with(small, |peer, _| peer.members()), size - small);
+        village.cut.clear();
+        village.run(30.0);
+        assert!((small..size).all(|index| village.phase(index) == Phase::Diverged), "of {size}");
+        assert!(village.accepts(HOST, "one world"));
+    }
+}
+
+#[test]
 fn a_sponsor_of_a_false_proof_of_possession_cannot_keep_everyone_checking_more() {
     let mut village = Village::of(10);
     let mut sponsor = |scheme, number| {
