@@ -28,10 +28,10 @@ const FULL_LOAD_COST: Duration = Duration::from_millis(300);
 /// A collector without clients is sent no sums if they would take this share of its uplink to answer.
 const WEAK_LOAD: f64 = 0.25;
 /// A collector is shunned after this many rounds that were sealed with no certificate from it.
-const UNSERVED_ROUNDS: u16 = 24;
+const UNSERVED_ROUNDS: u16 = 8;
 /// About how many sums a collector sends to each other one for a step, and their size on the wire.
 const SUMS_PER_STEP: f64 = 2.0;
-const PACKET_BYTES: f64 = 190.0;
+pub(super) const PACKET_BYTES: usize = 190;
 
 #[derive(Default)]
 pub(super) struct Collectors {
@@ -59,8 +59,8 @@ struct Collector {
 
 /// The share of its uplink that a collector's work takes.
 fn load(net: &Net, council: &Council, pong: Pong) -> f64 {
-    let certificate = PACKET_BYTES + council.len() as f64 / 8.0;
-    let step = SUMS_PER_STEP * PACKET_BYTES * council.collectors().len() as f64
+    let certificate = (PACKET_BYTES + council.len() / 8) as f64;
+    let step = SUMS_PER_STEP * (PACKET_BYTES * council.collectors().len()) as f64
         + certificate * f64::from(pong.clients);
     2.0 * step / net.round.as_secs_f64() / unpack_rate(pong.uplink).max(1.0)
 }

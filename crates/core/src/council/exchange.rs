@@ -1,5 +1,6 @@
 //! The council's traffic at one peer: its own votes going out, and its work as a collector.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,17 +9,21 @@ use crate::chain::council::{Council, Notary};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Statement, Sum};
-use crate::council::collectors::Collectors;
+use crate::council::collectors::{Collectors, PACKET_BYTES};
 use crate::council::tally::{Part, Tally};
 use crate::net::Net;
+use crate::gossip::push::ANSWER_BACKLOG;
 use crate::net::uplink::pack_rate;
-use crate::params::QUIET_BATCH;
+use crate::params::{ALL_COLLECT, QUIET_BATCH};
 use crate::types::{PeerId, Round, Time};
-use crate::vote::{Attempt, Digest};
+use crate::vote::{Attempt, Digest, Step};
 use crate::wire::{Message, Pong};
 
 /// A collector waits this share of a round for more votes before it sends their sum.
 const GATHER_PARTS: u32 = 5;
+/// A collector pauses after a sum, so that sums take at most one part in this many of its uplink. A
+/// later sum holds the earlier one's votes, so a slow line sends fewer and never builds a queue.
+const UPLINK_PARTS: u32 = 2;
 /// Nobody waits for a quiet batch, so its sums go only to this many collectors, in turn. They send
 /// the certificate to the rest.
 const QUIET_ROOTS: usize = 2;
@@ -39,11 +44,13 @@ pub(crate) struct Exchange {
     me: PeerId,
     collectors: Collectors,
     counts: BTreeMap<Statement, Count>,
-    /// The seats that send this peer their votes, and when each last did.
+    /// The seats that have chosen this peer as their collector, and when each last voted.
     clients: BTreeMap<PeerId, Time>,
     banned: BTreeMap<PeerId, Time>,
     /// What goes out with the next [`Exchange::flush`], so that it shares datagrams.
     mail: Vec<(PeerId, Message)>,
+    /// No sum is sent before this.
+    next_sum: Time,
     /// The collector that was last sent a vote, and the latest round of one.
     last_vote: Option<(PeerId, Round)>,
 }
@@ -58,6 +65,10 @@ struct Count {
     /// When its votes are to go to the other collectors, and when they last did.
     send_at: Option<Time>,
     sent_at: Time,
+    /// How many votes that sum had.
+    sent_votes: usize,
+    /// A seat has sent its vote again, so some collector may lack this one's sum.
+    is_asked_again: bool,
     /// This peer itself voted for it.
     is_own: bool,
 }
@@ -71,6 +82,7 @@ impl Exchange {
             clients: BTreeMap::new(),
             banned: BTreeMap::new(),
             mail: Vec::new(),
+            next_sum: Time(0),
             last_vote: None,
         }
     }
@@ -147,12 +159,19 @@ impl Exchange {
         targets.into_iter().for_each(|to| self.send_certificate(to, sum));
     }
 
-    /// Passes a certificate that is new here to the seats that use this collector.
-    pub fn send_down(&mut self, council: &Council, sum: &Arc<Sum>) {
-        let clients =
-            self.clients.keys().filter(|&&id| id != self.me && council.seat_of(id).is_some());
-        self.mail.extend(clients.map(|&to| (to, Message::Certificate(sum.clone()))));
-        self.counts.entry(sum.statement).and_modify(|count| count.certified = true);
+    /// Passes a certificate that is new here to this collector's clients, and to the other seats that
+    /// sent it a vote for the same thing.
+    pub fn send_down(&mut self, net: &Net, council: &Council, sum: &Arc<Sum>) {
+        let mut seats = Vec::from_iter(self.clients.keys().copied());
+        if let Some(count) = self.counts.get_mut(&sum.statement) {
+            count.certified = true;
+            let voters = count.tally.votes.iter().map(|vote| council.id(vote.from));
+            seats.extend(voters.filter(|_| net.backlog() < ANSWER_BACKLOG));
+        }
+        seats.sort_unstable();
+        seats.dedup();
+        seats.retain(|&id| council.seat_of(id).is_some());
+        seats.into_iter().for_each(|to| self.send_certificate(to, sum));
     }
 
     pub fn send_certificate(&mut self, to: PeerId, sum: &Arc<Sum>) {
@@ -198,10 +217,17 @@ impl Exchange {
         let Some(part) = self.part(ledger, (from, attempt), vote).filter(Part::is_vote) else {
             return false;
         };
-        let is_new = self.clients.insert(from, net.now).is_none();
+        // A vote that is sent again goes to several collectors. If each then served the seat for good,
+        // a slow round would treble the work of the next.
+        let is_new = !again && self.clients.insert(from, net.now).is_none();
         let voters = || self.same_step(statement).flat_map(|count| &count.tally.votes);
-        let (has_voted, all_are_in) =
-            (voters().any(|it| it.from == part.from), voters().count() + 1 >= self.clients.len());
+        let has_voted = voters().any(|it| it.from == part.from);
+        // Precommits come all at once, and some client is usually dead or its vote lost.
+        let expected = match statement.step {
+            Step::Precommit => self.clients.len() - self.clients.len() / 8,
+            _ => self.clients.len(),
+        };
+        let all_are_in = voters().count() + 1 == expected;
         // Idle seats wake only once a round, and nobody waits for a quiet batch.
         let gather =
             if statement.whole_batch { net.round * 3 / 2 } else { net.round / GATHER_PARTS };
@@ -209,10 +235,11 @@ impl Exchange {
         if !has_voted {
             let count = self.counts.entry(statement).or_default();
             count.tally.votes.push(part);
-            count.changed = true;
+            (count.changed, count.is_asked_again) = (true, count.is_asked_again || again);
             count.send_at = Some(count.send_at.map_or(gathered, |at| at.min(gathered)));
         } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again) {
             // The sum may be what was lost. Many seats will say so at about the same time.
+            count.is_asked_again = true;
             count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 50)));
         }
         is_new
@@ -233,55 +260,79 @@ impl Exchange {
         }
     }
 
-    /// Sends the sums that are due, and returns the certificates that can now be made.
+    /// Returns the certificates that can now be made, and sends the sums that are due.
     pub fn collect(
         &mut self,
         net: &mut Net,
         ledger: &Ledger,
         notary: &mut Notary,
     ) -> Vec<Arc<Sum>> {
-        let is_due = |count: &Count| count.changed || count.send_at.is_some_and(|at| at <= net.now);
-        let due = self.counts.iter().filter(|(it, count)| it.round > ledger.head && is_due(count));
         let mut certificates = Vec::new();
-        for statement in Vec::from_iter(due.map(|(&statement, _)| statement)) {
+        for (statement, count) in self.counts.iter_mut().filter(|(it, _)| it.round > ledger.head) {
             let council = &ledger.term(statement.round).council;
-            let all_votes: usize =
-                self.same_step(statement).map(|count| count.tally.votes.len()).sum();
-            let count = self.counts.get_mut(&statement).expect("it is due");
-            let (me, all) = (self.me, council.collectors().iter().map(|&seat| council.id(seat)));
             if std::mem::take(&mut count.changed)
                 && !count.certified
                 && let Some(certificate) = count.tally.certificate(council, notary).map(Arc::new)
             {
-                let others = all.clone().filter(|&id| statement.whole_batch && id != me);
+                let all = council.collectors().iter().map(|&seat| council.id(seat));
+                let others = all.filter(|&id| statement.whole_batch && id != self.me);
                 self.mail.extend(others.map(|to| (to, Message::Certificate(certificate.clone()))));
                 certificates.push(certificate);
             }
-            if count.send_at.take_if(|at| *at <= net.now).is_some()
-                && (count.is_own || MINORITY_ONE_IN * count.tally.votes.len() >= all_votes)
-                && all.clone().any(|id| id == me)
-                && let Some(sum) = count.tally.own_sum(council, notary)
-            {
-                count.sent_at = net.now;
-                let turn = (statement.round.0 / QUIET_BATCH) as usize * QUIET_ROOTS % all.len();
-                let others = if statement.whole_batch {
-                    Vec::from_iter(all.clone().cycle().skip(turn).take(QUIET_ROOTS.min(all.len())))
-                } else {
-                    all.filter(|&id| !self.collectors.is_idle(net, council, id)).collect()
-                };
-                let others = others.into_iter().filter(|&id| id != me);
-                self.mail.extend(others.map(|to| (to, Message::Sum(sum.clone()))));
-            }
-            for forger in std::mem::take(&mut count.tally.forgers) {
-                self.ban(net, council.id(forger));
-            }
         }
+        while let Some(statement) = self.most_pressing(net.now, ledger.head) {
+            self.send_sum(net, &ledger.term(statement.round).council, notary, statement);
+        }
+        let counts = self.counts.iter_mut().filter(|(it, _)| it.round > ledger.head);
+        let forgers = Vec::from_iter(counts.flat_map(|(statement, count)| {
+            let council = &ledger.term(statement.round).council;
+            count.tally.forgers.drain(..).map(|seat| council.id(seat))
+        }));
+        forgers.into_iter().for_each(|forger| self.ban(net, forger));
         certificates
+    }
+
+    /// Of the sums that may be sent now, the one with the most votes that are new, or else the oldest.
+    fn most_pressing(&self, now: Time, head: Round) -> Option<Statement> {
+        let is_due = |count: &Count| count.send_at.is_some_and(|at| at.max(self.next_sum) <= now);
+        let due = self.counts.iter().filter(|(it, count)| it.round > head && is_due(count));
+        let new_votes = |count: &Count| count.tally.votes.len().saturating_sub(count.sent_votes);
+        due.min_by_key(|(_, count)| Reverse(new_votes(count))).map(|(&statement, _)| statement)
+    }
+
+    /// Sends the sum of the votes for a statement to the other collectors, unless it is of no use.
+    fn send_sum(&mut self, net: &Net, council: &Council, notary: &mut Notary, statement: Statement) {
+        let all_votes: usize = self.same_step(statement).map(|count| count.tally.votes.len()).sum();
+        let count = self.counts.get_mut(&statement).expect("it is due");
+        count.send_at = None;
+        let all = council.collectors().iter().map(|&seat| council.id(seat));
+        let is_minor = !count.is_own && MINORITY_ONE_IN * count.tally.votes.len() < all_votes;
+        // The sums that made a certificate here are on their way to the others too.
+        let is_spare = count.certified && count.sent_votes > 0 && !count.is_asked_again;
+        if is_minor || is_spare || all.clone().all(|id| id != self.me) {
+            return;
+        }
+        let Some(sum) = count.tally.own_sum(council, notary) else { return };
+        (count.sent_at, count.sent_votes) = (net.now, count.tally.votes.len());
+        let mut others = if statement.whole_batch {
+            let turn = (statement.round.0 / QUIET_BATCH) as usize * QUIET_ROOTS % all.len();
+            Vec::from_iter(all.clone().cycle().skip(turn).take(QUIET_ROOTS.min(all.len())))
+        } else {
+            all.filter(|&id| !self.collectors.is_idle(net, council, id)).collect()
+        };
+        others.retain(|&id| id != self.me);
+        // In a small council sums share datagrams, and each is one seat's vote, so none can be saved.
+        if council.len() > ALL_COLLECT {
+            let bytes = others.len() * PACKET_BYTES;
+            self.next_sum = net.now + net.uplink.time_to_send(bytes) * UPLINK_PARTS;
+        }
+        self.mail.extend(others.into_iter().map(|to| (to, Message::Sum(sum.clone()))));
     }
 
     /// When [`Exchange::collect`] next has a sum to send.
     pub fn next_due(&self, head: Round) -> Option<Time> {
-        self.counts.iter().filter(|(it, _)| it.round > head).filter_map(|(_, it)| it.send_at).min()
+        let open = self.counts.iter().filter(|(it, _)| it.round > head);
+        open.filter_map(|(_, it)| it.send_at).min().map(|at| at.max(self.next_sum))
     }
 
     /// Sends what waits, in as few datagrams as it fits.

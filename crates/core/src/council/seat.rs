@@ -35,8 +35,6 @@ pub(crate) struct Seat {
     /// When it entered its attempt, and when it last sent a prevote or a precommit there.
     entered: Option<Time>,
     voted: Option<Time>,
-    /// When it sent its first vote.
-    pub first_sent: Option<Time>,
     /// For each step, the last attempt in which it has sent a vote.
     sent: [Option<Attempt>; 3],
     sent_at: Time,
@@ -58,7 +56,6 @@ impl Seat {
             timeouts: None,
             entered: None,
             voted: None,
-            first_sent: None,
             sent: [None; 3],
             sent_at: now,
             resends: 0,
@@ -164,6 +161,13 @@ impl Seat {
         now.since(*self.entered.get_or_insert(now))
     }
 
+    /// When it sent a precommit in this attempt, if it did.
+    pub fn precommitted_at(&self, attempt: Attempt) -> Option<Time> {
+        self.voted.filter(|_| {
+            self.voter.attempt() == attempt && self.sent[Step::Precommit as usize] == Some(attempt)
+        })
+    }
+
     /// Whether its last vote has gone unanswered for too long, if a healthy step takes under
     /// `patience`. Later attempts wait ever longer, so that they outlast any delay.
     pub fn is_overdue(&mut self, now: Time, patience: Duration) -> bool {
@@ -190,7 +194,6 @@ impl Seat {
         });
         if !votes.is_empty() {
             (self.sent_at, self.resends) = (now, 0);
-            self.first_sent.get_or_insert(now);
         }
         if votes
             .iter()

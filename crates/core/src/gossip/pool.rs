@@ -229,7 +229,7 @@ impl Pool {
             Novelty::Duplicate
         } else if name.is_suggestion() {
             // A full pool must not keep the vote from ending, and few peers may suggest.
-            if known { Novelty::NoRoom } else { Novelty::New }
+            if self.versions(name).count() < 2 { Novelty::New } else { Novelty::NoRoom }
         } else if self.count() >= share * MAX_PARCELS
             || self.bytes >= share * self.max_bytes
             // Two hellos of one name prove nothing: their peer may have restarted in between.

@@ -25,7 +25,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(200);
 pub(crate) enum Class {
     /// Overtakes any queue, since probes are how a rate that is too low gets corrected.
     ProbeAck = 0,
-    /// Votes, heartbeats, announcements and requests.
+    /// A round waits for these at every hop, where gossip has other ways round.
+    Vote = 100,
+    /// Heartbeats, announcements and requests.
     #[default]
     Control = 200,
     Push = 220,
@@ -39,6 +41,9 @@ impl Class {
             Frame::ProbeAck(..) => Self::ProbeAck,
             Frame::Ball(0, _) | Frame::Message(Message::Chunk(_)) => Self::Answer,
             Frame::Ball(..) => Self::Push,
+            Frame::Message(Message::Vote { .. } | Message::Sum(_) | Message::Certificate(_)) => {
+                Self::Vote
+            }
             _ => Self::Control,
         }
     }

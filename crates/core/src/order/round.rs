@@ -26,6 +26,8 @@ use crate::vote::{Attempt, Step};
 const MAX_HOLDERS: usize = 8;
 /// A vote that took longer than this waited out a cut, and says nothing about the next. A guess.
 const LONGEST_USUAL_WAIT: Duration = Duration::from_secs(1);
+/// A step takes about twice as long in a quiet batch as in a busy round (`idle`).
+const QUIET_PATIENCE: u32 = 3;
 
 pub(crate) struct OpenRound {
     pub round: Round,
@@ -50,15 +52,16 @@ pub(crate) struct OpenRound {
 pub(crate) struct Timing {
     /// How long after its end a round is stable.
     pub stable_age: Duration,
-    /// How long after a seat's prevote a healthy first attempt has surely been certified.
+    /// How long after a seat's vote a healthy step has surely been certified.
     pub patience: Duration,
-    /// How long first attempts have lately taken to be certified, and the quickest since the last review.
+    /// How long precommits have lately taken to bring a proof, and the quickest since the last review.
+    /// Prevotes are no measure: they take longer the more the seats differ.
     usual_wait: Duration,
     quickest_wait: Option<Duration>,
 }
 
 impl Timing {
-    /// A first attempt was certified this long after this peer's prevote.
+    /// A proof came this long after this peer's precommit.
     pub fn note_wait(&mut self, wait: Duration) {
         if wait < self.quickest_wait.unwrap_or(LONGEST_USUAL_WAIT) {
             self.quickest_wait = Some(wait);
@@ -73,6 +76,12 @@ impl Timing {
         }
         let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
         (self.stable_age, self.patience) = (stable_age, least.max(2 * self.usual_wait));
+    }
+
+    /// The waits for a round, which are longer if it is in a `quiet` batch. Those votes are gathered
+    /// at leisure, and a timeout would wake the whole world.
+    pub fn for_round(self, quiet: bool) -> Self {
+        Self { patience: self.patience * if quiet { QUIET_PATIENCE } else { 1 }, ..self }
     }
 
     /// How long into an attempt a suggester waits, to hear of any set that seats locked on at the

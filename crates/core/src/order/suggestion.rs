@@ -64,6 +64,8 @@ enum State {
     Fetching(Digest, Vec<(ParcelId, u8)>, usize, u8),
     Whole(Choice),
     False,
+    /// Its author has signed two versions.
+    TwoFaced,
 }
 
 struct Suggestion {
@@ -162,6 +164,16 @@ impl Suggestions {
         if let Some(attempt) = attempt_of(name).filter(|&it| self.state(it, name.slot).is_none()) {
             self.heard.push(Suggestion { attempt, author: name.slot, state: State::Partial });
         }
+    }
+
+    /// Notes a second version of a parcel. A suggestion that has two would divide the seats, so it is
+    /// passed over. Returns whether that is news.
+    pub fn on_equivocation(&mut self, name: ParcelId) -> bool {
+        let is_it = |it: &&mut Suggestion| {
+            (Some(it.attempt), it.author) == (attempt_of(name), name.slot)
+        };
+        let state = self.heard.iter_mut().find(is_it).map(|it| &mut it.state);
+        state.is_some_and(|it| !matches!(std::mem::replace(it, State::TwoFaced), State::TwoFaced))
     }
 
     fn state(&self, attempt: Attempt, author: Slot) -> Option<&State> {

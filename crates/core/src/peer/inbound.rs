@@ -186,7 +186,9 @@ impl Peer {
         let Some(open) = replica.window.open_mut(round) else { return };
         let (ledger, sender) = (&replica.ledger, net[from].peer);
         if !open.pool.insert(net, parcel.clone(), Some(from)) {
-            if self.barred.convict(&mut replica.window, parcel) {
+            if open.suggestions.on_equivocation(name)
+                || self.barred.convict(&mut replica.window, parcel)
+            {
                 Gossip::expose(net, replica.window.parcels(round, name));
             }
         } else if self.barred.bars(round, name)

@@ -79,6 +79,7 @@ impl Peer {
                     && !(is_moving && round <= *head_elsewhere)
                     && !window.is_postponed(round, net.now, timing.stable_age);
             let is_quiet = is_wanted && window.is_quiet(round);
+            let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
             open.gather(net, ledger, &mut self.notary, timing);
             if open.proof.is_some() {
@@ -118,9 +119,10 @@ impl Peer {
             return;
         };
         let secret = self.identity.vote_secret().filter(|_| self.end.is_none());
-        let (mut votes, patience) = (Vec::new(), self.times.timing.patience);
+        let mut votes = Vec::new();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let is_held = !self.fence.may_vote(round) || awaits_its_batch(window, round);
+            let patience = self.times.timing.for_round(window.is_quiet(round)).patience;
             let open = window.open_mut(round).expect("the round is in the window");
             let is_sealed = open.proof.is_some();
             let Some(seat) = open.seat.as_mut().filter(|_| !is_held) else { continue };
@@ -252,11 +254,11 @@ impl Peer {
     fn learn(&mut self, certificate: &Arc<Sum>) {
         let Some(Replica { ledger, window, .. }) = &mut self.replica else { return };
         let (statement, mut news) = (certificate.statement, None);
-        let is_first = (statement.attempt, statement.step) == (0, Step::Prevote);
+        let is_timed = statement.step == Step::Precommit && !statement.whole_batch;
         for round in statement.rounds() {
             if let Some(open) = window.open_mut(round).filter(|open| open.lacks(certificate)) {
-                let first_sent = open.seat.as_ref().and_then(|seat| seat.first_sent);
-                if let Some(sent) = first_sent.filter(|_| is_first && !statement.whole_batch) {
+                let sent = open.seat.as_ref().and_then(|it| it.precommitted_at(statement.attempt));
+                if let Some(sent) = sent.filter(|_| is_timed) {
                     self.times.timing.note_wait(self.net.now.since(sent));
                 }
                 open.on_certificate(certificate);
@@ -264,7 +266,7 @@ impl Peer {
             }
         }
         if let Some(round) = news {
-            self.exchange.send_down(&ledger.term(round).council, certificate);
+            self.exchange.send_down(&self.net, &ledger.term(round).council, certificate);
             self.times.next_tick = self.times.next_tick.min(self.net.now);
         }
     }
