@@ -141,9 +141,10 @@ pub(crate) fn check_us(signers: usize) -> u64 {
 }
 
 /// How many of a council's seats are collectors. A collector talks to each of the others and to its
-/// share of the seats, which is least at √seats. Half as many again allows for weak lines.
+/// share of the seats, which is least at √seats. Twice as many allows for weak lines, and puts one
+/// near most seats.
 pub fn collectors(seats: usize) -> usize {
-    if seats <= ALL_COLLECT { seats } else { (seats * 9 / 4).isqrt().max(LEAST_COLLECTORS) }
+    if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_COLLECTORS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

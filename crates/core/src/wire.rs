@@ -168,6 +168,8 @@ pub struct Pong {
     pub uplink: u8,
     /// How many seats send it their votes.
     pub clients: u16,
+    /// The first bytes of the IDs of some other collectors with fast uplinks, or zeros.
+    pub referrals: [[u8; 2]; 6],
 }
 
 /// What a peer says of itself when the roll is called. None of it is proved.

@@ -1,7 +1,9 @@
 //! Choosing the collectors to send votes to: near ones, with uplink to spare, that answer.
 //!
-//! The roster does not say where members are, so a seat pings collectors in random order until it
-//! has found two that are good enough. It begins when its council is drawn, terms before it sits.
+//! The roster does not say where members are, so a seat pings collectors until it has found two that
+//! are good enough. It begins when its council is drawn, terms before it sits. Each try costs both
+//! sides a handshake, and two thousand seats trying at random would swamp a collector on a slow line.
+//! So every answer refers the seat to other collectors with fast lines, and it tries those first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,11 +13,11 @@ use crate::chain::ledger::Ledger;
 use crate::net::Net;
 use crate::net::uplink::unpack_rate;
 use crate::params::ALL_COLLECT;
+use crate::types::codec::prefix;
+use crate::types::stats::quantile;
 use crate::types::{PeerId, Time};
 use crate::wire::{Message, Pong};
 
-/// How many collectors a seat begins to try in a round. Each costs a handshake.
-const TRIES_PER_ROUND: usize = 2;
 /// A ping is given up after twice the known round trip and this, or after a handshake's time.
 const PING_SLACK: Duration = Duration::from_millis(60);
 const FIRST_PING_TIME: Duration = Duration::from_millis(1000);
@@ -113,6 +115,17 @@ impl Collectors {
         pong.is_some_and(|pong| pong.clients == 0 && load(net, council, pong) > WEAK_LOAD)
     }
 
+    /// Some collectors whose uplinks are about as fast as most. They differ with the ping's `nonce`.
+    pub fn referrals<const N: usize>(&self, nonce: u16) -> [[u8; 2]; N] {
+        let answering = self.known.iter().filter(|(_, known)| known.missed < MISSED_PINGS);
+        let uplinks = answering.filter_map(|(id, known)| Some((id, known.pong?.uplink)));
+        let usual = quantile(uplinks.clone().map(|(_, uplink)| uplink), 0.5).unwrap_or(0);
+        // Rates are logarithms, and this is a factor of two.
+        let fast = Vec::from_iter(uplinks.filter(|&(_, uplink)| uplink >= usual.saturating_sub(8)));
+        let mut turns = fast.iter().cycle().skip(usize::from(nonce) % fast.len().max(1));
+        [(); N].map(|()| turns.next().map_or([0; 2], |(id, _)| prefix(&id.0)))
+    }
+
     pub fn on_pong(&mut self, now: Time, from: PeerId, pong: Pong) {
         if let Some(known) = self.known.get_mut(&from)
             && known.awaited.take_if(|nonce| *nonce == pong.nonce).is_some()
@@ -191,8 +204,9 @@ impl Collectors {
         let others =
             council.collectors().iter().map(|&seat| council.id(seat)).filter(|&id| id != me);
         // Collectors keep their connections to each other open, where links do not.
-        let is_collector =
-            council.len() > ALL_COLLECT && others.clone().count() < council.collectors().len();
+        let is_collector = council.len() > ALL_COLLECT
+            && others.clone().count() < council.collectors().len()
+            && (self.own.clients > 0 || load(net, council, self.own) < 1.0);
         let is_good = |&(cost, _): &(Duration, PeerId)| cost <= net.nearby * 5 / 4 + net.round / 5;
         let needed = if ranked.first().is_some_and(|&(_, best)| best == me) { 1 } else { 2 };
         let searches = !ranked.get(needed - 1).is_some_and(is_good);
@@ -214,8 +228,15 @@ impl Collectors {
                 due.push(id);
             }
         }
-        if searches || is_collector {
-            due.extend(net.rng.choose_multiple(untried, TRIES_PER_ROUND));
+        if is_collector {
+            due.extend(net.rng.choice(untried));
+        } else if searches {
+            let pongs = self.known.values().filter_map(|known| known.pong);
+            let referrals = Vec::from_iter(pongs.flat_map(|pong| pong.referrals));
+            let referred = untried.iter().filter(|id| referrals.contains(&prefix(&id.0)));
+            let is_waiting = self.known.values().any(|it| it.awaited.is_some() && it.missed == 0);
+            let blind = net.rng.choice(&untried).filter(|_| !is_waiting);
+            due.extend(net.rng.choice(Vec::from_iter(referred)).or(blind));
         }
         due
     }

@@ -11,8 +11,8 @@ use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Statement, Sum};
 use crate::council::collectors::{Collectors, PACKET_BYTES};
 use crate::council::tally::{Part, Tally};
-use crate::net::Net;
 use crate::gossip::push::ANSWER_BACKLOG;
+use crate::net::Net;
 use crate::net::uplink::pack_rate;
 use crate::params::{ALL_COLLECT, QUIET_BATCH};
 use crate::types::{PeerId, Round, Time};
@@ -20,7 +20,7 @@ use crate::vote::{Attempt, Digest, Step};
 use crate::wire::{Message, Pong};
 
 /// A collector waits this share of a round for more votes before it sends their sum.
-const GATHER_PARTS: u32 = 5;
+const GATHER_PARTS: u32 = 10;
 /// A collector pauses after a sum, so that sums take at most one part in this many of its uplink. A
 /// later sum holds the earlier one's votes, so a slow line sends fewer and never builds a queue.
 const UPLINK_PARTS: u32 = 2;
@@ -301,7 +301,13 @@ impl Exchange {
     }
 
     /// Sends the sum of the votes for a statement to the other collectors, unless it is of no use.
-    fn send_sum(&mut self, net: &Net, council: &Council, notary: &mut Notary, statement: Statement) {
+    fn send_sum(
+        &mut self,
+        net: &Net,
+        council: &Council,
+        notary: &mut Notary,
+        statement: Statement,
+    ) {
         let all_votes: usize = self.same_step(statement).map(|count| count.tally.votes.len()).sum();
         let count = self.counts.get_mut(&statement).expect("it is due");
         count.send_at = None;
@@ -350,7 +356,8 @@ impl Exchange {
 
     pub fn pong(&self, net: &Net, nonce: u16) -> Pong {
         let clients = self.clients.len().try_into().unwrap_or(u16::MAX);
-        Pong { nonce, uplink: pack_rate(net.uplink.bytes_per_s()), clients }
+        let referrals = self.collectors.referrals(nonce);
+        Pong { nonce, uplink: pack_rate(net.uplink.bytes_per_s()), clients, referrals }
     }
 
     pub fn on_pong(&mut self, net: &Net, from: PeerId, pong: Pong) {

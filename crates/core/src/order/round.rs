@@ -274,8 +274,11 @@ impl OpenRound {
     ) -> Vec<Arc<Parcel>> {
         let excused = self.excused_share(net, unsettled);
         let Some(seat) = &mut self.seat else { return Vec::new() };
-        // The first suggestion travels while the timeouts are collected.
-        let attempt = seat.voter().attempt().max(seat.is_overdue(net.now, timing.patience).into());
+        // The first suggestions travel while the timeouts are collected. One that came late would
+        // divide the seats, so each suggester starts a little early, or as soon as another has.
+        let is_due = seat.is_overdue(net.now, timing.patience * 3 / 4)
+            || (seat.has_begun() && self.suggestions.latest() > 0);
+        let attempt = seat.voter().attempt().max(is_due.into());
         let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
         // One made long before its attempt began, as during a cut, may have reached few.
         let began = net.now.since(self.suggested.1).saturating_sub(seat.waited(net.now));

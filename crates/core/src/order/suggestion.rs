@@ -169,9 +169,8 @@ impl Suggestions {
     /// Notes a second version of a parcel. A suggestion that has two would divide the seats, so it is
     /// passed over. Returns whether that is news.
     pub fn on_equivocation(&mut self, name: ParcelId) -> bool {
-        let is_it = |it: &&mut Suggestion| {
-            (Some(it.attempt), it.author) == (attempt_of(name), name.slot)
-        };
+        let is_it =
+            |it: &&mut Suggestion| (Some(it.attempt), it.author) == (attempt_of(name), name.slot);
         let state = self.heard.iter_mut().find(is_it).map(|it| &mut it.state);
         state.is_some_and(|it| !matches!(std::mem::replace(it, State::TwoFaced), State::TwoFaced))
     }

@@ -181,7 +181,9 @@ impl Peer {
         let mut waiting = false;
         for id in net.places() {
             let Some(link) = net.get(id).filter(|link| link.has_mail()) else { continue };
-            if link.urgent || net.now.since(link.flushed) >= gap {
+            // Requests that would only wait in the pacer wait here, where more can join them.
+            let (since, has_frames) = (net.now.since(link.flushed), !link.outbox.is_empty());
+            if since >= gap || (link.urgent && (has_frames || since >= net.backlog())) {
                 net.flush(id);
             } else {
                 waiting = true;
