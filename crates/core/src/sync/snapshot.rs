@@ -4,27 +4,20 @@
 //! hands its peer the same bytes at the same positions, and a peer that needs one asks a random
 //! sample of the roster what they hold. It believes a hash that more of them name than liars could
 //! ([`Survey`]), and then takes pieces from any of them, each checked against that hash.
-//!
-//! Getting a snapshot: a survey, then its pieces from those who vouched for it.
-
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::chain::ledger::Ledger;
 use crate::io::output::Output;
 use crate::net::Net;
-use crate::sync::download::{Download, Fate};
+use crate::sync::fetch::{Fetcher, Source};
 use crate::sync::survey::Survey;
 use crate::types::snapshot::hash;
-use crate::types::{Contact, Manifest, Offer, PeerId, Position, Snapshot, Time};
+use crate::types::{Contact, Manifest, Offer, PeerId, Position, Round, Snapshot};
 use crate::wire::{Message, Object};
 
+/// How many pieces are under way at once: 2 MiB, which leaves the downlink room for the stream. A guess.
 const MAX_DOWNLOADS: usize = 8;
-/// A second download fills the round trip that the first spends asking.
-const DOWNLOADS_PER_SERVER: usize = 2;
-/// A piece takes 4 s on half of a 1 Mbit/s uplink. A server that drips is dropped after this long.
-const PIECE_TIME: Duration = Duration::from_secs(20);
 
 /// One request for a snapshot. It ends with an [`Output::Snapshot`].
 pub(crate) struct Search {
@@ -38,14 +31,11 @@ struct Assembly {
     offer: Offer,
     manifest: Option<Manifest>,
     bytes: Vec<u8>,
-    /// The pieces that are neither here nor on their way.
+    /// The pieces that have yet to come.
     lacking: Vec<u16>,
     received_bytes: usize,
-    /// Those who vouched, less those who have failed.
-    servers: Vec<Contact>,
-    downloads: Vec<(Time, Download)>,
-    /// How many downloads may run: one more after each piece, and half when they queue.
-    width: usize,
+    /// Its servers are those who vouched for the offer.
+    fetcher: Fetcher,
 }
 
 impl Search {
@@ -62,8 +52,8 @@ impl Search {
         if let Some(survey) = &mut self.survey {
             survey.on_message(from, message);
         }
-        for (_, download) in self.assembly.iter_mut().flat_map(|assembly| &mut assembly.downloads) {
-            download.on_message(net, from, message);
+        if let Some(assembly) = &mut self.assembly {
+            assembly.fetcher.on_message(net, from, message);
         }
     }
 
@@ -81,7 +71,7 @@ impl Search {
                 return None;
             }
             assembly.order(net);
-            if !assembly.downloads.is_empty() {
+            if assembly.fetcher.objects().next().is_some() {
                 return Some(self);
             }
         }
@@ -92,7 +82,7 @@ impl Search {
         match agreed.max_by_key(|&(offer, _)| (Some(offer) == begun, offer)) {
             Some((offer, servers)) => {
                 self.assembly.take_if(|assembly| assembly.offer != offer);
-                self.assembly.get_or_insert_with(|| Assembly::new(offer)).servers = servers;
+                self.assembly.get_or_insert_with(|| Assembly::new(offer)).enlist(net, servers);
             }
             None if !over => self.survey = Some(survey),
             None if survey.is_conclusive() => {
@@ -111,33 +101,26 @@ impl Assembly {
             offer,
             manifest: None,
             bytes: vec![0; offer.bytes as usize],
-            lacking: (0..offer.pieces() as u16).rev().collect(),
+            lacking: (0..offer.pieces() as u16).collect(),
             received_bytes: 0,
-            servers: Vec::new(),
-            downloads: Vec::new(),
-            width: 2,
+            fetcher: Fetcher::default(),
         }
     }
 
-    /// Takes in the downloads that have ended, and drops each server that did not deliver.
+    /// Starts afresh with these servers, in an order of its own so that askers spread their load.
+    fn enlist(&mut self, net: &mut Net, mut servers: Vec<Contact>) {
+        net.rng.shuffle(&mut servers);
+        let source = |contact| Source { contact, head: Round(0), is_heard: true };
+        self.fetcher = Fetcher::default();
+        self.fetcher.enlist(servers.into_iter().map(source).collect());
+    }
+
+    /// Takes in the pieces that have come, and drops each server that sent a false one.
     fn collect(&mut self, net: &mut Net) {
-        for (deadline, mut download) in std::mem::take(&mut self.downloads) {
-            match download.poll(net) {
-                Fate::Pending if net.now < deadline => self.downloads.push((deadline, download)),
-                Fate::Done(bytes) if self.take(download.object, &bytes).is_some() => {
-                    self.width = if net.uplink.downlink_queues {
-                        self.width.div_ceil(2)
-                    } else {
-                        MAX_DOWNLOADS.min(self.width + 1)
-                    };
-                }
-                fate => {
-                    net.counters.dropped_forged += u64::from(matches!(fate, Fate::Done(_)));
-                    self.servers.retain(|server| *server != download.server);
-                    if let Object::Piece(_, index) = download.object {
-                        self.lacking.push(index);
-                    }
-                }
+        while let Some((server, object, bytes)) = self.fetcher.collect(net) {
+            if self.take(object, &bytes).is_none() {
+                net.counters.dropped_forged += 1;
+                self.fetcher.suspect(server);
             }
         }
     }
@@ -153,36 +136,25 @@ impl Assembly {
         (place.len() == bytes.len() && hash(bytes) == expected).then(|| {
             self.bytes[place].copy_from_slice(bytes);
             self.received_bytes += bytes.len();
+            self.lacking.retain(|&other| other != index);
         })
     }
 
+    /// Asks for the manifest, and once that is here for the first few pieces that are lacking.
     fn order(&mut self, net: &mut Net) {
-        let width = if self.manifest.is_some() { self.width } else { 1 };
-        while self.downloads.len() < width
-            && let Some(server) = self.idlest_server(net)
-            && let Some(object) = self.next_object()
-        {
-            self.downloads.push((net.now + PIECE_TIME, Download::start(net, server, object)));
-        }
-    }
-
-    fn next_object(&mut self) -> Option<Object> {
         let name = self.offer.name();
-        Some(if self.manifest.is_some() {
-            Object::Piece(name, self.lacking.pop()?)
-        } else {
-            Object::Manifest(name)
-        })
-    }
-
-    fn idlest_server(&mut self, net: &mut Net) -> Option<Contact> {
-        net.rng.shuffle(&mut self.servers);
-        let load =
-            |server: &Contact| self.downloads.iter().filter(|(_, it)| it.server == *server).count();
-        self.servers
-            .iter()
-            .copied()
-            .min_by_key(load)
-            .filter(|server| load(server) < DOWNLOADS_PER_SERVER)
+        let pieces = self.lacking.iter().map(|&index| Object::Piece(name, index));
+        let pieces = pieces.filter(|_| self.manifest.is_some());
+        for object in
+            self.manifest.is_none().then_some(Object::Manifest(name)).into_iter().chain(pieces)
+        {
+            let is_ordered = self.fetcher.objects().any(|other| other == object);
+            let has_room = self.fetcher.objects().count() < MAX_DOWNLOADS;
+            if !is_ordered && !(has_room && self.fetcher.order(net, object)) {
+                return;
+            }
+        }
+        // All that is lacking is on its way, so a slow server alone would now decide the time.
+        self.fetcher.hedge(net);
     }
 }
