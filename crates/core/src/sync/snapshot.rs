@@ -16,7 +16,7 @@ use crate::types::snapshot::hash;
 use crate::types::{Contact, Manifest, Offer, PeerId, Position, Round, Snapshot};
 use crate::wire::{Message, Object};
 
-/// How many pieces are under way at once: 2 MiB, which leaves the downlink room for the stream. A guess.
+/// The most pieces that are under way at once. A guess.
 const MAX_DOWNLOADS: usize = 8;
 
 /// One request for a snapshot. It ends with an [`Output::Snapshot`].
@@ -36,6 +36,9 @@ struct Assembly {
     received_bytes: usize,
     /// Its servers are those who vouched for the offer.
     fetcher: Fetcher,
+    /// How many pieces may be under way: one more after each, and half when the downlink queues.
+    /// A fixed number delays the live stream on a narrow downlink (journal 90).
+    width: usize,
 }
 
 impl Search {
@@ -104,6 +107,7 @@ impl Assembly {
             lacking: (0..offer.pieces() as u16).collect(),
             received_bytes: 0,
             fetcher: Fetcher::default(),
+            width: 2,
         }
     }
 
@@ -121,6 +125,10 @@ impl Assembly {
             if self.take(object, &bytes).is_none() {
                 net.counters.dropped_forged += 1;
                 self.fetcher.suspect(server);
+            } else if net.uplink.downlink_queues {
+                self.width = self.width.div_ceil(2);
+            } else {
+                self.width = MAX_DOWNLOADS.min(self.width + 1);
             }
         }
     }
@@ -143,18 +151,14 @@ impl Assembly {
     /// Asks for the manifest, and once that is here for the first few pieces that are lacking.
     fn order(&mut self, net: &mut Net) {
         let name = self.offer.name();
-        let pieces = self.lacking.iter().map(|&index| Object::Piece(name, index));
-        let pieces = pieces.filter(|_| self.manifest.is_some());
-        for object in
-            self.manifest.is_none().then_some(Object::Manifest(name)).into_iter().chain(pieces)
-        {
-            let is_ordered = self.fetcher.objects().any(|other| other == object);
-            let has_room = self.fetcher.objects().count() < MAX_DOWNLOADS;
-            if !is_ordered && !(has_room && self.fetcher.order(net, object)) {
-                return;
-            }
+        let mut wanted = match self.manifest {
+            None => vec![Object::Manifest(name)],
+            Some(_) => self.lacking.iter().map(|&index| Object::Piece(name, index)).collect(),
+        };
+        wanted.retain(|&object| self.fetcher.objects().all(|ordered| ordered != object));
+        let room = self.width.saturating_sub(self.fetcher.objects().count());
+        for object in wanted.into_iter().take(room) {
+            self.fetcher.order(net, object);
         }
-        // All that is lacking is on its way, so a slow server alone would now decide the time.
-        self.fetcher.hedge(net);
     }
 }
