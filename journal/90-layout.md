@@ -54,7 +54,48 @@ The two commits were then rebased over a change to the lab's links, so the hashe
 
 **Keeping it so.** [`layers.rs`](../crates/core/tests/layers.rs) lists the levels. It fails on an import that goes up or
 sideways, on one through `lib.rs`, and on a cycle between files. It does not read unit tests, and it lets the files of
-`peer/` name `Peer`, whose methods they hold. It began with two exceptions, and fails when one is no longer needed:
+`peer/` name `Peer`, whose methods they hold. It began with two exceptions, and has none left. It also
+checks that the files which `lib.rs` and `ARCHITECTURE.md` name exist, and that the reading order stays under 2,000 lines.
 
-- `io/durable` imports `net/links`. The cure is a context with the outputs, apart from the links.
-- `sync/fetch` imports `sync/transfer`, which holds both ends of a download. The cure is a file for each end.
+## After the council
+
+`b706e31` renames what was left:
+
+| Was | Is | Was | Is |
+|---|---|---|---|
+| juror, jury | neighbour, for a link; seat, for a voter | ballot | vote |
+| chores | upkeep | errands | owner tasks |
+| a link's doubt | its `Score`, and a penalty | tape | recording (`murmuration-lab record`) |
+
+`3e08d33` takes the simulator's memo out of a player's build, and `vote` and `wire` out of its API. Before they were rebased,
+the two commits left the history and the trace of `skyreach`, `cheaters` and `power-loss` as they were (`--peers 60 --rate 100 --seed 7`),
+but for the name of one counter.
+
+### One downloader
+
+Snapshots had their own scheduler beside the one for history. They now use `Fetcher` too. We expected the old one's
+adaptive width to be needless, since `Fetcher` already falls to four pieces when the downlink queues. It was not.
+
+All runs are simulated, on `b9786ba` with only `sync/snapshot.rs` changed, and a line added that prints how long each download took:
+
+    murmuration-lab sim scenarios/login-wave.toml --peers 50 --seed K --snapshot-every 20000 --snapshot-kib 16384
+
+Each cell has seeds 501 and 502. For narrow downlinks it has 503 and 504, with the `[network]` of `narrow-downlinks.toml` and
+snapshots of 8 MiB. A run has 10 to 12 downloads, and none had a miss.
+
+| | Median download (s) | Slowest | Events' p99 (ms) | Narrow: median | Slowest | Events' p99 |
+|---|---|---|---|---|---|---|
+| Its own scheduler | 10.9, 9.7 | 22.7, 18.2 | 826, 799 | 18.2, 21.4 | 34.4, 28.0 | 892, 991 |
+| `Fetcher`, 8 pieces at a time | 7.7, 6.4 | 10.8, 10.5 | 846, 799 | 14.3, 13.8 | 15.0, 21.8 | 1,335, 1,317 |
+| The same, hedging the last pieces (`b195fe6`) | 6.9, 6.4 | 11.2, 10.3 | 851, 800 | Not run | | |
+| **`Fetcher`, with the adaptive width** (`bda4f96`) | 8.3, 8.0 | 10.8, 10.2 | 825, 799 | 17.8, 19.0 | 20.7, 27.6 | 1,052, 1,067 |
+
+The last row halves the slowest download on the reference network, at no cost to events. On narrow downlinks it costs them 80 to 160 ms
+at p99 while a fifth of the world logs in. We took that, for one scheduler in place of two.
+
+### The core has grown
+
+We meant the core to be no larger with the council than without, and missed by far. Counting each file of `crates/core/src` up to its
+first `#[cfg(test)]`, and leaving out files of tests, it had 12,386 lines at `1cd41b3`, and has about 16,500. The renames and merges here saved
+next to nothing. Still as they were: `Peer` tests for its ledger in some fifty places, most parts borrow all of `Net`, checkpoints and
+snapshots each have a manifest, and few constants cite a run or a formula. No heuristic was switched off to see whether a scenario noticed.
