@@ -33,8 +33,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | Entry | About | Holds? |
 |---|---|---|
 | [11](11-spread.md) | Push with a reach, then announce and pull | Yes |
-| [12](12-uplink.md) | Finding the uplink's rate | **No.** Pacing and congestion control have replaced it |
+| [12](12-uplink.md) | Finding the uplink's rate | **No.** [85](85-congestion-control.md) has replaced it |
+| [85](85-congestion-control.md) | Pacing, and two congestion controllers | Yes |
 | [15](15-admission.md) | Refusing what does not fit | **In part.** The fair share does. Its bars on heavy publishers are gone: 18 |
+| [86](86-publishing.md) | One decision on publishing, expiry, and repair of lost pushes | Yes |
 | [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
 | [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |

@@ -194,7 +194,9 @@ impl Net {
         let timed = neighbours.iter().filter(|&&id| self[id].is_timed(self.now));
         let timed: Vec<_> = timed.map(|&id| (self[id].distance(), id)).collect();
         if 2 * timed.len() > neighbours.len() {
-            self.uplink.start_probe(self.now, timed, busy && !self.cpu_lag.is_felt());
+            // A peer that is short of processor time measures badly, so only when it must.
+            let worthwhile = !self.cpu_lag.is_felt() || self.uplink.is_in_demand;
+            self.uplink.start_probe(self.now, timed, busy && worthwhile);
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct Uplink {
     line_bytes_per_s: f64,
     /// The rate was cut, and has not since risen on three probes in a row.
     pub is_congested: bool,
+    /// It lately sent over a third of its rate, which may be what holds it back.
+    pub is_in_demand: bool,
     /// Whether what comes in has lately been waiting on nearly every link.
     pub downlink_queues: bool,
     pub probe: Option<Probe>,
@@ -101,7 +103,7 @@ impl Uplink {
     }
 
     /// Takes the result of a probe that is over. A peer whose `cpu_lags` reads its timer late, so
-    /// the result cannot lower its rate.
+    /// the result cannot lower its rate, nor settle it for long.
     pub fn finish_probe(&mut self, now: Time, cpu_lags: bool) {
         let Some(probe) = self.probe.take_if(|probe| probe.is_over(now)) else { return };
         let (noise_s, before) = (SHORT_QUEUE_S.max(self.noise_s), self.bytes_per_s);
@@ -116,7 +118,8 @@ impl Uplink {
         self.gain = if rising { self.gain.powi(2).min(GAIN.1) } else { GAIN.0 };
         (self.found, self.is_congested) = (found, self.is_congested && self.gain < GAIN.1);
         let agrees = rate.is_some() && !rising && found.max(before) < GAIN.0 * found.min(before);
-        self.pause = if agrees { (4 * self.pause).min(PROBE_PAUSE.1) } else { PROBE_PAUSE.0 };
+        let longest = if cpu_lags { 4 * PROBE_PAUSE.0 } else { PROBE_PAUSE.1 };
+        self.pause = if agrees { (4 * self.pause).min(longest) } else { PROBE_PAUSE.0 };
         self.next_probe = if rising { now } else { now + self.pause };
     }
 
@@ -136,6 +139,7 @@ impl Uplink {
         }
         self.reviewed = now;
         let sent = std::mem::take(&mut self.sent_bytes) as f64 / span.as_secs_f64();
+        self.is_in_demand = 3.0 * sent > self.bytes_per_s;
         let echoes = std::mem::take(&mut self.echoes);
         // Our own modem delays every link alike, so the lower quartile leaves out all other causes.
         let [(out_s, loss), (back_s, back_loss)] = [0, 1].map(|way| {
@@ -143,7 +147,8 @@ impl Uplink {
             let lost: f64 = ways.clone().map(|way| f64::from(way.lost)).sum();
             let all: f64 = ways.clone().map(|way| f64::from(way.sent)).sum();
             let delay = quantile(ways.map(|way| way.delay), 0.25).unwrap_or_default();
-            (delay.as_secs_f64(), (lost / all.max(1.0)).min(0.5))
+            // Among a few heartbeats, one or two lost by chance must not look like a trend.
+            (delay.as_secs_f64(), (lost / all.max(64.0)).min(0.5))
         });
         self.downlink_queues = back_s > LONG_QUEUE_S;
         // These follow over about 2 s, so that congestion both ways is not taken for noise at once.
