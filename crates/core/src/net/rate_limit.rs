@@ -1,4 +1,4 @@
-//! How much of this peer's uplink any one other peer can have it spend.
+//! How much of this peer's uplink and attention any one other peer can have it spend.
 //!
 //! What a peer asks for is charged whether it is sent or not. One that keeps asking for more than
 //! its rate limit therefore gets nothing at all, and a few of them cannot take a rate limit each.
@@ -24,28 +24,60 @@ pub(crate) struct RateLimits {
     pub urgent: RateLimit,
     /// For the pushes that it asks of the world. A busy publisher's links hand on the most.
     pub pushes: RateLimit,
+    /// For small frames that must be answered or checked at once, however busy the uplink is.
+    pub replies: Debts,
+    /// For the heartbeats that count as measurements, so that no link has more say than another.
+    pub heartbeats: Debts,
+    /// For false signatures on parcels.
+    pub forgeries: Debts,
 }
 
 pub(crate) struct RateLimit {
     /// Its size, in multiples of the world's stream.
     streams: f64,
     bytes_per_s: f64,
-    /// When each peer's rate limit will have covered what it asked for.
-    paid_at: BTreeMap<PeerId, Time>,
+    debts: Debts,
+}
+
+/// When each peer's rate limit will have covered what it asked for.
+#[derive(Default)]
+pub(crate) struct Debts(BTreeMap<PeerId, Time>);
+
+impl Debts {
+    /// Charges a peer for something that it may have once in each `cost`, and says whether it may now.
+    pub fn covers(&mut self, now: Time, peer: PeerId, cost: Duration) -> bool {
+        let paid_at = self.0.entry(peer).or_insert(now);
+        let debt = paid_at.since(now);
+        *paid_at = now + (debt + cost).min(MOST_DEBT);
+        debt <= BURST && cost <= MOST_DEBT
+    }
+
+    /// Whether a peer has used up its rate limit.
+    pub fn is_over(&self, now: Time, peer: PeerId) -> bool {
+        self.0.get(&peer).is_some_and(|paid_at| paid_at.since(now) > BURST)
+    }
+
+    fn review(&mut self, now: Time) {
+        self.0.retain(|_, &mut paid_at| paid_at > now);
+    }
 }
 
 impl RateLimits {
     pub fn new() -> Self {
-        let rate_limit =
-            |streams| RateLimit { streams, bytes_per_s: 0.0, paid_at: BTreeMap::new() };
-        Self { requests: rate_limit(1.5), urgent: rate_limit(0.5), pushes: rate_limit(3.0) }
+        let rate_limit = |streams| RateLimit { streams, bytes_per_s: 0.0, debts: Debts::default() };
+        let (requests, urgent, pushes) = (rate_limit(1.5), rate_limit(0.5), rate_limit(3.0));
+        let (replies, heartbeats, forgeries) = Default::default();
+        Self { requests, urgent, pushes, replies, heartbeats, forgeries }
     }
 
     pub fn review(&mut self, net: &Net, stream_bytes_per_s: f64) {
         for rate_limit in [&mut self.requests, &mut self.urgent, &mut self.pushes] {
             rate_limit.bytes_per_s = (rate_limit.streams * stream_bytes_per_s)
                 .min(MOST_SHARE * net.uplink.bytes_per_s());
-            rate_limit.paid_at.retain(|_, &mut paid_at| paid_at > net.now);
+            rate_limit.debts.review(net.now);
+        }
+        for debts in [&mut self.replies, &mut self.heartbeats, &mut self.forgeries] {
+            debts.review(net.now);
         }
     }
 }
@@ -53,11 +85,8 @@ impl RateLimits {
 impl RateLimit {
     /// Charges a peer for `bytes`, and says whether they are within its rate limit.
     pub fn covers(&mut self, now: Time, peer: PeerId, bytes: usize) -> bool {
-        let paid_at = self.paid_at.entry(peer).or_insert(now);
-        let debt = paid_at.since(now);
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(LEAST_BYTES_PER_S));
-        *paid_at = now + (debt + cost).min(MOST_DEBT);
-        debt <= BURST && cost <= MOST_DEBT
+        self.debts.covers(now, peer, cost)
     }
 
     /// The same, and counts a refusal.

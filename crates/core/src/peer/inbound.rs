@@ -1,6 +1,7 @@
 //! What a peer does with each frame. Peers are not trusted: bad input is dropped and counted.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Peer;
 use crate::chain::ledger::Ledger;
@@ -9,6 +10,7 @@ use crate::chain::parcel::{
 };
 use crate::gossip::pool::Novelty;
 use crate::gossip::push::{ANSWER_BACKLOG, Ball, Gossip, SPARE_BACKLOG};
+use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::order::suggestion::{attempt_of, suggesters};
 use crate::params;
@@ -18,6 +20,11 @@ use crate::wire::{Frame, Heartbeat, Message};
 
 /// How many late parcels of one round are checked and reported.
 const MAX_LATE: usize = 256;
+/// How often one peer may have a small message answered, a probe's packet acknowledged, and a forged
+/// parcel checked. Honest peers stay far below each.
+const REPLY_COST: Duration = Duration::from_millis(10);
+const PROBE_COST: Duration = Duration::from_micros(250);
+const FORGERY_COST: Duration = Duration::from_millis(100);
 
 /// Whether a parcel of an open round can have this name, if no attempt is later than `latest`.
 fn may_exist(ledger: &Ledger, (round, latest): (Round, Attempt), name: ParcelId) -> bool {
@@ -42,9 +49,16 @@ impl Peer {
         for frame in Frame::parse(bytes) {
             match (frame, link) {
                 (Err(_), _) => self.net.counters.dropped_malformed += 1,
+                (Ok(frame), _) if !self.can_afford(from, &frame) => {
+                    self.net.counters.dropped_over_limit += 1
+                }
                 (Ok(Frame::Heartbeat(heartbeat)), _) => {
-                    self.send_recovery_if_missed(from, &heartbeat);
-                    link = self.on_heartbeat(from, link, heartbeat);
+                    let Net { now, round, .. } = self.net;
+                    let counts = self.rate_limits.heartbeats.covers(now, from, round / 2);
+                    if counts {
+                        self.send_recovery_if_missed(from, &heartbeat);
+                    }
+                    link = self.on_heartbeat(from, link, heartbeat, counts);
                 }
                 (Ok(Frame::Message(message)), _) => {
                     is_for_council |= matches!(
@@ -74,11 +88,26 @@ impl Peer {
         }
     }
 
+    /// Charges for a frame that costs this peer more than its sender, and that no other limit covers.
+    fn can_afford(&mut self, from: PeerId, frame: &Frame) -> bool {
+        let (limits, now) = (&mut self.rate_limits, self.net.now);
+        match frame {
+            Frame::Ball(..) => !limits.forgeries.is_over(now, from),
+            Frame::Probe(..) => limits.replies.covers(now, from, PROBE_COST),
+            Frame::Message(Message::Ping(_) | Message::Bootstrap(_) | Message::Recovery(_)) => {
+                limits.replies.covers(now, from, REPLY_COST)
+            }
+            _ => true,
+        }
+    }
+
+    /// A heartbeat `counts` as a measurement unless its sender sends more than its share.
     fn on_heartbeat(
         &mut self,
         from: PeerId,
         link: Option<LinkId>,
         heartbeat: Heartbeat,
+        counts: bool,
     ) -> Option<LinkId> {
         let (replica, net) = (self.replica.as_ref()?, &mut self.net);
         let now = net.now;
@@ -101,7 +130,7 @@ impl Peer {
             if let Some(pace) = sample.pace.filter(|_| !net.cpu_lag.is_felt()) {
                 self.timer.note_pace(pace);
             }
-            if let Some(echo) = sample.echo {
+            if let Some(echo) = sample.echo.filter(|_| counts) {
                 net.uplink.note_echo(echo);
             }
         }
@@ -123,7 +152,7 @@ impl Peer {
             return;
         };
         if replica.window.open(round).is_none() {
-            return self.on_late(round, name, bytes);
+            return self.on_late(from, round, name, bytes);
         }
         if !self.screen(from, header, bytes) {
             return;
@@ -137,6 +166,7 @@ impl Peer {
         else {
             net[from].score.on_forgery();
             net.counters.dropped_forged += 1;
+            self.rate_limits.forgeries.covers(net.now, net[from].peer, FORGERY_COST);
             return;
         };
         self.keep(from, reach as usize, &parcel);
@@ -221,7 +251,7 @@ impl Peer {
     }
 
     /// A parcel for a round that has been sealed is dropped, and reported if the round lacks it.
-    fn on_late(&mut self, round: Round, name: ParcelId, bytes: &[u8]) {
+    fn on_late(&mut self, from: LinkId, round: Round, name: ParcelId, bytes: &[u8]) {
         let Some(replica) = &mut self.replica else { return };
         let Some(recent) = replica.window.recent_mut(round) else { return };
         if recent.block.set.named(name).next().is_some() || recent.late.contains(&name) {
@@ -229,12 +259,13 @@ impl Peer {
             return;
         }
         let ledger = &replica.ledger;
-        if recent.late.len() < MAX_LATE
-            && let Some(author) = ledger.roster.active(name.slot, round)
-            && let Some(parcel) = self.shared.verify(&ledger.generation(), author.contact.id, bytes)
-        {
+        let author = ledger.roster.active(name.slot, round);
+        let Some(author) = author.filter(|_| recent.late.len() < MAX_LATE) else { return };
+        if let Some(parcel) = self.shared.verify(&ledger.generation(), author.contact.id, bytes) {
             recent.late.push(name);
             self.late += parcel.event_count();
+        } else {
+            self.rate_limits.forgeries.covers(self.net.now, self.net[from].peer, FORGERY_COST);
         }
     }
 

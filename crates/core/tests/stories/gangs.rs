@@ -4,18 +4,25 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use murmuration_core::wire::{Application, Change, Frame, Item, Message, Parcel};
-use murmuration_core::{Contact, Scheme};
+use murmuration_core::wire::{
+    Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId,
+};
+use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Scheme, Status};
 
 use crate::village::{Village, identity};
 
+const LIAR: usize = 0;
 const VICTIM: usize = 1;
 
-/// Hands a peer one message in the name of another.
-fn tell(village: &mut Village, (from, to): (usize, usize), message: Message) {
+/// Hands the victim a frame from a liar.
+fn tell(village: &mut Village, from: usize, frame: &Frame) {
     let mut datagram = Vec::new();
-    Frame::Message(message).write(&mut datagram);
-    village.with(to, |peer, now| peer.handle_datagram(now, identity(from).id(), &datagram));
+    frame.write(&mut datagram);
+    village.with(VICTIM, |peer, now| peer.handle_datagram(now, identity(from).id(), &datagram));
+}
+
+fn status(village: &mut Village) -> Status {
+    village.with(VICTIM, |peer, now| peer.status(now))
 }
 
 /// Without certificates, a gang can rejoin until it is most of one member's neighbours. Here the
@@ -61,13 +68,67 @@ fn an_applicant_cannot_make_its_sponsor_flood_the_world() {
             }
         }
     }));
-    let (world, from) = (village.world.id(), village.with(VICTIM, |it, now| it.status(now).round));
+    let (world, from) = (village.world.id(), status(&mut village).round);
     for nonce in 0..50 {
         let rules = (&world, Scheme::Insecure);
         let application = Application::new(rules, &identity(applicant), contact, from, nonce);
-        tell(&mut village, (applicant, VICTIM), Message::Apply(Box::new(application)));
+        tell(&mut village, applicant, &Frame::Message(Message::Apply(Box::new(application))));
     }
     village.run(2.5);
     assert_eq!(published.borrow().len(), 1);
     assert_eq!(village.with(0, |peer, _| peer.members()), 4);
+}
+
+#[test]
+fn a_liars_pings_and_probes_cannot_fill_an_uplink() {
+    for frame in [Frame::Message(Message::Ping(1)), Frame::Probe(1, 0)] {
+        let mut village = Village::of(3);
+        let before = village.houses[VICTIM].bytes_sent;
+        (0..50_000).for_each(|_| tell(&mut village, LIAR, &frame));
+        village.run(1.0);
+        let sent = village.houses[VICTIM].bytes_sent - before;
+        assert!(sent < 50_000, "{sent} bytes for {frame:?}");
+    }
+}
+
+#[test]
+fn a_liar_gets_only_a_few_forged_parcels_checked() {
+    let mut village = Village::of(3);
+    let slot = village.with(VICTIM, |peer, _| peer.slot_of(identity(2).id())).unwrap();
+    let round = status(&mut village).round + 20;
+    let header = Header { round, name: ParcelId { slot, index: 0 }, sequence: 0, fraction: 0 };
+    let forgery = Parcel::sign(&village.world.id(), &identity(LIAR), header, &[]);
+    (0..5000).for_each(|_| tell(&mut village, LIAR, &Frame::Ball(0, &forgery.bytes)));
+    let checked = status(&mut village).counters.dropped_forged;
+    assert!((1..200).contains(&checked), "{checked}");
+}
+
+/// The victim's measure of its uplink, after the liar has sent this many copies of each heartbeat,
+/// all of which say that the victim's modem has a growing queue.
+fn uplink_after_false_echoes(copies: u8) -> f64 {
+    let mut village = Village::of(12);
+    let last = Rc::new(RefCell::new(Heartbeat::default()));
+    let noted = last.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if let (LIAR, VICTIM, Frame::Heartbeat(heartbeat)) = (from, to, frame) {
+            *noted.borrow_mut() = heartbeat.clone();
+        }
+    }));
+    for turn in 0..60u16 {
+        _ = village.publish(2 + usize::from(turn % 10), vec![0; MAX_PAYLOAD_BYTES]);
+        village.run(0.1);
+        let mut heartbeat = last.borrow().clone();
+        heartbeat.echo = heartbeat.echo.map(|echo| echo.wrapping_sub(600 + turn % 10 * 400));
+        for _ in 0..copies {
+            heartbeat.number = heartbeat.number.wrapping_add(1);
+            tell(&mut village, LIAR, &Frame::Heartbeat(heartbeat.clone()));
+        }
+    }
+    status(&mut village).uplink_bytes_per_s as f64
+}
+
+#[test]
+fn one_neighbours_many_heartbeats_cannot_make_a_peer_throttle_its_uplink() {
+    let (alone, outshouted) = (uplink_after_false_echoes(0), uplink_after_false_echoes(100));
+    assert!(outshouted > alone / 2.0, "{outshouted} for {alone}");
 }
