@@ -232,12 +232,16 @@ impl Exchange {
         let gather =
             if statement.whole_batch { net.round * 3 / 2 } else { net.round / GATHER_PARTS };
         let gathered = if all_are_in { net.now } else { net.now + gather };
+        // A seat learns of an attempt from its collector, so a vote that is early can wait for others.
+        let is_early = statement.attempt > attempt;
         if !has_voted {
             let count = self.counts.entry(statement).or_default();
             count.tally.votes.push(part);
             (count.changed, count.is_asked_again) = (true, count.is_asked_again || again);
-            count.send_at = Some(count.send_at.map_or(gathered, |at| at.min(gathered)));
-        } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again) {
+            if !is_early {
+                count.send_at = Some(count.send_at.map_or(gathered, |at| at.min(gathered)));
+            }
+        } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again && !is_early) {
             // The sum may be what was lost. Many seats will say so at about the same time.
             count.is_asked_again = true;
             count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 50)));

@@ -17,6 +17,9 @@ use crate::vote::Step;
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
 const ROUNDS_BEGUN_PER_TICK: usize = 2;
 
+/// Seats vote only on rounds that have ended, but a collector's clock may be this far behind theirs.
+const CLOCK_SLACK_ROUNDS: u64 = 1;
+
 /// A vote to sign and send.
 #[derive(Clone, Copy)]
 struct Due {
@@ -182,6 +185,11 @@ impl Peer {
     pub(super) fn on_vote(&mut self, from: PeerId, vote: Arc<Sum>, again: bool) {
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let (statement, window) = (vote.statement, &replica.window);
+        // Each vote is passed on to every collector, so a liar must not have the whole window to fill.
+        if statement.round > replica.clock.read(net.now).0 + CLOCK_SLACK_ROUNDS {
+            net.counters.dropped_over_limit += 1;
+            return;
+        }
         if let Some(open) = window.open(statement.round).filter(|open| open.seat.is_some()) {
             let is_new =
                 self.exchange.on_vote(net, &replica.ledger, (from, open.attempt()), vote, again);

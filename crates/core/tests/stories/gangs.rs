@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId,
+    Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Statement,
 };
 use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Scheme, Status};
 
@@ -131,4 +132,40 @@ fn uplink_after_false_echoes(copies: u8) -> f64 {
 fn one_neighbours_many_heartbeats_cannot_make_a_peer_throttle_its_uplink() {
     let (alone, outshouted) = (uplink_after_false_echoes(0), uplink_after_false_echoes(100));
     assert!(outshouted > alone / 2.0, "{outshouted} for {alone}");
+}
+
+/// How many sums the victim sends in 3 s of a busy world. If the liar `heckles`, it votes in every
+/// step of every open round, and keeps saying that it has heard nothing.
+fn sums_sent(heckles: bool) -> usize {
+    let mut village = Village::of(12);
+    let seen = Rc::new(RefCell::new((0, None)));
+    let noted = seen.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let (VICTIM, Frame::Message(Message::Sum(sum))) = (from, frame) {
+            let count = noted.borrow().0;
+            *noted.borrow_mut() = (count + 1, Some(sum.statement));
+        }
+    }));
+    for _ in 0..30 {
+        village.publish(2, "tick").unwrap();
+        village.run(0.1);
+        let Some(last) = seen.borrow().1.filter(|_| heckles) else { continue };
+        let head = status(&mut village).round;
+        for (round, attempt) in (1..=32).flat_map(|ahead| [(head + ahead, 0), (head + ahead, 1)]) {
+            for step in [Step::Prevote, Step::Precommit, Step::Timeout] {
+                let digest = Digest([u8::from(step != Step::Timeout); 32]);
+                let it = Statement { round, whole_batch: false, attempt, step, digest, ..last };
+                let vote = village.with(LIAR, |peer, _| peer.sign_vote(it, Memory::Sure));
+                let Some(vote) = vote.map(Into::into) else { continue };
+                tell(&mut village, LIAR, &Frame::Message(Message::Vote { vote, again: true }));
+            }
+        }
+    }
+    seen.take().0
+}
+
+#[test]
+fn one_seats_votes_cannot_make_a_collector_flood_the_others() {
+    let (usual, heckled) = (sums_sent(false), sums_sent(true));
+    assert!(heckled < 3 * usual, "{heckled} for {usual}");
 }
