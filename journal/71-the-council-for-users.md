@@ -33,7 +33,8 @@ lost, and a world of two would stop for good. So a peer erases it only if this r
 `a_newcomer_that_quits_at_any_moment…` fails under the first rule. A peer that crashes, or is evicted, keeps its key.
 
 A leave now takes up to 80 rounds, and the fixed 10 s could cut one short in a world with long rounds, or just after a restart. A peer that is cut off gives up
-after 100 rounds, and one that is live has 200.
+after 100 rounds, and one that is live has 200. At first "live" meant its phase at the hundredth round. In a run on real processes the world held for 0.9 s
+just then, a leaver went with its seat still needed, and the last peer was stranded. The 100 rounds now count from the last round that it delivered.
 
 ## When to warn, and what to refuse
 

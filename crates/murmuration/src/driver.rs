@@ -27,8 +27,8 @@ use crate::secret_file::erase_secret;
 use crate::{KeyFate, Options, PublishError, Stopped, lock};
 
 /// Leaving takes up to 80 rounds from when a peer is live. One that is cut off cannot finish, and
-/// gives up after this many, each counted as at least [`LEAVE_ROUND`]. One that is live by then has
-/// as long again, since a small world stops if a seat goes before its time.
+/// gives up once it has delivered nothing for this many, each counted as at least [`LEAVE_ROUND`].
+/// Any other has twice as long in all, since a small world stops if a seat goes before its time.
 const LEAVE_ROUNDS: u32 = 100;
 const LEAVE_ROUND: Duration = Duration::from_millis(100);
 /// The most inputs of one kind that are handled before the others get a turn.
@@ -78,7 +78,8 @@ pub(crate) struct Driver {
     /// When to give up on leaving gracefully.
     leave_by: Option<Instant>,
     leave_timeout: Duration,
-    is_leave_extended: bool,
+    /// The latest that `leave_by` may become.
+    leave_limit: Option<Instant>,
     /// The vote key's file, and whether the peer has left so that it is to be erased.
     vote_key: PathBuf,
     is_off_roster: bool,
@@ -113,7 +114,7 @@ impl Driver {
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             leave_by: None,
             leave_timeout: options.world.world.round().max(LEAVE_ROUND) * LEAVE_ROUNDS,
-            is_leave_extended: false,
+            leave_limit: None,
             vote_key: options.data_dir.join(VOTE_KEY),
             is_off_roster: false,
             tick: options.world.world.tick(),
@@ -178,12 +179,9 @@ impl Driver {
         if !self.awaiting_live.is_empty() && peer.status(self.now()).phase == Phase::Live {
             self.awaiting_live.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
         }
-        if let Some(limit) = self.leave_by.filter(|&limit| limit <= Instant::now()) {
-            if self.is_leave_extended || peer.status(self.now()).phase != Phase::Live {
-                tracing::warn!("gave up on leaving; the world may count this peer as silent");
-                return Err(Stopped::Left);
-            }
-            (self.leave_by, self.is_leave_extended) = (Some(limit + self.leave_timeout), true);
+        if self.leave_by.is_some_and(|limit| limit <= Instant::now()) {
+            tracing::warn!("gave up on leaving; the world may count this peer as silent");
+            return Err(Stopped::Left);
         }
         self.set_alarm(peer, cx);
         Ok(())
@@ -222,9 +220,16 @@ impl Driver {
 
     fn leave(&mut self, peer: &mut Peer) {
         if self.leave_by.is_none() {
-            self.leave_by = Some(Instant::now() + self.leave_timeout);
+            self.leave_limit = Some(Instant::now() + 2 * self.leave_timeout);
+            self.renew_leave();
             peer.leave(self.now());
         }
+    }
+
+    /// Gives a leaving peer its full patience again, as far as the limit allows.
+    fn renew_leave(&mut self) {
+        self.leave_by =
+            self.leave_limit.map(|limit| limit.min(Instant::now() + self.leave_timeout));
     }
 
     fn take_disk_results(&mut self, peer: &mut Peer, cx: &mut Context<'_>) -> Result<(), Stopped> {
@@ -325,8 +330,12 @@ impl Driver {
                 }
                 Output::Append(record) => appends.push(record),
                 Output::Read(ticket, read) => self.state.disk.read(ticket, read),
-                Output::Deliver(block) if block.events().is_empty() => {}
-                Output::Deliver(block) => self.deliver(Record::Block(block)),
+                Output::Deliver(block) => {
+                    self.renew_leave();
+                    if !block.events().is_empty() {
+                        self.deliver(Record::Block(block));
+                    }
+                }
                 Output::Gap(gap) => self.deliver(Record::Gap(gap)),
                 Output::Accepted(ticket, receipt) => self.answer(ticket, Ok(receipt)),
                 Output::Refused(ticket, why) => self.answer(ticket, Err(why.into())),

@@ -316,8 +316,8 @@ impl Node {
     }
 
     /// Leaves the world gracefully, erases the vote key, and frees the directory and the port. That
-    /// takes 40 to 80 rounds. A peer that is cut off gives up after 100, and any after 200; with
-    /// rounds under 100 ms, after 10 and 20 s. An error means that it stopped for another reason.
+    /// takes 40 to 80 rounds. A peer gives up once nothing has been sealed for 100, or after 200 in
+    /// all; with rounds under 100 ms, 10 and 20 s. An error means that it stopped for another reason.
     pub fn leave(&self) -> Pending<Result<(), Stopped>> {
         let _ = self.orders.send(Order::Leave);
         self.when_stopped(|stopped| match stopped {

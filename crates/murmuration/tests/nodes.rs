@@ -133,6 +133,19 @@ fn a_vote_key_lasts_through_a_restart_and_is_erased_on_leaving() {
 }
 
 #[test]
+fn a_leaver_counts_its_patience_from_the_last_round_that_was_sealed() {
+    let founder = player(&new_world(), None);
+    let leaver = player(&founder.options.world, Some(&founder));
+    let left = leaver.node.leave();
+    std::thread::sleep(Duration::from_millis(500));
+    let (before_the_last, round) = (Instant::now(), leaver.node.status().round);
+    until(|| leaver.node.status().round > round);
+    founder.node.stop().wait();
+    left.wait().unwrap();
+    assert!(before_the_last.elapsed() >= Duration::from_secs(10));
+}
+
+#[test]
 fn a_peer_that_only_follows_publishes_and_is_not_missed() {
     let founder = player(&new_world(), None);
     let dir = TempDir::new().unwrap();
