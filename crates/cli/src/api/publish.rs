@@ -40,12 +40,16 @@ pub(super) async fn batch(State(api): Shared, body: Body) -> Result<Json<Results
     let events = events.into_iter().map(|e| (e.payload.0, e.idempotency_key.map(Vec::from)));
     let answers = api.node.publish_all(events).into_iter().map(|pending| api.answer(pending));
     let mut answers = join_all(answers).await;
-    // A peer that finds no room after all refuses every call that waits.
-    let is_busy = |error: &ApiError| error.status == StatusCode::TOO_MANY_REQUESTS;
-    let busy =
-        answers.iter_mut().filter_map(|answer| answer.as_mut().err().filter(|it| is_busy(it)));
-    busy.skip(1).for_each(|error| *error = PublishError::Skipped.into());
+    skip_after_refusal(&mut answers);
     Ok(Json(Results { results: answers.into_iter().map(outcome).collect() }))
+}
+
+/// Leaves a batch one refusal. A call can be refused after it was taken, and by then the calls
+/// behind it may have been refused for reasons of their own.
+fn skip_after_refusal(answers: &mut [Result<Accepted, ApiError>]) {
+    let errors = answers.iter_mut().filter_map(|answer| answer.as_mut().err());
+    let refusals = errors.filter(|error| error.status != StatusCode::GATEWAY_TIMEOUT);
+    refusals.skip(1).for_each(|error| *error = PublishError::Skipped.into());
 }
 
 #[derive(Deserialize)]
@@ -116,5 +120,22 @@ pub(super) fn outcome(answer: Result<Accepted, ApiError>) -> Outcome {
         Err(error) => {
             Outcome { status: error.status.into(), answer: Answer::Problem(error.problem) }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use murmuration::Phase;
+
+    use super::*;
+
+    #[test]
+    fn every_refusal_after_a_batchs_first_is_a_skip_and_an_unknown_outcome_stays_unknown() {
+        let busy = || Refused::Busy { retry_after: Default::default() }.into();
+        let not_live = Refused::NotLive(Phase::Holding).into();
+        let errors = [PublishError::Unknown, busy(), busy(), not_live, PublishError::Unknown];
+        let mut answers = errors.map(|error| Err(error.into()));
+        skip_after_refusal(&mut answers);
+        assert_eq!(answers.map(|answer| outcome(answer).status), [504, 429, 424, 424, 504]);
     }
 }
