@@ -5,9 +5,11 @@
 //! knows the members of every round that can be open.
 //!
 //! Members sit on [`RINGS`] rings, each in the order of a salted hash. A member's *neighbours* on
-//! the rings watch it. If enough accuse it of silence, and it does not answer, it is evicted.
+//! the rings watch it. If enough accuse it of silence, and it does not answer, it is evicted. A new
+//! application is an answer at any stage, and one that a peer can give before it has caught up.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,10 @@ pub(crate) struct Member {
     pub since: Round,
     /// The first round in which it neither publishes nor sits.
     pub until: Option<Round>,
+    /// It has an `until` only because it was silent.
+    pub is_evicted: bool,
+    /// The rounds between its last eviction and its return, if it applied again while still listed.
+    pub away: Range<Round>,
     /// When its certificate holds, if the world has such.
     pub validity: Option<Validity>,
     /// Decides its places on the rings.
@@ -91,6 +97,8 @@ impl Member {
             vote_key,
             since,
             until: None,
+            is_evicted: false,
+            away: Round(0)..Round(0),
             validity: None,
             lot,
             accusers,
@@ -103,7 +111,9 @@ impl Member {
     }
 
     pub fn is_active(&self, round: Round) -> bool {
-        self.since <= round && self.until.is_none_or(|until| round < until)
+        self.since <= round
+            && self.until.is_none_or(|until| round < until)
+            && !self.away.contains(&round)
     }
 }
 
@@ -282,6 +292,15 @@ impl Roster {
         self.rings.iter().filter(move |ring| (ring.since..ring.until).contains(&round))
     }
 
+    /// Whether an application is from a stranger, or from a member that is suspected or being evicted.
+    /// A member keeps its vote key, since councils that are fixed count on that.
+    pub fn has_use_for(&self, application: &Application) -> bool {
+        let key = application.vote_key.as_ref().map(|(key, _)| key);
+        self.find(application.contact.id).map_or(self.slots.len() < MAX_MEMBERS, |(_, member)| {
+            (member.is_evicted || member.suspected.is_some()) && member.vote_key.as_ref() == key
+        })
+    }
+
     /// Applies a change that `author` published in `round`, which ends in `chain`. Returns the slot
     /// that it gave out, if any. A senseless change does nothing.
     pub fn apply(
@@ -294,11 +313,14 @@ impl Roster {
         match change {
             Change::Join(application) => {
                 let Application { contact, certificate, vote_key, .. } = &**application;
-                if !self.slots.contains_key(&contact.id)
-                    && self.slots.len() < MAX_MEMBERS
+                if self.has_use_for(application)
                     && application.is_valid(world, round)
                     && let Ok(validity) = gate.let_in(contact.id, certificate.as_ref())
                 {
+                    if let Some(&slot) = self.slots.get(&contact.id) {
+                        self.readmit(slot, round, validity);
+                        return Ok(None);
+                    }
                     application.possesses_its_key(scheme).then_some(()).ok_or(FalseKey)?;
                     // A joiner must not choose its neighbours. It cannot foresee the owner's signature,
                     // and rejoining does not change it. With no certificate it could try keys, so its
@@ -373,11 +395,23 @@ impl Roster {
         slot
     }
 
+    /// Takes back a member whose application `round` has sealed. If it was being evicted, the open
+    /// rounds stay as they were, and it has lost any seat that was drawn for it.
+    fn readmit(&mut self, slot: Slot, round: Round, validity: Option<Validity>) {
+        let member = self.member_mut(slot).expect("it is listed");
+        if let Some(until) = member.until.take() {
+            (member.away, member.is_evicted) = (until..round + WINDOW, false);
+            member.validity = validity;
+        }
+        self.departing.retain(|&(_, other)| other != slot);
+        self.acquit(slot);
+    }
+
     /// Gives a member the address and the vote key in its application, and cancels any dismissal.
     pub fn reinstate(&mut self, application: &Application) {
         let Some(&slot) = self.slots.get(&application.contact.id) else { return };
         let member = self.member_mut(slot).expect("it was just found");
-        (member.contact, member.until) = (application.contact, None);
+        (member.contact, member.until, member.is_evicted) = (application.contact, None, false);
         member.vote_key = application.vote_key.as_ref().map(|(key, _)| key.clone());
         self.departing.retain(|&(_, other)| other != slot);
         self.acquit(slot);
@@ -429,7 +463,14 @@ impl Roster {
 
     /// Dismisses the suspects that have had a window in which to answer. Returns how many of them could sit.
     pub fn evict(&mut self, round: Round) -> usize {
-        self.dismiss_all(round, |_, member| member.suspected.is_some_and(|it| it + WINDOW <= round))
+        let is_due = |member: &Member| member.suspected.is_some_and(|it| it + WINDOW <= round);
+        let due = Vec::from_iter(self.members().filter(|(_, it)| is_due(it)).map(|(slot, _)| slot));
+        let seats = self.dismiss_all(round, |_, member| is_due(member));
+        for slot in due {
+            let member = self.member_mut(slot).expect("the dismissed are still listed");
+            member.is_evicted = member.until.is_some();
+        }
+        seats
     }
 
     /// Whether [`Roster::tidy`] has anything to do after `round`.

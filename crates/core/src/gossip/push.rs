@@ -291,7 +291,8 @@ impl Gossip {
     }
 
     /// Chooses relays, sources and listeners afresh. Call this once a round, after closing links.
-    pub fn review(&mut self, net: &mut Net, head: Round) {
+    /// A peer that `is_behind` needs its line for the replay, and takes no listeners.
+    pub fn review(&mut self, net: &mut Net, head: Round, is_behind: bool) {
         let span = net.now.since(std::mem::replace(&mut self.measured, net.now)).max(net.round / 2);
         let (new, rates) = (std::mem::take(&mut self.new_bytes), &mut self.bytes_per_s);
         for (rate, bytes) in
@@ -317,7 +318,7 @@ impl Gossip {
         self.relays = chosen.filter(|&id| uplink(id) >= enough).collect();
 
         self.choose_sources(net, near);
-        self.admit_listeners(net);
+        self.admit_listeners(net, is_behind);
     }
 
     fn choose_sources(&self, net: &mut Net, mut near: Vec<(Duration, LinkId)>) {
@@ -338,9 +339,9 @@ impl Gossip {
             near.get(params::SOURCES / 2).map_or(Duration::ZERO, |&(_, id)| net[id].distance());
     }
 
-    fn admit_listeners(&mut self, net: &mut Net) {
-        self.max_listeners =
-            params::listeners(net.uplink.bytes_per_s() / self.planned_bytes_per_s.max(1.0));
+    fn admit_listeners(&mut self, net: &mut Net, is_behind: bool) {
+        let streams = net.uplink.bytes_per_s() / self.planned_bytes_per_s.max(1.0);
+        self.max_listeners = if is_behind { 0 } else { params::listeners(streams) };
         let asking = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.listening);
         let mut asking: Vec<_> =
             asking.map(|(id, link)| (!link.listener, link.distance(), id)).collect();

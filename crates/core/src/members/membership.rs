@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::chain::change::{Application, Change};
+use crate::chain::change::{APPLICATION_ROUNDS, Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelId};
 use crate::chain::roster::ACCUSATION_ROUNDS;
 use crate::council::fence::Fence;
 use crate::net::Net;
+use crate::net::link::Link;
 use crate::params::{self, FULL_MESH, WINDOW};
 use crate::types::{Contact, Identity, PeerId, Round, Scheme, Time, VoteKey};
 use crate::vote::Thresholds;
@@ -49,8 +50,8 @@ pub(crate) struct Membership {
     pub contact: Contact,
     vote_key: Option<VoteKey>,
     pub leaving: bool,
-    /// It has sent an application since it was last on the roster, which may yet be sealed.
-    pub has_applied: bool,
+    /// No application of this run's can be sealed from this round on.
+    pub applied_until: Round,
     quit: Time,
     pub exit: Exit,
     ask_at: Time,
@@ -68,7 +69,7 @@ impl Membership {
             contact,
             vote_key,
             leaving: false,
-            has_applied: false,
+            applied_until: Round(0),
             quit: Time(0),
             exit: Exit::Listen,
             ask_at: Time(0),
@@ -124,28 +125,31 @@ impl Membership {
         };
     }
 
-    /// Asks a neighbour to publish this peer's application, unless it is on the roster.
+    /// Asks a neighbour to publish this peer's application, if the world may have need of one by its
+    /// `head`. That may be far past the ledger's, and a peer that was away so long may stand accused.
     pub fn apply(
         &mut self,
         net: &mut Net,
         (ledger, scheme): (&Ledger, Scheme),
         identity: &Identity,
         fence: &Fence,
+        head: Round,
     ) {
-        let is_listed = ledger.roster.find(self.contact.id).is_some();
-        self.has_applied &= !is_listed;
+        let me = ledger.roster.find(self.contact.id);
+        let is_in_doubt = head.since(ledger.head) >= SILENT_ROUNDS.into();
+        let is_listed = me.is_some_and(|(_, me)| !me.is_evicted && !is_in_doubt);
         if self.leaving || net.now < self.ask_at || is_listed {
             return;
         }
         let links = net.neighbours.iter().map(|&id| &net[id]);
-        let willing = links.filter(|link| link.alive && link.heartbeat.flags.serving);
+        let is_level = |link: &&Link| link.heartbeat.head + WINDOW / 2 >= head;
+        let willing = links.filter(|it| it.alive && it.heartbeat.flags.serving).filter(is_level);
         let sponsors: Vec<Contact> = willing.filter_map(|link| link.route).collect();
         if let Some(sponsor) = net.rng.choice(sponsors) {
             let rules = (&ledger.world, scheme);
-            let application =
-                Application::new(rules, identity, self.contact, ledger.head, fence.nonce);
+            let application = Application::new(rules, identity, self.contact, head, fence.nonce);
             net.ask(sponsor, Message::Apply(Box::new(application)));
-            self.has_applied = true;
+            self.applied_until = self.applied_until.max(head + APPLICATION_ROUNDS);
             self.ask_at = net.now + net.time_to_seal();
         }
     }

@@ -235,17 +235,34 @@ impl OpenRound {
         }
     }
 
+    /// Whether its seat is in the second attempt, and the first lasted as only a cut makes it. Each side
+    /// then has its own parcels and gossip has yet to mend, so seats prevote the empty set, which needs
+    /// no suggestion. The round's calls are by then too old to expire, and are stamped again.
+    fn follows_a_cut(&mut self, net: &Net) -> bool {
+        let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
+        self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
+            age.saturating_sub(seat.waited(net.now)) > net.patience(params::DEADLINE_ROUNDS, 100)
+        })
+    }
+
     /// Has this peer's seat prevote if it is time, and says whether it did. Peers are `unsettled` while they may differ on who
     /// is barred.
     pub fn prevote(&mut self, net: &Net, ledger: &Ledger, timing: Timing, unsettled: bool) -> bool {
         let is_stable = self.is_stable(net.now, timing.stable_age);
-        let excused = self.excused_share(net, unsettled);
+        let (excused, follows_a_cut) =
+            (self.excused_share(net, unsettled), self.follows_a_cut(net));
         let Some(seat) = self.seat.as_mut().filter(|seat| seat.voter().is_undecided()) else {
             return false;
         };
         let attempt = seat.voter().attempt();
         let suggested = if attempt == 0 {
             is_stable.then_some(None)
+        } else if follows_a_cut {
+            // It first listens for a certificate of prevotes, which others may be locked by.
+            let has_listened = seat.waited(net.now) >= timing.stable_age;
+            seat.prevotes()
+                .map(|_| None)
+                .or(has_listened.then(|| Some(Choice::Set(Arc::default()))))
         } else {
             let ranked = suggestion::suggesters(ledger, self.round, attempt);
             let waited = seat.waited(net.now).saturating_sub(timing.suggesting_pause(attempt));
@@ -272,8 +289,10 @@ impl OpenRound {
         timing: Timing,
         unsettled: bool,
     ) -> Vec<Arc<Parcel>> {
-        let excused = self.excused_share(net, unsettled);
-        let Some(seat) = &mut self.seat else { return Vec::new() };
+        let (excused, follows_a_cut) =
+            (self.excused_share(net, unsettled), self.follows_a_cut(net));
+        let seat = self.seat.as_mut().filter(|seat| !follows_a_cut || seat.prevotes().is_some());
+        let Some(seat) = seat else { return Vec::new() };
         // The first suggestions travel while the timeouts are collected. One that came late would
         // divide the seats, so each suggester starts a little early, or as soon as another has.
         let is_due = seat.is_overdue(net.now, timing.patience * 3 / 4)

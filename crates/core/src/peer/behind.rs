@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{End, Peer};
 use crate::chain::ledger::Ledger;
-use crate::params::QUIET_BATCH;
+use crate::params::{QUIET_BATCH, WINDOW};
 use crate::sync::catchup::Progress;
 use crate::types::stats::quantile;
 use crate::types::{Gap, Position, Round};
@@ -32,6 +32,8 @@ impl Peer {
         let by_answers = quantile(catchup.bootstrap.answers.iter().map(|(_, it)| it.head), 0.5);
         replica.head_elsewhere = by_links.or(by_answers).unwrap_or_default().max(ledger.head);
         let lag = replica.head_elsewhere.since(ledger.head);
+        let since = replica.fell_behind.or((lag > WINDOW).then_some(net.now));
+        replica.fell_behind = since.filter(|_| lag > WINDOW / 2);
         let is_stuck = self.times.is_stalled(net);
         if is_stuck || (by_links.is_none() && !self.has_been_live && !self.fence.is_known()) {
             catchup.look_around(net, Some(ledger));

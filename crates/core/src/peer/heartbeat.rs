@@ -56,7 +56,7 @@ impl Peer {
         let flags = Flags {
             serving: self.fence.may_publish(ledger.head)
                 && replica.slot(self.me, ledger.head + 1).is_some()
-                && replica.head_elsewhere <= ledger.head + WINDOW,
+                && replica.fell_behind.is_none(),
             on_time: clock.round_elsewhere(now).is_none_or(|round| round <= current + WINDOW / 4),
             busy: self.is_busy(),
             flooded: self.flood_guard.was_just_flooded(),

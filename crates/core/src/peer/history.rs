@@ -10,7 +10,7 @@ use crate::net::clock::Clock;
 use crate::order::window::Window;
 use crate::peer::config::RecoverError;
 use crate::store::record::{Checkpoint, NoteKind, Record};
-use crate::types::{Gap, Hash, VoteKey};
+use crate::types::{Gap, Hash, Round, VoteKey};
 
 /// A round's pool holds several times what an honest world admits in a round.
 const POOL_ROUNDS: f64 = 8.0;
@@ -40,7 +40,15 @@ impl Peer {
         }
         let window = Window::new(net, &ledger, self.me, pool_bytes.max(LEAST_POOL_BYTES));
         let clock = Clock::new(net.now, net.round, ledger.head + 1);
-        self.replica = Some(Replica { head_elsewhere: ledger.head, ledger, window, clock });
+        let head_elsewhere = ledger.head;
+        self.replica = Some(Replica {
+            head_elsewhere,
+            fell_behind: None,
+            held_through: Round(0),
+            ledger,
+            window,
+            clock,
+        });
     }
 
     /// Rebuilds the state from a log, checking its chain a second time.

@@ -122,6 +122,10 @@ struct Replica {
     clock: Clock,
     /// The head that most of its neighbours claim, if that is past its own.
     head_elsewhere: Round,
+    /// When it found itself over a window behind that, unless it has come back to within half of one.
+    fell_behind: Option<Time>,
+    /// The last round that ended while it was holding.
+    held_through: Round,
 }
 
 impl Replica {

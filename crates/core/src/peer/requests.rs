@@ -84,7 +84,7 @@ impl Peer {
             Message::Apply(application) => {
                 let clock = replica.clock.read(net.now);
                 if application.contact.id == to
-                    && ledger.roster.find(to).is_none()
+                    && ledger.roster.has_use_for(&application)
                     && self.membership.hears(net, to)
                     && application.is_valid(&ledger.world, clock.0)
                     && ledger.gate.admits(to, application.certificate.as_ref()).is_ok()

@@ -67,7 +67,7 @@ impl Peer {
                 Phase::Holding,
                 "a peer says that the world is ahead of its disk, which would then be an old copy; start it with --join, or with --trust-folder if that peer is wrong or gone for good",
             ),
-            None if replica.head_elsewhere > ledger.head + WINDOW => {
+            None if replica.fell_behind.is_some() => {
                 (Phase::CatchingUp, "replaying rounds that it missed")
             }
             None if outnumbered && stalled > net.patience(10, 100) => (
@@ -77,7 +77,13 @@ impl Peer {
             None if stalled > net.patience(30, 100) => {
                 (Phase::Holding, "no round has been sealed for a while")
             }
-            None if !me.is_some_and(|me| me.is_active(current)) => {
+            None if ledger.head < replica.held_through => {
+                (Phase::Holding, "the world has resumed, and is sealing the rounds that were open")
+            }
+            None if !me.is_some_and(|me| {
+                me.is_active(current) && !me.is_evicted && current >= me.away.end
+            }) =>
+            {
                 (Phase::Joining, "following the world, and waiting for its place on the roster")
             }
             None if !self.has_been_live && awaits_seat => {

@@ -26,6 +26,8 @@ pub(super) struct Times {
     next_upkeep: Time,
     /// When the head last moved, or had no reason to.
     pub progress: Time,
+    /// When it last learnt of a certificate.
+    pub certified: Time,
     /// The world counts as busy until then.
     busy_until: Time,
     pub next_late_report: Time,
@@ -49,6 +51,7 @@ impl Times {
             stamped: now,
             next_upkeep: now,
             progress: now,
+            certified: now,
             busy_until: now,
             next_late_report: now,
             dismissed: None,
@@ -149,6 +152,7 @@ impl Peer {
         if let Some(stamp @ (round, _)) = self.publisher.due(sent)
             && self.gossip.time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.times.stamped) >= net.cpu_lag.turns(4)
+            && net.now >= self.publisher.resume_at
             && round <= self.times.open_elsewhere
             && let Some(slot) = replica.slot(self.me, round)
             && let Some(open) = replica.window.open_mut(round)

@@ -10,6 +10,10 @@ use crate::params::WINDOW;
 use crate::types::stats::quantile;
 use crate::types::{Phase, Round};
 
+/// A peer that has fallen behind applies for this long before it has caught up, which is enough for
+/// three tries. One that can never catch up must not keep its seat that way.
+const RETURN_ROUNDS: u32 = 40;
+
 impl Peer {
     pub(super) fn upkeep(&mut self) {
         self.review_links();
@@ -47,7 +51,7 @@ impl Peer {
             }
         }
         self.address_hints.review(net, &ledger.roster, self.membership.contact, is_stalled);
-        self.gossip.review(net, ledger.head);
+        self.gossip.review(net, ledger.head, replica.fell_behind.is_some());
         self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
         self.barred.review(ledger);
         self.admission.review(net, self.gossip.bytes_per_s());
@@ -110,8 +114,15 @@ impl Peer {
 
     /// Joins, moves, accuses and leaves.
     fn review_standing(&mut self) {
-        let live = self.phase(self.net.now).0 == Phase::Live;
+        let phase = self.phase(self.net.now).0;
+        let live = phase == Phase::Live;
         self.has_been_live |= live;
+        // After a stall the open rounds are sealed by fits and starts, and it holds until all are.
+        if let Some(replica) = self.replica.as_mut().filter(|_| phase == Phase::Holding)
+            && self.net.now.since(self.times.progress) > self.net.patience(10, 100)
+        {
+            replica.held_through = replica.clock.read(self.net.now).0 - 1;
+        }
         if self.membership.leaving {
             self.replica.iter().for_each(|it| self.membership.review_exit(&self.net, &it.ledger));
             self.finish_leaving();
@@ -120,10 +131,20 @@ impl Peer {
         let (Some(replica), net) = (&self.replica, &mut self.net) else { return };
         let ledger = &replica.ledger;
         // A member is counted on, so a peer first shows that it can follow and has a log.
-        if replica.head_elsewhere <= self.log.delivered().0 + WINDOW / 2
-            && self.log.delivered().0 > Round(0)
-        {
-            self.membership.apply(net, (ledger, self.notary.scheme), &self.identity, &self.fence);
+        let follows = replica.head_elsewhere <= self.log.delivered().0 + WINDOW / 2
+            && self.log.delivered().0 > Round(0);
+        // One that is just back from a cut has shown that, and rejoins while it replays.
+        let is_back =
+            |then| self.has_been_live && net.now.since(then) < net.patience(RETURN_ROUNDS, 100);
+        if follows || replica.fell_behind.is_some_and(is_back) {
+            let head = if follows { ledger.head } else { replica.head_elsewhere };
+            self.membership.apply(
+                net,
+                (ledger, self.notary.scheme),
+                &self.identity,
+                &self.fence,
+                head,
+            );
         }
         let mut changes = self.membership.accusations(net, ledger, live);
         if live {
@@ -139,7 +160,7 @@ impl Peer {
     /// Publishes a hello if one is due, once this peer knows which rounds are open.
     fn greet(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        let Replica { ledger, window, clock, head_elsewhere } = replica;
+        let Replica { ledger, window, clock, head_elsewhere, .. } = replica;
         let has_listened = clock.round_elsewhere(net.now).is_some()
             || net.neighbours.is_empty()
             || net.now.since(self.times.started) > net.patience(15, 100);
@@ -173,7 +194,9 @@ impl Peer {
             return;
         }
         // Without its fence this peer may be looking at an old roster, and today's may list its key.
-        let off_roster = is_unlisted && self.fence.is_known() && !self.membership.has_applied;
+        let has_lapsed = |it: &Replica| it.ledger.head + 1 >= self.membership.applied_until;
+        let off_roster =
+            is_unlisted && self.fence.is_known() && self.replica.as_ref().is_some_and(has_lapsed);
         self.stop(End::Left);
         self.log.then(&mut self.net.outputs, Output::Left { off_roster });
     }

@@ -58,7 +58,7 @@ impl Peer {
     /// Takes every step that is due in the open rounds.
     pub(super) fn vote(&mut self) {
         let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
-        let Replica { ledger, window, clock, head_elsewhere } = replica;
+        let Replica { ledger, window, clock, head_elsewhere, .. } = replica;
         let (current, timing) = (clock.read(net.now).0, self.times.timing);
         self.flood_guard.watch(net, window, ledger, current);
         let unsettled = self.flood_guard.is_throttled(ledger) || self.barred.is_unsettled(ledger);
@@ -123,6 +123,8 @@ impl Peer {
         };
         let secret = self.identity.vote_secret().filter(|_| self.end.is_none());
         let mut votes = Vec::new();
+        let is_silent = net.now.since(self.times.certified)
+            > net.time_to_seal().max(2 * self.times.timing.patience);
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let is_held = !self.fence.may_vote(round) || awaits_its_batch(window, round);
             let patience = self.times.timing.for_round(window.is_quiet(round)).patience;
@@ -133,7 +135,8 @@ impl Peer {
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));
             votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
             // A full window of repeats would only make the queue longer that holds up the votes.
-            if round > ledger.head + 1 && net.backlog() > patience / 2 {
+            // And while no round gets a certificate, one round's repeats do to find a quorum again.
+            if round > ledger.head + 1 && (net.backlog() > patience / 2 || is_silent) {
                 continue;
             }
             let Some((casts, resends)) = seat.resend(net.now, patience) else { continue };
@@ -274,6 +277,7 @@ impl Peer {
             }
         }
         if let Some(round) = news {
+            self.times.certified = self.net.now;
             self.exchange.send_down(&self.net, &ledger.term(round).council, certificate);
             self.times.next_tick = self.times.next_tick.min(self.net.now);
         }

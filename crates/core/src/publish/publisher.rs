@@ -27,6 +27,9 @@ use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket, Time};
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round,
 /// which is worth 20 to 50 ms (journal 86).
 const GRACE_FRACTION: u8 = 64;
+/// After a stall every publisher has a window of calls to stamp again. In one round they would stall
+/// the world anew, so each waits for up to this many, which is safely less than a call's expiry.
+const RESUMING_ROUNDS: usize = 15;
 /// Bounds, all guesses: the changes to the roster that may wait, the parcels that they may take from
 /// events at a time, and the retries that may wait on one call.
 const MAX_CHANGES: usize = 256;
@@ -63,6 +66,8 @@ pub(crate) struct Publisher {
     sequence: u16,
     /// The first round that may still be stamped.
     floor: Round,
+    /// Nothing is stamped before this.
+    pub resume_at: Time,
 }
 
 struct Call {
@@ -92,6 +97,7 @@ impl Publisher {
             flights: VecDeque::new(),
             sequence: 0,
             floor: Round(0),
+            resume_at: Time(0),
         }
     }
 
@@ -275,13 +281,13 @@ impl Publisher {
             }
         }
         if counted.len() < parcels.len() {
-            self.restamp(net, block.round(), calls);
+            self.restamp(net, ledger.members(), block.round(), calls);
         }
     }
 
     /// Puts `calls` and every later flight back in the queue. The rounds of those flights must pass
     /// first, or their parcels could follow on from the new ones.
-    fn restamp(&mut self, net: &mut Net, mut last: Round, mut calls: Vec<Call>) {
+    fn restamp(&mut self, net: &mut Net, members: usize, mut last: Round, mut calls: Vec<Call>) {
         for flight in self.flights.drain(..) {
             last = flight.round;
             calls.extend(flight.calls);
@@ -290,6 +296,10 @@ impl Publisher {
         net.counters.restamped_events += calls.len() as u64;
         // Calls that the world has kept past their deadline gain nothing by a refusal now.
         let held = calls.first().is_some_and(|it| net.now.since(it.made) > 2 * expiry(net));
+        if held {
+            let rounds = net.rng.f64() * RESUMING_ROUNDS.min(members - 1) as f64;
+            self.resume_at = net.now + net.round.mul_f64(rounds);
+        }
         for mut call in calls.into_iter().rev() {
             call.made = if held { net.now } else { call.made };
             self.queue_bytes += call.payload.len() + ITEM_OVERHEAD;

@@ -147,6 +147,12 @@ impl Download {
             && now.since(self.started) > FIRST_WAIT
     }
 
+    /// How much longer it will take at its pace so far, once a chunk has come.
+    pub fn time_left(&self, now: Time) -> Option<Duration> {
+        let come = self.chunks.len().checked_sub(self.lacking).filter(|&come| come > 0)?;
+        Some(now.since(self.started).mul_f64(self.lacking as f64 / come as f64))
+    }
+
     /// Asks again if that is due, and says how it stands.
     pub fn poll(&mut self, net: &mut Net) -> Fate {
         if self.state == Fate::Pending && net.now >= self.ask_at {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::download::{Download, Fate};
+use crate::types::stats::quantile;
 use crate::types::{Contact, PeerId, Round};
 use crate::wire::{Message, Object};
 
@@ -191,14 +192,23 @@ impl Fetcher {
     }
 
     /// Asks one more server for each piece that is late. Call this after all other orders.
+    /// While many are under way, late means late among them: if all are slow, copies only slow them more.
     pub fn hedge(&mut self, net: &mut Net) {
-        let patience = self.piece_time.unwrap_or(FIRST_PIECE_TIME) * 3 / 2 + SLACK;
+        let now = net.now;
+        let forecasts = self.downloads.iter();
+        let forecasts = forecasts.filter_map(|it| Some(now.since(it.started) + it.time_left(now)?));
+        let is_crowd = forecasts.clone().count() >= FEW_PIECES;
+        let usual = quantile(forecasts.filter(|_| is_crowd), 0.5).max(self.piece_time);
+        let usual = usual.unwrap_or(FIRST_PIECE_TIME);
+        let patience = usual * 3 / 2 + SLACK;
         let mut objects: Vec<Object> = self.objects().collect();
         objects.sort_by_key(|&object| first_round(object));
         for object in objects {
             let copies = self.downloads.iter().filter(|download| download.object == object);
-            let is_late =
-                |copy: &Download| net.now.since(copy.started) > patience || copy.is_mute(net.now);
+            let is_late = |copy: &Download| match copy.time_left(now) {
+                Some(left) => left > patience && now.since(copy.started) > usual / 2,
+                None => now.since(copy.started) > patience || copy.is_mute(now),
+            };
             if copies.clone().count() < MAX_COPIES && copies.clone().all(is_late) {
                 self.order(net, object);
             }

@@ -20,7 +20,7 @@ use crate::types::{Malformed, PeerId, Round, Signature};
 use crate::wire::Object;
 
 /// About how much is asked of a server at a time. It sends fewer rounds when they pass twice that.
-const PIECE_BYTES: u64 = 128 << 10;
+const PIECE_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SETS: u16 = 1024;
 /// What a round is taken to hold until one has shown it.
 const FIRST_ROUND_BYTES: u64 = 32 << 10;

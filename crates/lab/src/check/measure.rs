@@ -69,6 +69,7 @@ impl<'a> View<'a> {
                 _ => None,
             }),
             latency_ms: owed.latency(),
+            recovery: self.recovery(),
             upload: self.upload(),
             relays: self.relays(),
             other_traffic: self.other_traffic(),

@@ -7,6 +7,7 @@ mod calls;
 mod latency;
 mod lines;
 mod measure;
+mod recovery;
 mod streams;
 #[cfg(test)]
 mod tests;

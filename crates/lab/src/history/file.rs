@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallRecord, History, Millis, Payload, Plan, Runner, Seen, Stream, hash};
 
-const MAGIC: &[u8] = b"murmuration history 3\n";
+const MAGIC: &[u8] = b"murmuration history 4\n";
 /// A page starts at each event whose call's number is a multiple of this.
 const PAGE_CALLS: u32 = 512;
 /// How many machines keep each page, so that it survives the loss of all but one of them.
@@ -54,7 +54,7 @@ enum PayloadRow {
 }
 
 /// Number and due time (since the last row's), when made and accepted (since due), and the rest.
-type CallRow = (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, u8, bool), Vec<Millis>);
+type CallRow = (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, u8, [bool; 2]), Vec<Millis>);
 
 impl History {
     /// Writes one machine's history. The file is replaced whole or not at all.
@@ -242,7 +242,8 @@ fn pack_calls(calls: &BTreeMap<u32, CallRecord>) -> Vec<CallRow> {
         let due = call.scheduled;
         let (last_number, last_due) = std::mem::replace(&mut last, (number, due));
         let accepted = call.accepted.map(|(at, receipt)| (since(at, due), receipt.to_le_bytes()));
-        let rest = (call.peer, call.bytes, call.tries, call.refusals, call.receipts_differ);
+        let flags = [call.receipts_differ, call.found_not_live];
+        let rest = (call.peer, call.bytes, call.tries, call.refusals, flags);
         let (step, lag) = (since(due, last_due), since(call.made, due));
         (number - last_number, step, lag, accepted, rest, call.unanswered.clone())
     };
@@ -256,7 +257,8 @@ fn unpack_calls(rows: &[CallRow]) -> BTreeMap<u32, CallRecord> {
         scheduled = scheduled.wrapping_add_signed(due_step);
         let after = |step| scheduled.wrapping_add_signed(step);
         let accepted = accepted.map(|(wait, receipt)| (after(wait), u16::from_le_bytes(receipt)));
-        let (made, (peer, bytes, tries, refusals, receipts_differ)) = (after(lag), rest);
+        let (made, (peer, bytes, tries, refusals, [receipts_differ, found_not_live])) =
+            (after(lag), rest);
         let record = CallRecord {
             peer,
             scheduled,
@@ -264,6 +266,7 @@ fn unpack_calls(rows: &[CallRow]) -> BTreeMap<u32, CallRecord> {
             bytes,
             tries,
             refusals,
+            found_not_live,
             accepted,
             receipts_differ,
             unanswered: unanswered.clone(),

@@ -122,6 +122,8 @@ pub struct CallRecord {
     pub tries: u8,
     /// How many tries were refused.
     pub refusals: u8,
+    /// Whether its first try was refused because the peer was not live.
+    pub found_not_live: bool,
     /// When it was first accepted, and the [`fingerprint`] of the receipt.
     pub accepted: Option<(Millis, u16)>,
     /// Whether a later try was accepted with another receipt.

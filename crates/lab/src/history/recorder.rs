@@ -69,7 +69,9 @@ pub enum Answer {
     Accepted(Receipt),
     /// It will be delivered nowhere.
     Refused,
-    /// Either.
+    /// The same, because the peer is not live.
+    NotLive,
+    /// It may or may not be delivered.
     Unknown,
 }
 
@@ -190,7 +192,8 @@ impl Recorder {
                 record.unanswered.retain(|made| !in_time.contains(made));
             }
             // A refusal speaks for one try, and says nothing of an earlier one that is still open.
-            Answer::Refused => {
+            Answer::Refused | Answer::NotLive => {
+                record.found_not_live |= answer == Answer::NotLive && record.tries == 1;
                 record.refusals += 1;
                 let latest = record.unanswered.iter().rposition(|made| in_time.contains(made));
                 latest.map(|latest| record.unanswered.remove(latest));

@@ -98,6 +98,8 @@ pub struct Figures {
     pub evictions: u64,
     /// From when a call's first try was due to its delivery, over all owed pairs.
     pub latency_ms: Latency,
+    /// How long the peers took to be usable, from the start of the scope.
+    pub recovery: Recovery,
     /// What the peers sent.
     pub upload: Upload,
     /// How the rest of their households' traffic fared.
@@ -132,6 +134,21 @@ pub struct Latency {
     pub max: Millis,
     /// The greatest of the peers' own 99th percentiles.
     pub worst_peer_p99: Millis,
+}
+
+/// How peers came back into use, healthy or not. Times are from the start of the scope.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Recovery {
+    /// How many were judged: those that ran from the start of the run to the end of the scope.
+    pub peers: u64,
+    /// Until the last call that found its peer not live.
+    pub live_ms: u64,
+    /// Until the last of them stopped lagging the first delivery of an event by over 10 rounds.
+    pub delivering_ms: u64,
+    /// Until the last call that was refused, or took over 20 rounds to be accepted.
+    pub publishing_ms: u64,
+    /// How often a call found its peer not live, although the one before had found it live.
+    pub relapses: u64,
 }
 
 /// Bytes sent, with every header.
@@ -258,6 +275,7 @@ impl Figures {
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
             Some("other_traffic") => self.other_traffic.packets > 0,
+            Some("recovery") => self.recovery.peers > 0,
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);
             }

@@ -53,7 +53,8 @@ impl Call {
     /// The game's next try after this one got `answer` at `now`, if it makes one. Only a key makes
     /// it safe to repeat a call whose fate is unknown.
     pub fn again(&self, answer: Answer, now: Micros, round_ms: u32) -> Option<Self> {
-        let worth_it = answer == Answer::Refused || (answer == Answer::Unknown && self.keyed);
+        let worth_it = matches!(answer, Answer::Refused | Answer::NotLive)
+            || (answer == Answer::Unknown && self.keyed);
         let rounds = LONGEST_PAUSE_ROUNDS.min(1 << self.backoffs.min(16));
         let pause = rounds * u64::from(round_ms) * 1000;
         // Up to a quarter more, so that the calls of one clump do not all return together.

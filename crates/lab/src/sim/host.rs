@@ -5,8 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Status, Ticket, Time,
-    Trust,
+    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Refused, Status,
+    Ticket, Time, Trust,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -377,12 +377,10 @@ impl Host {
             }
             Order::Call(call) => {
                 let (payload, key) = (outside.stage.schedule.payload(&call), call.key());
-                if let Ok(ticket) =
-                    process.node.broadcast(local, payload, key.as_deref().map(str::as_bytes))
-                {
-                    self.game.calls.insert(ticket, call);
-                } else {
-                    self.answered(now, call, Answer::Refused, outside);
+                match process.node.broadcast(local, payload, key.as_deref().map(str::as_bytes)) {
+                    Ok(ticket) => _ = self.game.calls.insert(ticket, call),
+                    Err(Refused::NotLive(_)) => self.answered(now, call, Answer::NotLive, outside),
+                    Err(_) => self.answered(now, call, Answer::Refused, outside),
                 }
             }
             Order::JumpClock(jump) => process.node.jump_clock(local, jump),

@@ -115,7 +115,8 @@ impl Api {
                     let Item { id, position, .. } = serde_json::from_slice(&body)?;
                     Answer::Accepted(Receipt { id: id.parse()?, position })
                 }
-                400..500 | 503 => Answer::Refused,
+                400..500 => Answer::Refused,
+                503 => Answer::NotLive,
                 _ => Answer::Unknown,
             })
         };

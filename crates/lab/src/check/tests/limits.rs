@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::council::{Council, Size};
-use crate::report::NEVER;
+use crate::report::{NEVER, Recovery};
 
 impl Trial {
     /// The figures whose limits the run exceeds.
@@ -127,4 +127,23 @@ fn health_follows_the_councils_that_the_runner_saw() {
     let council = Council { size: Size::Set, ..Council::of_everyone((3..6).map(Some)) };
     trial.more.push((7, 0, Box::new(move || What::Seated(vec![council.clone()]))));
     assert_eq!(trial.report().figures.owed_pairs, 4 * trial.calls.len() as u64);
+}
+
+#[test]
+fn recovery_lasts_until_the_last_call_that_a_peer_turned_away() {
+    let mut trial = Trial::new("");
+    let Recovery { live_ms, publishing_ms, relapses, .. } = trial.report().figures.recovery;
+    assert_eq!((live_ms, publishing_ms, relapses), (0, 0, 0));
+    trial.stop_at(AT);
+    trial.calls[AT].1 = Answer::NotLive;
+    let Recovery { live_ms, publishing_ms, relapses, .. } = trial.report().figures.recovery;
+    assert!(0 < live_ms && live_ms < publishing_ms && relapses == 1);
+}
+
+#[test]
+fn recovery_lasts_while_a_peer_delivers_late() {
+    let mut trial = Trial::new("");
+    assert_eq!(trial.report().figures.recovery.delivering_ms, 0);
+    (AT..trial.calls.len()).for_each(|index| trial.edit(PEER, index, |at, _| *at += 1500 * MS));
+    assert!(trial.report().figures.recovery.delivering_ms > 8000);
 }
