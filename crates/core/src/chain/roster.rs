@@ -253,6 +253,11 @@ impl Roster {
         self.slots.len() - self.departing.len()
     }
 
+    /// How many it lists. Those that are departing still vote, so gossip must reach them too.
+    pub fn listed(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Whether any dismissal has yet to take effect.
     pub fn has_departing(&self) -> bool {
         !self.departing.is_empty()

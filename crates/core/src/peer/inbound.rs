@@ -234,7 +234,7 @@ impl Peer {
             let copies = if first_hand.is_some() {
                 0
             } else {
-                params::priced_reach(reach, ledger.members())
+                params::priced_reach(reach, ledger.roster.listed())
             };
             if copies > 0
                 && !self.rate_limits.pushes.grant(
@@ -245,7 +245,7 @@ impl Peer {
             {
                 reach = 0;
             }
-            let ball = Ball { parcel, reach, members: ledger.members() };
+            let ball = Ball { parcel, reach, members: ledger.roster.listed() };
             self.gossip.relay(net, ball, first_hand, open.pool.holders(name));
         }
     }
@@ -307,7 +307,7 @@ impl Peer {
                 net.counters.dropped_over_limit += 1;
                 break;
             }
-            let reach = self.gossip.reach_to_repair(from, parcel, replica.ledger.members());
+            let reach = self.gossip.reach_to_repair(from, parcel, replica.ledger.roster.listed());
             net.post(from, &Frame::Ball(reach as u32, &parcel.bytes));
         }
         net[from].urgent = true;

@@ -131,7 +131,7 @@ impl Peer {
 
     fn publish(&mut self) {
         let Some(replica) = &self.replica else { return };
-        let (head, members) = (replica.ledger.head, replica.ledger.members());
+        let (head, members) = (replica.ledger.head, replica.ledger.roster.listed());
         self.publisher.expire(&mut self.net);
         if self.publisher.waits_for().is_some() && self.fence.may_publish(head) {
             self.times.note_traffic(&self.net);

@@ -103,7 +103,7 @@ impl Peer {
         let near = quantile(neighbours.clone().filter(|link| link.source).map(Link::distance), 0.5)
             .unwrap_or(far * 2)
             / 2;
-        let stable_age = params::stable_age(replica.ledger.members(), net.round, far, near)
+        let stable_age = params::stable_age(replica.ledger.roster.listed(), net.round, far, near)
             + net.cpu_lag.turns(1);
         self.times.timing.review(net, stable_age);
         let heads = neighbours.map(|link| link.heartbeat.head);
@@ -176,7 +176,7 @@ impl Peer {
             && let Some(open) = window.open_mut(hello.header.round)
             && open.pool.versions(hello.header.name).next().is_none()
         {
-            self.gossip.push(net, &hello, ledger.members());
+            self.gossip.push(net, &hello, ledger.roster.listed());
             open.pool.insert(net, hello.into(), None);
         }
     }

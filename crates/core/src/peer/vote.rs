@@ -94,7 +94,7 @@ impl Peer {
                     room -= usize::from(open.prevote(net, ledger, timing, unsettled)).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &self.identity), timing, unsettled) {
-                    self.gossip.push(net, &parcel, ledger.members());
+                    self.gossip.push(net, &parcel, ledger.roster.listed());
                 }
             }
             let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
