@@ -5,7 +5,8 @@ from collections import defaultdict
 from functools import partial
 
 from client import UNKNOWN, digest, next_state, snapshot_of
-from wire import UNSENT
+from wire import BROKEN, UNSENT
+from world import grown_quorum, quorum
 
 PUBLISH_TIMEOUT_S = 10
 FOREVER = float("inf")
@@ -41,16 +42,6 @@ class Record:
 
     def is_healthy(self, peer, start, end):
         return any(since <= start and end <= until for since, until in self.healthy[peer])
-
-    def cannot_know(self, call):
-        """Whether this 504 is to a repeat, at a peer that skipped history since the first call."""
-        calls = self.attempts[call["payload"]]
-        never_known = all(other["status"] != 200 for other in calls)
-        return (call["status"] == 504 and never_known) and any(
-            gap["peer"] == call["peer"] and calls[0]["t"] < gap["t"] < call["t"]
-            for gap in self.of["gap"]
-            if gap["reason"] == "lost" and self.opens[gap["reader"]]["role"] == "game"
-        )
 
     def owed(self):
         """An event's span runs from its first call to the deadline after its first receipt."""
@@ -182,19 +173,69 @@ def refused_is_never_delivered(record):
             yield f"{calls[0]} was refused, and delivered at {event['position']}"
 
 
+def denials_are_true(record):
+    """After `never`, or a refusal of a keyed call, the key has no event until it is sent again."""
+    delivered = {event["payload"]: event for event in record.history.values()}
+    denials = [entry for entry in record.of["lookup"] if entry["fate"] == "never"]
+    denials += [c | {"asked": c["t"]} for c in record.calls if c["key"] and is_refusal(c["status"])]
+    for denial in denials:
+        event = delivered.get(denial["payload"])
+        if event is None or denial.get("status") == UNSENT:
+            continue
+        # A call that the client gave up on may still lie unread in a paused peer's socket.
+        may_be_later = [
+            call
+            for call in record.attempts[denial["payload"]]
+            if call["call"] != denial.get("call") and call["status"] != UNSENT
+            if call["answered"] > denial["asked"]
+            or (call["status"] == BROKEN and call["run"] == denial["run"])
+        ]
+        if not any(call["t"] < event["t"] for call in may_be_later):
+            yield f"{denial}, yet it was delivered at {event['position']}, at {event['t']}"
+
+
+def lookups_are_true(record):
+    """`delivered` names the true place. No trial leaves a peer an excuse for `unknown`."""
+    for lookup in record.of["lookup"]:
+        event = record.history.get(lookup.get("position"), {})
+        is_true = (event.get("id"), event.get("payload")) == (lookup.get("id"), lookup["payload"])
+        if lookup["fate"] == "unknown" or (lookup["fate"] == "delivered" and not is_true):
+            yield f"{lookup}, but that position holds {event}"
+
+
 def retries_settle(record):
-    """Repeating a keyed call ends in one receipt, at a peer that lasts and keeps its disk."""
-    disks = {start["peer"]: start["disk"] for start in record.of["start"]}
-    lasting = {(end["peer"], disks[end["peer"]]) for end in record.of["end"]}
+    """Repeating a keyed call ends in one receipt, at a peer that lasts, whatever became of its log."""
+    lasting = {end["peer"] for end in record.of["end"]}
+    answered = {entry["payload"] for entry in record.of["settled"]}
     for calls in record.attempts.values():
         receipts = {(call["id"], call["position"]) for call in calls if call["status"] == 200}
         first = calls[0]
         if len(receipts) > 1:
             yield f"{first} has the receipts {receipts}"
         is_open = first["key"] and first["status"] in UNKNOWN and not receipts
-        lasts = (first["peer"], first["disk"]) in lasting
-        if is_open and lasts and not any(map(record.cannot_know, calls)):
+        if is_open and first["peer"] in lasting and first["payload"] not in answered:
             yield f"{first} was never settled; last {calls[-1]}"
+
+
+def quorums_add_up(record):
+    most = record.of["world"][0]["seats"]
+    for status in record.of["status"]:
+        seats, liars = status["seats"], status["liars"]
+        is_right = (status["quorum"], status["grown_quorum"]) == (
+            quorum(seats, liars),
+            grown_quorum(seats, liars),
+        )
+        if seats and not (is_right and (seats <= most if most else liars >= seats // 10)):
+            yield f"{status}"
+
+
+def no_crash_is_a_copy(record):
+    copied = {}
+    for entry in record.entries:
+        if entry["kind"] == "start":
+            copied[entry["peer"]] = entry["copied"]
+        elif entry["kind"] == "status" and entry["is_copy"] and not copied[entry["peer"]]:
+            yield f"its folder was never copied, yet {entry}"
 
 
 def resumes(record):
@@ -220,7 +261,7 @@ def within_40_rounds(record):
 def goes_on(record):
     """While a quorum can talk, a healthy peer accepts or says "busy", and keeps delivering."""
     for call in record.calls:
-        if call["status"] not in (200, 409, 413, 424, 429) and not record.cannot_know(call):
+        if call["status"] not in (200, 409, 413, 424, 429):
             if record.is_healthy(call["peer"], call["t"], call["t"] + PUBLISH_TIMEOUT_S):
                 yield f"a healthy peer answered {call}"
     quiet = min((entry["t"] for entry in record.of["quiet"]), default=FOREVER)
@@ -278,6 +319,7 @@ def trial_ran(record):
 EXPECTATIONS = (
     *("recovers", "holds", "leaves", "damage", "retention"),
     *("complete", "revokes", "walls", "bounds", "cursors", "admits"),
+    *("council", "copies", "keys", "owner"),
 )
 CHECKS = {
     check.__name__: check
@@ -285,6 +327,6 @@ CHECKS = {
         *(same_order, one_world, at_most_once, only_if_broadcast, never_backwards, no_quiet_skip),
         *(late_is_reported, accepted_is_kept, refused_is_never_delivered, retries_settle, resumes),
         *(within_40_rounds, goes_on, needs_a_quorum, batches_keep_order, snapshots_are_true),
-        trial_ran,
+        *(denials_are_true, lookups_are_true, quorums_add_up, no_crash_is_a_copy, trial_ran),
     )
 } | {promise: partial(expectation, promise) for promise in EXPECTATIONS}

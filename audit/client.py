@@ -39,6 +39,9 @@ def note_call(peer, payload, key):
     """Notes a call before it is sent, and returns the function that notes its answer."""
     world, number = peer.world, next(NUMBERS)
     facts = {"peer": peer.index, "disk": peer.disk, "payload": digest(payload), "key": key}
+    facts["run"] = peer.runs
+    if key:
+        peer.keys.setdefault(key, (digest(payload), peer.position))
     world.note("call", call=number, author=peer.status.get("contact", "")[:64], **facts)
 
     def answered(status, body):
@@ -59,11 +62,11 @@ async def post(peer, payload, key=None):
 
 
 async def post_with_key(peer, payload, again_after_s):
-    """Repeats an unknown call until it is accepted, for as long as the peer keeps its disk.
+    """Repeats an unknown call until it is accepted, whatever becomes of the peer's disk.
 
     Some accepted calls are repeated too, as by a game whose connection broke under the answer.
     """
-    world, key, disk = peer.world, digest(payload), peer.disk
+    world, key = peer.world, digest(payload)
     status = (await post(peer, payload, key)).status
     if status == 200 and again_after_s:
         await world.until(lambda: not world.loaded, again_after_s)
@@ -71,7 +74,7 @@ async def post_with_key(peer, payload, again_after_s):
         return
     while True:
         await asyncio.sleep(1)
-        if peer.disk != disk or peer not in world.peers:
+        if peer not in world.peers:
             return
         if (await post(peer, payload, key)).status == 200:
             return

@@ -69,6 +69,19 @@ def hide_late_events(record):
         gap["count"] = 0
 
 
+def deny_a_delivered_key(record):
+    found = [entry for entry in record.of["lookup"] if entry["fate"] == "delivered"]
+    [entry for entry in found if len(record.attempts[entry["payload"]]) == 1][-1]["fate"] = "never"
+
+
+def misplace_a_key(record):
+    [entry for entry in record.of["lookup"] if entry["fate"] == "delivered"][0]["position"] += 1
+
+
+def shrink_a_quorum(record):
+    [status for status in record.of["status"] if status["seats"]][-1]["quorum"] -= 1
+
+
 def disappoint(promise, record):
     [entry for entry in record.of["expect"] if entry["promise"] == promise][0]["got"] = "planted"
 
@@ -90,6 +103,10 @@ PLANTS = {
     "needs_a_quorum": accept_without_a_quorum,
     "batches_keep_order": lambda r: r.of["batch"][0].update(results=[[200, 2], [200, 1]]),
     "snapshots_are_true": lambda r: r.of["snapshot"][0].update(bytes="forged"),
+    "denials_are_true": deny_a_delivered_key,
+    "lookups_are_true": misplace_a_key,
+    "quorums_add_up": shrink_a_quorum,
+    "no_crash_is_a_copy": lambda r: r.of["status"][0].update(is_copy=True),
     "trial_ran": lambda r: r.of["quiet"][0].update(kind="error", what="planted"),
 } | {promise: partial(disappoint, promise) for promise in EXPECTATIONS}
 

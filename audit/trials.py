@@ -1,13 +1,14 @@
 """The trials. Each is one world under load, and one family of faults."""
 
-import re
 import shutil
 import signal
 import subprocess
 from asyncio import sleep
 
 import client
-import walls
+from councils import draws, quitting, thirds
+from folders import amnesia, copies, empty_log
+from owner import overruled, owner
 from pressure import narrow, overload, rush, stampede, starved
 from tear import tear
 
@@ -21,20 +22,20 @@ async def crashes(world):
 
     most = world.some(3)
     await world.kill(most, "kill a majority", at_acceptance=True)
-    await world.powerless(world.others(most), 12)
-    for peer in world.others(most):
-        world.expect("holds", "an outnumbered peer's state", peer.status.get("state"), "holding")
+    await world.holds(world.others(most), 12)
     await world.restart(most, "a majority's restart")
 
     for _ in range(3):
         await sleep(3)
         everyone = world.some(5)
         await world.kill(everyone, "kill all", at_acceptance=True)
-        # Those that heard the answer come back last, so the rest must find it on their own disks.
+        # The one that heard the answer comes back last, so the rest must find it on their own disks.
         for peer in everyone[2:]:
             await peer.start()
-        await world.recover(everyone[2:], "a bare majority's restart")
-        await world.restart(everyone[:2], "the rest's restart")
+        await world.powerless(everyone, 6)  # three that have restarted are no grown quorum
+        await everyone[1].start()
+        await world.recover(everyone[1:], "a bare grown quorum's restart")
+        await world.restart(everyone[:1], "the last one's restart")
 
 
 async def cuts(world):
@@ -118,12 +119,11 @@ async def disks(world):
     await world.kill([old], "rolled-back disk", at_acceptance=True)
     shutil.rmtree(old.data)
     backup.rename(old.data)
-    old.disk += 1
+    old.disk, old.copied = old.disk + 1, True
     await world.restart([old], "a rollback")
 
     await world.kill([empty], "emptied log", at_acceptance=True)
-    shutil.rmtree(empty.data / "log")
-    empty.disk += 1
+    empty_log(empty)
     await world.restart([empty], "losing the log", *world.contact())
 
     await fill_disk(world, full, backup)
@@ -146,6 +146,7 @@ async def fill_disk(world, peer, spare):
     await world.kill([peer], "a small disk")
     peer.data.rename(spare)
     peer.data.mkdir()
+    peer.copied = True
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "small", peer.data], check=True)
     shutil.copytree(spare, peer.data, dirs_exist_ok=True)
     await world.restart([peer], "moving to a small disk")
@@ -168,10 +169,10 @@ async def blackouts(world):
         await world.kill(everyone, "blackout", at_acceptance=True)
         for peer in everyone:
             world.note("torn", peer=peer.index, bytes=tear(last_segment(peer), world.dice))
-        for peer in everyone[2:]:
+        for peer in everyone[1:]:
             await peer.start()
-        await world.recover(everyone[2:], "a blackout")
-        await world.restart(everyone[:2], "a blackout")
+        await world.recover(everyone[1:], "a blackout")
+        await world.restart(everyone[:1], "a blackout")
         await sleep(world.dice.uniform(0, 2))
 
 
@@ -212,39 +213,10 @@ async def retention(world):
         world.expect("retention", f"{kept} bytes are at most twice 4 MiB", kept <= 8 << 20, True)
 
 
-async def owner(world):
-    """The API's walls. Then a majority dies for good, and the owner recovers the world."""
-    world.certified = True
-    await world.form(5)
-    await walls.probe(world, world.some(1)[0])
-    await sleep(4)
-    dead = world.some(3)
-    await world.kill(dead, "a majority, for good", at_acceptance=True)
-    await world.powerless(world.others(dead), 8)
-    for peer in dead:
-        peer.retire()
-    at = ("--world", world.file, "--data", world.peers[0].data)
-    _, output = await world.command("world", "recover", "--yes", *at)
-    kept = re.search(r"Recovered after position (\d+)", output)
-    world.expect("recovers", f"the owner's recovery: {output[-300:]}", bool(kept), True)
-    world.top = int(kept[1]) if kept else world.top
-    world.note("forfeit", peers=[peer.index for peer in dead], after=world.top)
-    await world.recover(world.peers, "the owner's recovery")
-
-    outcast, _ = await world.arrive(2)
-    world.strike([outcast], "revoked")
-    key = outcast.status["contact"][:64]
-    code, output = await world.command("world", "revoke", "--player", key, *at)
-    world.expect("revokes", f"the command: {output[-300:]}", code, 0)
-    world.expect("revokes", "a revoked peer stops", await outcast.exits(30) is not None, True)
-    await world.kill([outcast], "revoked")
-    outcast.retire()
-
-
-async def storm(world):
+async def storm(world, count=11):
     """Faults drawn from the seed, which overlap and do not wait for recovery."""
     world.rate = 5
-    await world.form(11)
+    await world.form(count)
     world.strike(world.peers, "storm")
     for _ in range(36):
         fault = world.dice.choice(["kill", "pause", "cut", "one-way", "loss", "mend", "mend"])
@@ -268,6 +240,12 @@ async def storm(world):
     await world.recover(world.peers, "the storm")
 
 
+async def drawn_storm(world):
+    """The same while a council of eight is drawn anew every 64 rounds."""
+    world.seats, world.settings = 8, ["--epoch-rounds", "64"]
+    await storm(world, count=14)
+
+
 def mend(world):
     world.cut()
     for peer in world.peers:
@@ -275,7 +253,7 @@ def mend(world):
 
 
 async def crowd(world):
-    """Enough voters for sampled juries, on long rounds so that one machine can bear them."""
+    """More members than a peer watches, on long rounds so that one machine can bear them."""
     world.rate, world.poll_s, world.large = 0.3, 1, 0.02
     await world.form(56, round_ms=250)
     half = world.some(28)
@@ -297,7 +275,7 @@ async def crowd(world):
 TRIALS = {
     trial.__name__: trial
     for trial in (
-        *(crowd, storm, cuts, churn, retention, crashes, disks, owner),
-        *(blackouts, starved, overload, narrow, stampede, rush),
+        *(crowd, blackouts, draws, drawn_storm, storm, amnesia, thirds, quitting, copies, churn),
+        *(cuts, retention, crashes, starved, overruled, disks, owner, overload, narrow, stampede, rush),
     )
 }

@@ -9,10 +9,23 @@ import subprocess
 import time
 
 import client
+import keys
 import wire
 
 RECOVERY_S = 90
 """The documents say "by itself" and give no time. This is the audit's reading of "in the end"."""
+
+LEAVE_S = 20
+"""A leaver gives up after 200 rounds, or 20 s if that is longer."""
+
+
+def quorum(seats, liars):
+    return (seats + liars) // 2 + 1
+
+
+def grown_quorum(seats, liars, rollbacks=1):
+    least = quorum(seats, liars)
+    return min(max(seats + liars + rollbacks + 1 - least, least), seats)
 
 
 class GaveUp(Exception):
@@ -28,12 +41,20 @@ class Peer:
         self.status = {}
         self.position = 0  # how far its game has read
         self.disk = 0  # counts the times that its disk lost something
+        self.runs = 0
+        self.copied = False  # whether the audit has ever given it cause to say `is_copy`
+        self.said_copy = False  # in this run
+        self.flags = []
+        self.keys = {}  # idempotency key -> (its payload's digest, a position before its first use)
         self.liar = False
         self.acceptance = None  # what to do the moment that its next 200 arrives
         self.tasks = []
 
     def running(self):
         return self.process is not None and self.process.returncode is None
+
+    def council(self, field):
+        return self.status.get("council", {}).get(field)
 
     def address(self):
         return self.ip, 7701
@@ -58,22 +79,28 @@ class Peer:
                 *(world.binary, "run", "--world", world.file, "--data", self.data),
                 *("--listen", f"{self.ip}:7700", "--api", f"{self.ip}:7701"),
                 *world.flags,
+                *self.flags,
                 *flags,
                 stdout=log,
                 stderr=log,
             )
-        self.status = {}
-        world.note("start", peer=self.index, disk=self.disk)
+        self.status, self.said_copy, self.runs = {}, False, self.runs + 1
+        world.note("start", peer=self.index, disk=self.disk, copied=self.copied)
         world.spawn(self.watch(self.process))
         if not self.tasks:
-            self.tasks = [world.spawn(client.play(self)), world.spawn(client.load(self))]
+            games = (client.play, client.load, keys.load)
+            self.tasks = [world.spawn(game(self)) for game in games]
 
     async def watch(self, process):
         while process.returncode is None:
             answer = await self.ask("GET", "/v1/status")
             if answer.status == 200 and process.returncode is None:
                 self.status = answer.json()
-                shown = {key: self.status[key] for key in ("state", "position", "members")}
+                self.said_copy |= self.status["is_copy"]
+                fields = ("state", "position", "round", "members", "is_copy")
+                shown = {key: self.status[key] for key in fields}
+                fields = ("seats", "liars", "quorum", "grown_quorum", "seated")
+                shown |= {key: self.council(key) for key in fields}
                 self.world.note("status", peer=self.index, disk=self.disk, **shown)
             await asyncio.sleep(self.world.poll_s if self.status else 0.02)
         self.world.note("exit", peer=self.index, code=process.returncode)
@@ -109,6 +136,7 @@ class World:
         self.loaded = True
         self.flags, self.settings = [], []  # for `run`, and for `world new`
         self.certified = False
+        self.seats = None  # of a council that is drawn by lot, in a world that bears no liars
         self.rate = 12  # calls a second at each peer
         self.large = 0.05  # the share of payloads that are several packets long
         self.snapshot_every = None
@@ -148,16 +176,31 @@ class World:
 
     async def form(self, count, round_ms=100):
         settings = ["--round-ms", str(round_ms)] + ["--certified"] * self.certified
-        await self.command("world", "new", "--out", self.file, *settings, *self.settings)
-        self.note("world", round_ms=round_ms)
+        settings += ["--seats", str(self.seats), "--liars-percent", "0"] if self.seats else []
+        code, said = await self.command("world", "new", "--out", self.file, *settings, *self.settings)
+        self.note("world", round_ms=round_ms, seats=self.seats)
+        if code:
+            raise GaveUp(said)
         founder = self.newcomer()
         await founder.start("--found")
         await self.recover([founder], "founding")
         await self.arrive(count - 1)
         await self.until(lambda: founder.status.get("members") == count, RECOVERY_S)
         self.expect("recovers", "members", founder.status.get("members"), count)
-        await asyncio.sleep(round_ms * 0.04)  # members vote 32 rounds after they join
+        await self.settle()
         return list(self.peers)
+
+    async def settle(self, peers=None):
+        """Waits until these peers, or all, are the only members, and the council is of them."""
+        peers = peers or self.peers
+        voters = sum("--follow-only" not in peer.flags for peer in peers)
+        wanted = [[len(peers), min(voters, self.seats or voters)]] * len(peers)
+
+        def seen():
+            return [[peer.status.get("members"), peer.council("seats")] for peer in peers]
+
+        await self.until(lambda: seen() == wanted, RECOVERY_S)
+        self.expect("council", "members and seats at each peer", seen(), wanted)
 
     def newcomer(self):
         self.peers.append(Peer(self, self.made))
@@ -170,9 +213,10 @@ class World:
             raise GaveUp("no peer is live")
         return "--join", self.dice.choice(live).status["contact"]
 
-    async def arrive(self, count):
+    async def arrive(self, count, *flags):
         peers = [self.newcomer() for _ in range(count)]
         for peer in peers:
+            peer.flags = list(flags)
             await peer.start(*self.contact())
         await self.recover(peers, "joining")
         return peers
@@ -220,7 +264,9 @@ class World:
     def outnumbers(self, gone):
         """Whether the rest are too few, by the quorums of docs/guarantees.md."""
         n = len(self.peers)
-        return n - len(gone) < (n // 2 + n // 10 + 1 if n <= 48 else 0.75 * n)
+        if self.seats:  # at worst, all that are gone are drawn
+            return self.seats - len(gone) < quorum(self.seats, 0)
+        return n - len(gone) < quorum(n, n // 10)
 
     async def restart(self, peers, why, *flags):
         for peer in peers:
@@ -228,14 +274,22 @@ class World:
         await self.recover(self.peers if self.outnumbers(peers) else peers, why)
 
     async def leave(self, peers):
+        """Returns how many seconds the slowest took."""
         self.strike(peers, "SIGTERM")
+        began = time.monotonic()
         for peer in peers:
             peer.signal(signal.SIGTERM)
-        # Ten seconds are promised. The eleventh is for the process to be reaped.
-        for peer, code in zip(peers, await asyncio.gather(*(peer.exits(11) for peer in peers))):
-            self.expect("leaves", f"exit code of peer {peer.index}", code, 0)
+        # The extra second is for the process to be reaped.
+        codes = await asyncio.gather(*(peer.exits(LEAVE_S + 1) for peer in peers))
+        took = time.monotonic() - began
+        for peer, code in zip(peers, codes):
+            self.expect("leaves", f"exit code of peer {peer.index} after {took:.1f} s", code, 0)
             peer.signal(signal.SIGKILL)
             await peer.process.wait()
+        return took
+
+    def sever(self, peers):
+        self.cut((peers, self.others(peers)), (self.others(peers), peers))
 
     def cut(self, *blocked, loss_percent=0):
         """Drops what each (senders, receivers) pair sends. With no arguments, heals."""
@@ -261,6 +315,12 @@ class World:
         self.note("powerless", peers=[peer.index for peer in peers], seconds=seconds)
         await asyncio.sleep(seconds)
 
+    async def holds(self, peers, seconds):
+        """The same, and by the end they must say so."""
+        await self.powerless(peers, seconds)
+        for peer in peers:
+            self.expect("holds", f"the state of peer {peer.index}", peer.status.get("state"), "holding")
+
     async def finish(self):
         """Lets open calls end, then reads every peer's whole history a second time."""
         await asyncio.sleep(5)
@@ -272,6 +332,7 @@ class World:
         for peer in self.peers:
             late = peer.status.get("totals", {}).get("late_events", 0)
             self.note("end", peer=peer.index, late=late)
+        await asyncio.gather(*(keys.review(peer) for peer in self.peers[:12]))
         await asyncio.gather(*(client.reread(peer) for peer in self.peers[:12]))
         await self.kill(self.peers, "the end")
         for peer in self.peers:
