@@ -174,6 +174,14 @@ class World:
             await asyncio.sleep(0.05)
         return bool(condition())
 
+    async def note_own_stalls(self):
+        """They excuse nothing, but tell a reader when the machine was too busy to time a peer."""
+        while True:
+            began = time.monotonic()
+            await asyncio.sleep(0.1)
+            if (late := time.monotonic() - began - 0.1) > 0.5:
+                self.note("stall", seconds=round(late, 2))
+
     async def form(self, count, round_ms=100):
         settings = ["--round-ms", str(round_ms)] + ["--certified"] * self.certified
         settings += ["--seats", str(self.seats), "--liars-percent", "0"] if self.seats else []
@@ -181,6 +189,7 @@ class World:
         self.note("world", round_ms=round_ms, seats=self.seats)
         if code:
             raise GaveUp(said)
+        self.spawn(self.note_own_stalls())
         founder = self.newcomer()
         await founder.start("--found")
         await self.recover([founder], "founding")
