@@ -6,7 +6,7 @@ from functools import partial
 
 from client import UNKNOWN, digest, next_state, snapshot_of
 from wire import BROKEN, UNSENT
-from world import grown_quorum, quorum
+from world import grown_quorum, quorum, term
 
 PUBLISH_TIMEOUT_S = 10
 FOREVER = float("inf")
@@ -42,6 +42,10 @@ class Record:
 
     def is_healthy(self, peer, start, end):
         return any(since <= start and end <= until for since, until in self.healthy[peer])
+
+    def cannot_know(self, entry):
+        """Whether the audit had taken this peer's log, after everyone else had dropped that history."""
+        return any(e["peer"] == entry["peer"] and e["t"] < entry["t"] for e in self.of["oblivion"])
 
     def owed(self):
         """An event's span runs from its first call to the deadline after its first receipt."""
@@ -195,11 +199,12 @@ def denials_are_true(record):
 
 
 def lookups_are_true(record):
-    """`delivered` names the true place. No trial leaves a peer an excuse for `unknown`."""
+    """`delivered` names the true place. `unknown` is only for a peer that cannot know."""
     for lookup in record.of["lookup"]:
         event = record.history.get(lookup.get("position"), {})
         is_true = (event.get("id"), event.get("payload")) == (lookup.get("id"), lookup["payload"])
-        if lookup["fate"] == "unknown" or (lookup["fate"] == "delivered" and not is_true):
+        is_evasive = lookup["fate"] == "unknown" and not record.cannot_know(lookup)
+        if is_evasive or (lookup["fate"] == "delivered" and not is_true):
             yield f"{lookup}, but that position holds {event}"
 
 
@@ -227,6 +232,19 @@ def quorums_add_up(record):
         )
         if seats and not (is_right and (seats <= most if most else liars >= seats // 10)):
             yield f"{status}"
+
+
+def one_council(record):
+    """In each term all peers name a council of one size, and no more of them than that say they sit."""
+    terms = defaultdict(list)
+    for status in [] if record.of["forfeit"] else record.of["status"]:
+        if status["seats"]:
+            terms[term(status)].append(status)
+    for number, statuses in terms.items():
+        sizes = {(status["seats"], status["liars"]) for status in statuses}
+        sitting = {status["peer"] for status in statuses if status["seated"]}
+        if len(sizes) > 1 or len(sitting) > statuses[0]["seats"]:
+            yield f"term {number} has the seats and liars {sizes}, and {sitting} sit"
 
 
 def no_crash_is_a_copy(record):
@@ -261,7 +279,8 @@ def within_40_rounds(record):
 def goes_on(record):
     """While a quorum can talk, a healthy peer accepts or says "busy", and keeps delivering."""
     for call in record.calls:
-        if call["status"] not in (200, 409, 413, 424, 429):
+        is_excused = call["status"] == 504 and call["key"] and record.cannot_know(call)
+        if call["status"] not in (200, 409, 413, 424, 429) and not is_excused:
             if record.is_healthy(call["peer"], call["t"], call["t"] + PUBLISH_TIMEOUT_S):
                 yield f"a healthy peer answered {call}"
     quiet = min((entry["t"] for entry in record.of["quiet"]), default=FOREVER)
@@ -327,6 +346,7 @@ CHECKS = {
         *(same_order, one_world, at_most_once, only_if_broadcast, never_backwards, no_quiet_skip),
         *(late_is_reported, accepted_is_kept, refused_is_never_delivered, retries_settle, resumes),
         *(within_40_rounds, goes_on, needs_a_quorum, batches_keep_order, snapshots_are_true),
-        *(denials_are_true, lookups_are_true, quorums_add_up, no_crash_is_a_copy, trial_ran),
+        *(denials_are_true, lookups_are_true, quorums_add_up, one_council, no_crash_is_a_copy),
+        trial_ran,
     )
 } | {promise: partial(expectation, promise) for promise in EXPECTATIONS}

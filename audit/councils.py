@@ -3,7 +3,7 @@
 import signal
 from asyncio import sleep
 
-from world import RECOVERY_S, GaveUp
+from world import RECOVERY_S, GaveUp, term
 
 POLITE_S = 9.2 + 1
 """80 rounds and 12 of listening, and a second for the process to be reaped."""
@@ -58,6 +58,8 @@ async def handover(world):
     if not await world.until(lambda: set(seated(world)) - old, RECOVERY_S):
         raise GaveUp("no handover")
     await sleep(1)
+    # Peers are asked at different moments, so their answers add up only if all are of one term.
+    await world.until(lambda: len({term(p.status) for p in world.peers if p.status}) == 1, RECOVERY_S)
     world.expect("council", "peers that say they sit", len(seated(world)), world.seats)
     return seated(world)
 

@@ -147,3 +147,32 @@ async def amnesia(world):
             await peer.start(*(contact if peer is emptied else ()))
         await world.recover(world.peers, "a blackout with three disks that forgot")
         await world.settle()
+
+
+async def oblivion(world):
+    """Keyed calls are open while logs are lost, and by the time of the retries nobody has those rounds."""
+    world.flags = ["--retention-mib", "4"]
+    world.large, world.rate, world.snapshot_every = 0.6, 10, 200
+    await world.form(6)
+    emptied, restored = away = world.some(2)
+    backup = back_up(restored)
+    await sleep(5)
+    await strike_unawares(world, away, "two disks forget")
+    stayed, top = world.others(away), world.top
+
+    def outrun():
+        return all(peer.status.get("retained_after", 0) > top + 200 for peer in stayed)
+
+    world.expect("retention", "old history is dropped", await world.until(outrun, 120), True)
+    empty_log(emptied)
+    restore(restored, backup)
+    for peer in away:
+        world.note("oblivion", peer=peer.index)
+        await peer.start(*world.contact())
+    await world.recover(away, "forgetting what nobody retains")
+    await sleep(11)
+    for peer in away:
+        await keys.look_up_some(peer)
+    await world.kill(away, "their retries would go on for ten minutes")
+    for peer in away:
+        peer.retire()

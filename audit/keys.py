@@ -53,10 +53,15 @@ async def keep_calls_open(peer):
         await asyncio.sleep(0.02)
 
 
-async def review(peer):
-    """In a calm world, keys from all through the trial have definite fates. So has an unused one."""
+async def look_up_some(peer):
+    """The fates of keys from all through the trial, and of one that was never used."""
     used = list(peer.keys)
     peer.keys["unused"] = ("nothing", peer.position)
-    fates = {await look_up(peer, key) for key in ["unused", *used[:: len(used) // 100 + 1]]}
+    return {await look_up(peer, key) for key in ["unused", *used[:: len(used) // 100 + 1]]}
+
+
+async def review(peer):
+    """In a calm world, every key has a definite fate."""
+    fates = await look_up_some(peer)
     unclear = sorted(map(str, fates - {"delivered", "never"}))
     peer.world.expect("keys", f"unclear fates at peer {peer.index}", unclear, [])

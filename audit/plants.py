@@ -82,6 +82,10 @@ def shrink_a_quorum(record):
     [status for status in record.of["status"] if status["seats"]][-1]["quorum"] -= 1
 
 
+def add_a_seat(record):
+    [status for status in record.of["status"] if status["seats"]][-1]["seats"] += 1
+
+
 def disappoint(promise, record):
     [entry for entry in record.of["expect"] if entry["promise"] == promise][0]["got"] = "planted"
 
@@ -106,6 +110,7 @@ PLANTS = {
     "denials_are_true": deny_a_delivered_key,
     "lookups_are_true": misplace_a_key,
     "quorums_add_up": shrink_a_quorum,
+    "one_council": add_a_seat,
     "no_crash_is_a_copy": lambda r: r.of["status"][0].update(is_copy=True),
     "trial_ran": lambda r: r.of["quiet"][0].update(kind="error", what="planted"),
 } | {promise: partial(disappoint, promise) for promise in EXPECTATIONS}

@@ -7,7 +7,7 @@ from asyncio import sleep
 
 import client
 from councils import draws, quitting, thirds
-from folders import amnesia, copies, empty_log
+from folders import amnesia, copies, empty_log, oblivion
 from owner import overruled, owner
 from pressure import narrow, overload, rush, stampede, starved
 from tear import tear
@@ -277,5 +277,6 @@ TRIALS = {
     for trial in (
         *(crowd, blackouts, draws, drawn_storm, storm, amnesia, thirds, quitting, copies, churn),
         *(cuts, retention, crashes, starved, overruled, disks, owner, overload, narrow, stampede, rush),
+        oblivion,
     )
 }

@@ -28,6 +28,11 @@ def grown_quorum(seats, liars, rollbacks=1):
     return min(max(seats + liars + rollbacks + 1 - least, least), seats)
 
 
+def term(status):
+    """Which term of 32 rounds the next round is in."""
+    return status["round"] // 32
+
+
 class GaveUp(Exception):
     """The world did not do what the rest of a trial depends on."""
 
