@@ -235,10 +235,16 @@ def quorums_add_up(record):
 
 
 def one_council(record):
-    """In each term all peers name a council of one size, and no more of them than that say they sit."""
+    """In each term all peers name a council of one size, and no more of them than that say they sit.
+
+    A status names the council after the last round sealed, but shows the last round delivered, which
+    is a sync behind. So it counts only if its peer went on to deliver more rounds of that term.
+    """
+    live = [s for s in record.of["status"] if s["state"] == "live" and not record.of["forfeit"]]
+    latest = {(status["peer"], term(status)): status["round"] for status in live}
     terms = defaultdict(list)
-    for status in [] if record.of["forfeit"] else record.of["status"]:
-        if status["seats"]:
+    for status in live:
+        if status["round"] + 8 <= latest[status["peer"], term(status)]:
             terms[term(status)].append(status)
     for number, statuses in terms.items():
         sizes = {(status["seats"], status["liars"]) for status in statuses}

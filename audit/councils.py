@@ -58,8 +58,13 @@ async def handover(world):
     if not await world.until(lambda: set(seated(world)) - old, RECOVERY_S):
         raise GaveUp("no handover")
     await sleep(1)
-    # Peers are asked at different moments, so their answers add up only if all are of one term.
-    await world.until(lambda: len({term(p.status) for p in world.peers if p.status}) == 1, RECOVERY_S)
+
+    def is_one_term():
+        """Peers are asked at different moments, and their answers add up only well within a term."""
+        statuses = [peer.status for peer in world.peers if peer.status]
+        return len(set(map(term, statuses))) == 1 and all(s["round"] % 32 < 24 for s in statuses)
+
+    await world.until(is_one_term, RECOVERY_S)
     world.expect("council", "peers that say they sit", len(seated(world)), world.seats)
     return seated(world)
 

@@ -83,7 +83,8 @@ def shrink_a_quorum(record):
 
 
 def add_a_seat(record):
-    [status for status in record.of["status"] if status["seats"]][-1]["seats"] += 1
+    for status in record.of["status"]:
+        status["seats"] += status["peer"] == 0
 
 
 def disappoint(promise, record):
