@@ -29,6 +29,8 @@ const UPLINK_PARTS: u32 = 2;
 const QUIET_ROOTS: usize = 2;
 /// A seat gets a collector's certificates for this many rounds after its last vote.
 const CLIENT_ROUNDS: u32 = QUIET_BATCH as u32 + 4;
+/// With this many clients a collector leaves relaying to others. A guess.
+const MANY_CLIENTS: usize = 12;
 /// A collector passes on the votes for a set only if one in this many of its clients' are.
 const MINORITY_ONE_IN: usize = 4;
 /// How many sets' sums it keeps from one other collector, for one step: no honest one sends more.
@@ -162,11 +164,14 @@ impl Exchange {
     /// Passes a certificate that is new here to this collector's clients, and to the other seats that
     /// sent it a vote for the same thing.
     pub fn send_down(&mut self, net: &Net, council: &Council, sum: &Arc<Sum>) {
-        let mut seats = Vec::from_iter(self.clients.keys().copied());
+        // Behind a queue it sheds what seats can get elsewhere: gossip brings them a proof too.
+        let has_room = net.backlog() < ANSWER_BACKLOG;
+        let is_owed = has_room || sum.statement.step != Step::Precommit;
+        let mut seats = Vec::from_iter(self.clients.keys().copied().filter(|_| is_owed));
         if let Some(count) = self.counts.get_mut(&sum.statement) {
             count.certified = true;
             let voters = count.tally.votes.iter().map(|vote| council.id(vote.from));
-            seats.extend(voters.filter(|_| net.backlog() < ANSWER_BACKLOG));
+            seats.extend(voters.filter(|_| has_room));
         }
         seats.sort_unstable();
         seats.dedup();
@@ -392,6 +397,7 @@ impl Exchange {
         let (now, client_time) = (net.now, net.patience(CLIENT_ROUNDS, 20));
         self.counts.retain(|it, _| attempt_in(it.round).is_some_and(|own| it.attempt + 1 >= own));
         self.clients.retain(|_, voted| now.since(*voted) < client_time);
+        net.uplink.is_collecting = self.clients.len() >= MANY_CLIENTS;
         self.banned.retain(|_, since| now.since(*since) < BAN);
         self.collectors.review(net, ledger, self.me, self.pong(net, 0), busy);
     }

@@ -340,7 +340,7 @@ impl Gossip {
     }
 
     fn admit_listeners(&mut self, net: &mut Net, is_behind: bool) {
-        let streams = net.uplink.bytes_per_s() / self.planned_bytes_per_s.max(1.0);
+        let streams = net.uplink.offered_bytes_per_s() / self.planned_bytes_per_s.max(1.0);
         self.max_listeners = if is_behind { 0 } else { params::listeners(streams) };
         let asking = net.links().filter(|(_, link)| link.alive && link.heartbeat.flags.listening);
         let mut asking: Vec<_> =

@@ -40,6 +40,9 @@ const LONG_QUEUE_S: f64 = 0.025;
 /// all. Both are guesses, above what chance gives on the reference network.
 const OVERFLOW_LOSS: f64 = 0.05;
 const SHORT_QUEUE_S: f64 = 0.004;
+/// A busy collector offers this share of its line, so that others relay in its place. It then
+/// uploads about as much as the busiest relays (`skyreach`).
+const COLLECTORS_OFFER: f64 = 1.0 / 8.0;
 
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -52,6 +55,8 @@ pub(crate) struct Uplink {
     pub is_in_demand: bool,
     /// Whether what comes in has lately been waiting on nearly every link.
     pub downlink_queues: bool,
+    /// Whether it serves many seats as their collector.
+    pub is_collecting: bool,
     pub probe: Option<Probe>,
     next_probe: Time,
     pause: Duration,
@@ -79,6 +84,11 @@ impl Uplink {
 
     pub fn bytes_per_s(&self) -> f64 {
         self.bytes_per_s
+    }
+
+    /// The rate that this peer offers for relaying.
+    pub fn offered_bytes_per_s(&self) -> f64 {
+        self.bytes_per_s * if self.is_collecting { COLLECTORS_OFFER } else { 1.0 }
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {

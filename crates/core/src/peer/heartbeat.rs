@@ -69,7 +69,7 @@ impl Peer {
             head: ledger.head,
             chain_hash: prefix(&ledger.chain),
             clock: clock.pack(now, ledger.head),
-            uplink: pack_rate(self.net.uplink.bytes_per_s()),
+            uplink: pack_rate(self.net.uplink.offered_bytes_per_s()),
             ..Heartbeat::default()
         }
     }
