@@ -17,7 +17,7 @@ use crate::net::uplink::pack_rate;
 use crate::params::{ALL_COLLECT, QUIET_BATCH};
 use crate::types::{PeerId, Round, Time};
 use crate::vote::{Attempt, Digest, Step};
-use crate::wire::{Message, Pong};
+use crate::wire::{Frame, Message, Pong};
 
 /// A collector waits this share of a round for more votes before it sends their sum.
 const GATHER_PARTS: u32 = 10;
@@ -357,6 +357,11 @@ impl Exchange {
         self.mail.dedup();
         for batch in self.mail.chunk_by(|a, b| a.0 == b.0) {
             let to = batch[0].0;
+            // A peer that is short of time lets them wait for a link's next datagram.
+            if let Some(id) = net.find(to).filter(|_| net.cpu_lag.is_felt()) {
+                batch.iter().for_each(|(_, it)| _ = net.post(id, &Frame::Message(it.clone())));
+                continue;
+            }
             let route = ledger.roster.find(to).map(|(_, member)| member.contact);
             net.send_messages(to, route, batch.iter().map(|(_, message)| message.clone()));
         }

@@ -287,6 +287,10 @@ impl Pool {
             {
                 settle(net, request.from, None);
                 *request = ask(net, self.round, name, from, 0);
+            } else if entry.requested && entry.holder_count == 2 && self.closing && net.has_seat {
+                // A seat's vote would wait for a request that was lost, so it asks two.
+                net[from].wants.push((self.round, name));
+                net[from].urgent = true;
             }
         } else if net[from].owed < MAX_OWED
             && (self.entries.len() < 2 * MAX_PARCELS || name.is_suggestion())
@@ -370,7 +374,7 @@ fn delay(net: &Net, from: LinkId) -> Duration {
 }
 
 fn ask(net: &mut Net, round: Round, name: ParcelId, from: LinkId, tries: u8) -> Request {
-    let slack = net.round / 3 + net.backlog();
+    let slack = net.round / 4 + net.backlog();
     let link = &mut net[from];
     link.owed += 1;
     link.wants.push((round, name));

@@ -286,7 +286,9 @@ impl Gossip {
 
     fn announce(&self, net: &mut Net, parcel: &Parcel, skip: &[LinkId]) {
         for &id in self.listeners.iter().filter(|id| !skip.contains(id)) {
-            net[id].haves.push((parcel.header.round, parcel.header.name));
+            let link = &mut net[id];
+            link.haves.push((parcel.header.round, parcel.header.name));
+            link.urgent |= link.has_seat;
         }
     }
 
@@ -316,6 +318,7 @@ impl Gossip {
             self.bytes_per_s.all.max((usual / 16.0).min(PLANNED_BYTES_PER_S));
         let enough = (params::RELAY_STREAMS * self.planned_bytes_per_s).min(usual / 2.0);
         self.relays = chosen.filter(|&id| uplink(id) >= enough).collect();
+        self.relays.sort_by_key(|&id| cost(&net[id]) / if net[id].has_seat { 2 } else { 1 });
 
         self.choose_sources(net, near);
         self.admit_listeners(net, is_behind);

@@ -19,7 +19,7 @@ const SURPRISE: Duration = Duration::from_millis(100);
 /// A shorter wait is lost in a network's jitter.
 const NOTICEABLE: Duration = Duration::from_millis(5);
 /// The pressure rises from none with this many rounds unsealed to full with the whole window.
-const EASY_ROUNDS: u64 = 14;
+const EASY_ROUNDS: u64 = 20;
 
 #[derive(Default)]
 pub(crate) struct CpuLag {

@@ -56,6 +56,8 @@ pub(crate) struct Link {
     pub source: bool,
     /// We announce parcels to it.
     pub listener: bool,
+    /// It is one of the few that sit on a large world's council, and that each round waits for.
+    pub has_seat: bool,
     /// Parcels asked of it and neither received nor given up on.
     pub owed: u16,
     pub score: Score,
@@ -152,6 +154,7 @@ impl Link {
             clock_offset: 0,
             source: false,
             listener: false,
+            has_seat: false,
             owed: 0,
             score: Score::default(),
             round_trip: None,

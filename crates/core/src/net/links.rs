@@ -31,6 +31,8 @@ pub(crate) struct Net {
     pub rng: Rng,
     /// The round trip to a typical source.
     pub nearby: Duration,
+    /// Whether this peer [has a seat](Link::has_seat).
+    pub has_seat: bool,
     /// The links to this peer's sample of the world.
     pub neighbours: Vec<LinkId>,
     /// Where to dial the peers that are said to have moved.
@@ -68,6 +70,7 @@ impl Net {
             round,
             rng: Rng::with_seed(seed),
             nearby: Duration::ZERO,
+            has_seat: false,
             neighbours: Vec::new(),
             detours: BTreeMap::new(),
             uplink: Uplink::new(now, round),
@@ -172,9 +175,12 @@ impl Net {
             self.dispatch(id);
         }
         // A datagram goes as its first frame would, unless it has something that is being timed.
-        if self[id].outbox.is_empty() || matches!(frame, Frame::Heartbeat(_) | Frame::ProbeAck(..))
+        let class = Class::of(frame);
+        if self[id].outbox.is_empty()
+            || matches!(frame, Frame::Heartbeat(_) | Frame::ProbeAck(..))
+            || matches!(class, Class::Vote)
         {
-            self[id].outbox_class = Class::of(frame);
+            self[id].outbox_class = class;
         }
         if matches!(frame, Frame::Heartbeat(_)) {
             self[id].heartbeat_at = Some(self[id].outbox.len());

@@ -83,7 +83,9 @@ impl Peer {
                 (Ok(_), None) => {}
             }
         }
-        if is_for_council {
+        if is_for_council && self.net.cpu_lag.is_felt() {
+            self.tick_soon();
+        } else if is_for_council {
             self.collect();
         }
     }

@@ -182,6 +182,7 @@ impl Peer {
     fn flush(&mut self) {
         let net = &mut self.net;
         let gap = (net.round / 5).max(net.uplink.time_to_send(COMPANY_BYTES));
+        let gap = gap.max(net.cpu_lag.turns(2));
         let mut waiting = false;
         for id in net.places() {
             let Some(link) = net.get(id).filter(|link| link.has_mail()) else { continue };

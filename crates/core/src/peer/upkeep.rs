@@ -39,8 +39,12 @@ impl Peer {
         // A link is taken for dead once it has missed about five heartbeats, or four if it is idle.
         let (busy_wait, idle_wait) =
             (net.patience(5, 50) + net.cpu_lag.turns(4), net.patience(20, 25));
+        let council = &ledger.term(ledger.head + WINDOW / 4).council;
+        let has_seat = |id| ledger.members() > 2 * council.len() && council.seat_of(id).is_some();
+        net.has_seat = has_seat(self.me);
         for id in net.places() {
             let Some(link) = net.get_mut(id) else { continue };
+            link.has_seat = has_seat(link.peer);
             let wait = if link.heartbeat.flags.busy { busy_wait } else { idle_wait };
             link.alive = link.heard.is_some_and(|heard| now.since(heard) < wait);
             // Two peers behind NAT get a direct path only if each dials the other.
