@@ -74,7 +74,7 @@ impl Timing {
         if let Some(wait) = self.quickest_wait.take() {
             self.usual_wait = (self.usual_wait * 3 + wait) / 4;
         }
-        let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(4);
+        let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(8);
         (self.stable_age, self.patience) = (stable_age, least.max(2 * self.usual_wait));
     }
 

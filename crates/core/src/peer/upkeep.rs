@@ -108,7 +108,7 @@ impl Peer {
             .unwrap_or(far * 2)
             / 2;
         let stable_age = params::stable_age(replica.ledger.roster.listed(), net.round, far, near)
-            + net.cpu_lag.turns(1);
+            + net.cpu_lag.turns(2);
         self.times.timing.review(net, stable_age);
         let heads = neighbours.map(|link| link.heartbeat.head);
         self.times.open_elsewhere =
