@@ -139,6 +139,7 @@
 //! | `io` | Outputs, and what waits for the disk |
 //! | `wire`, `store` | The formats of datagrams and of the log |
 //! | `chain` | What all peers compute alike. It knows no time and no link |
+//! | `timeouts` | The waits that are counted in rounds |
 //! | [`params`] | The numbers that follow from a world's size |
 //! | `types`, `vote` | Plain values; the rules of the vote |
 //!
@@ -160,6 +161,7 @@ mod peer;
 mod publish;
 mod store;
 mod sync;
+mod timeouts;
 mod types;
 
 // The lab plays liars, so it needs the votes and the frames.

@@ -8,6 +8,8 @@ use crate::types::CouncilSettings;
 pub(crate) const WINDOW: u64 = 32;
 /// A quiet world seals this many empty rounds with one vote, which keeps a peer under 100 kbit/s.
 pub const QUIET_BATCH: u64 = 16;
+/// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.
+pub(crate) const IDLE_HEARTBEAT_ROUNDS: u32 = 6;
 /// How many links anywhere in the world a peer pushes each proof to, besides its listeners.
 pub const PROOF_PUSHES: usize = 1;
 /// A peer that is behind asks for the proofs of this many rounds at a time.

@@ -11,6 +11,7 @@ use std::path::Path;
 const LEVELS: &[&[&str]] = &[
     &["types", "vote"],
     &["params"],
+    &["timeouts"],
     &["chain"],
     &["wire", "store"],
     &["io"],

@@ -13,6 +13,7 @@ use crate::chain::ledger::Ledger;
 use crate::net::Net;
 use crate::net::uplink::unpack_rate;
 use crate::params::ALL_COLLECT;
+use crate::timeouts;
 use crate::types::codec::prefix;
 use crate::types::stats::quantile;
 use crate::types::{PeerId, Time};
@@ -217,8 +218,9 @@ impl Collectors {
                 continue;
             };
             let place = ranked.iter().position(|&(_, other)| other == id);
-            let is_silent =
-                busy && place == Some(0) && net.now.since(known.heard) > net.patience(3, 20);
+            let is_silent = busy
+                && place == Some(0)
+                && net.now.since(known.heard) > net.duration(timeouts::COLLECTOR_SILENCE);
             let is_kept = is_collector || place.is_some_and(|place| place < needed);
             // The dead are tried again while there are too few others, ever more rarely.
             let is_stale =

@@ -15,6 +15,7 @@ use crate::gossip::push::ANSWER_BACKLOG;
 use crate::net::Net;
 use crate::net::uplink::pack_rate;
 use crate::params::{ALL_COLLECT, QUIET_BATCH};
+use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
 use crate::vote::{Attempt, Digest, Step};
 use crate::wire::{Frame, Message, Pong};
@@ -27,8 +28,6 @@ const UPLINK_PARTS: u32 = 2;
 /// Nobody waits for a quiet batch, so its sums go only to this many collectors, in turn. They send
 /// the certificate to the rest.
 const QUIET_ROOTS: usize = 2;
-/// A seat gets a collector's certificates for this many rounds after its last vote.
-const CLIENT_ROUNDS: u32 = QUIET_BATCH as u32 + 4;
 /// With this many clients a collector leaves relaying to others. A guess.
 const MANY_CLIENTS: usize = 12;
 /// A collector passes on the votes for a set only if one in this many of its clients' are.
@@ -249,7 +248,9 @@ impl Exchange {
         } else if let Some(count) = self.counts.get_mut(&statement).filter(|_| again && !is_early) {
             // The sum may be what was lost. Many seats will say so at about the same time.
             count.is_asked_again = true;
-            count.send_at.get_or_insert(net.now.max(count.sent_at + net.patience(4, 50)));
+            count
+                .send_at
+                .get_or_insert(net.now.max(count.sent_at + net.duration(timeouts::RESEND_SUM)));
         }
         is_new
     }
@@ -399,7 +400,7 @@ impl Exchange {
         busy: bool,
         attempt_in: impl Fn(Round) -> Option<Attempt>,
     ) {
-        let (now, client_time) = (net.now, net.patience(CLIENT_ROUNDS, 20));
+        let (now, client_time) = (net.now, net.duration(timeouts::KEEP_CLIENT));
         self.counts.retain(|it, _| attempt_in(it.round).is_some_and(|own| it.attempt + 1 >= own));
         self.clients.retain(|_, voted| now.since(*voted) < client_time);
         net.uplink.is_collecting = self.clients.len() >= MANY_CLIENTS;

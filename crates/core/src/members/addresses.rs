@@ -13,6 +13,7 @@ use std::time::Duration;
 use crate::chain::roster::Roster;
 use crate::net::Net;
 use crate::params::NEIGHBOURS;
+use crate::timeouts;
 use crate::types::{Contact, PeerId, Time};
 use crate::wire::Message;
 
@@ -79,7 +80,7 @@ impl AddressHints {
         if news.is_empty() && !has_moved(me) {
             return;
         }
-        self.send_at = now + net.patience(20, 100);
+        self.send_at = now + net.duration(timeouts::RESEND_ADDRESSES);
         let callers = self.rumours.values().filter(|it| it.is_confirmed(now));
         let mut listeners = net.rng.choose_multiple(callers.map(|it| it.contact.id), NEIGHBOURS);
         listeners.extend(net.links().filter(|(_, link)| link.alive).map(|(_, link)| link.peer));

@@ -14,24 +14,16 @@ use crate::council::fence::Fence;
 use crate::net::Net;
 use crate::net::link::Link;
 use crate::params::{self, FULL_MESH, WINDOW};
+use crate::timeouts;
 use crate::types::{Contact, Identity, PeerId, Round, Scheme, Time, VoteKey};
 use crate::vote::Thresholds;
 use crate::wire::Message;
 
-/// How long a neighbour must be silent to be accused, in rounds of at least 100 ms. With the window
-/// in which it can answer, that outlasts most restarts, and leaves about 1% of the roster dead at 5%
-/// churn a minute.
-const SILENT_ROUNDS: u32 = 70;
-/// The same for one that answers but never catches up.
-const IDLE_ROUNDS: u32 = 600;
 /// Neighbours accuse at random, once in about this many rounds, so that those after the first few
 /// can save their breath.
 const ACCUSING_ROUNDS: u8 = 16;
 /// When a whole world starts again, its hellos are spread out to about this many a round.
 const HELLOS_PER_ROUND: usize = 256;
-/// Every running neighbour is heard within this many rounds, even in an idle world. Peers that quit
-/// within it of each other have quit together.
-const LISTENING_ROUNDS: u32 = 12;
 
 /// What a peer does about its place on the roster, once its player has quit.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,7 +89,7 @@ impl Membership {
 
     /// Chooses a leaving peer's [`Exit`]. In a large world it sees too few of the others to judge.
     pub fn review_exit(&mut self, net: &Net, ledger: &Ledger) {
-        let (roster, wait) = (&ledger.roster, net.patience(LISTENING_ROUNDS, 50));
+        let (roster, wait) = (&ledger.roster, net.duration(timeouts::HEAR_EVERYONE));
         let Some((slot, me)) = roster.find(self.contact.id) else { return };
         let link = |id| net.find(id).map(|id| &net[id]);
         let others = roster.candidates().filter(|&(other, _)| other != slot);
@@ -136,7 +128,7 @@ impl Membership {
         head: Round,
     ) {
         let me = ledger.roster.find(self.contact.id);
-        let is_in_doubt = head.since(ledger.head) >= SILENT_ROUNDS.into();
+        let is_in_doubt = head.since(ledger.head) >= timeouts::ACCUSE_SILENT.rounds.into();
         let is_listed = me.is_some_and(|(_, me)| !me.is_evicted && !is_in_doubt);
         if self.leaving || net.now < self.ask_at || is_listed {
             return;
@@ -224,11 +216,11 @@ impl Membership {
     /// The accusations that this peer should publish now.
     pub fn accusations(&mut self, net: &mut Net, ledger: &Ledger, live: bool) -> Vec<Change> {
         self.live_since = live.then(|| self.live_since.unwrap_or(net.now));
-        let (is_hurried, idle) = (self.exit == Exit::Evict, net.patience(IDLE_ROUNDS, 100));
+        let (is_hurried, idle) = (self.exit == Exit::Evict, net.duration(timeouts::ACCUSE_IDLE));
         let silent = if is_hurried {
-            net.patience(LISTENING_ROUNDS, 50)
+            net.duration(timeouts::HEAR_EVERYONE)
         } else {
-            net.patience(SILENT_ROUNDS, 100)
+            net.duration(timeouts::ACCUSE_SILENT)
         };
         let live_for = net.now.since(self.live_since.unwrap_or(net.now));
         if live_for < silent || (!is_hurried && net.rng.u8(..ACCUSING_ROUNDS) != 0) {

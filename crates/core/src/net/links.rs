@@ -10,6 +10,7 @@ use crate::net::cpu_lag::CpuLag;
 use crate::net::link::{Link, LinkId, quarters};
 use crate::net::pacer::{Class, Datagram, PACKET_OVERHEAD_BYTES, Pacer};
 use crate::net::uplink::Uplink;
+use crate::timeouts::{self, Timeout};
 use crate::types::codec::prefix;
 use crate::types::rng::Rng;
 use crate::types::{Contact, Counters, MAX_DATAGRAM_BYTES, PeerId, Round, Time};
@@ -85,15 +86,14 @@ impl Net {
         }
     }
 
-    /// This many rounds, but no less than they last in a world of `least_ms` rounds. For waits that
-    /// must outlast a busy machine or a handshake, however short the rounds are.
-    pub fn patience(&self, rounds: u32, least_ms: u64) -> Duration {
-        self.round.max(Duration::from_millis(least_ms)) * rounds
+    /// How long a timeout lasts in this world.
+    pub fn duration(&self, timeout: Timeout) -> Duration {
+        self.round.max(Duration::from_millis(timeout.least_round_ms)) * timeout.rounds
     }
 
     /// Long enough for what is published now to be sealed, if the world is well.
     pub fn time_to_seal(&self) -> Duration {
-        self.patience(15, 20)
+        self.duration(timeouts::SEAL)
     }
 
     /// How long something sent now would wait for the line.

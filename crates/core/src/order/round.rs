@@ -19,6 +19,7 @@ use crate::net::link::LinkId;
 use crate::order::suggestion::{self, Choice, Suggestions};
 use crate::params;
 use crate::store::record::Votes;
+use crate::timeouts;
 use crate::types::{Identity, Round, Time};
 use crate::vote::{Attempt, Step};
 
@@ -74,7 +75,7 @@ impl Timing {
         if let Some(wait) = self.quickest_wait.take() {
             self.usual_wait = (self.usual_wait * 3 + wait) / 4;
         }
-        let least = stable_age + net.patience(1, 50) + net.cpu_lag.turns(8);
+        let least = stable_age + net.duration(timeouts::VOTE_SLACK) + net.cpu_lag.turns(8);
         (self.stable_age, self.patience) = (stable_age, least.max(2 * self.usual_wait));
     }
 
@@ -140,7 +141,7 @@ impl OpenRound {
     /// go by the suggestions before it and by the round's age.
     pub fn latest_attempt(&self, net: &Net) -> Attempt {
         let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
-        let by_age = age.div_duration_f64(net.patience(10, 10)) as Attempt;
+        let by_age = age.div_duration_f64(net.duration(timeouts::SHORTEST_ATTEMPT)) as Attempt;
         self.attempt().max(self.suggestions.latest()).max(by_age).saturating_add(2)
     }
 
@@ -241,7 +242,7 @@ impl OpenRound {
     fn follows_a_cut(&mut self, net: &Net) -> bool {
         let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
         self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
-            age.saturating_sub(seat.waited(net.now)) > net.patience(params::DEADLINE_ROUNDS, 100)
+            age.saturating_sub(seat.waited(net.now)) > net.duration(timeouts::ABANDON_ROUND)
         })
     }
 
@@ -266,7 +267,8 @@ impl OpenRound {
         } else {
             let ranked = suggestion::suggesters(ledger, self.round, attempt);
             let waited = seat.waited(net.now).saturating_sub(timing.suggesting_pause(attempt));
-            let times = (net.now, waited, timing.stable_age.max(net.patience(1, 20)));
+            let times =
+                (net.now, waited, timing.stable_age.max(net.duration(timeouts::SUGGESTION_SPREAD)));
             self.suggestions.choose((seat.voter(), &ranked), times, &self.pool, excused)
         };
         let Some(suggested) = suggested else { return false };

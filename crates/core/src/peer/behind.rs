@@ -6,6 +6,7 @@ use super::{End, Peer};
 use crate::chain::ledger::Ledger;
 use crate::params::{QUIET_BATCH, WINDOW};
 use crate::sync::catchup::Progress;
+use crate::timeouts;
 use crate::types::stats::quantile;
 use crate::types::{Gap, Position, Round};
 use crate::vote::Memory;
@@ -65,10 +66,9 @@ impl Peer {
         }
         self.outrun.take_if(|furthest| *furthest <= head || !is_alone);
         let wait = match (replica.head_elsewhere > head, is_alone) {
-            (true, _) => net.patience(100, 100),
-            // Long enough to hear from a contact, or from a world that has grown past this log.
-            (false, true) => net.patience(25, 100),
-            (false, false) => net.patience(15, 50),
+            (true, _) => net.duration(timeouts::STALL_BEFORE_VOTING_BEHIND),
+            (false, true) => net.duration(timeouts::STALL_BEFORE_VOTING_ALONE),
+            (false, false) => net.duration(timeouts::STALL_BEFORE_VOTING),
         };
         self.fence.needed |= net.now.since(self.times.progress) > wait;
         self.fence.needed &= self.outrun.is_none();

@@ -3,12 +3,14 @@
 //! A heartbeat repeats all that still matters, so a lost one is made good by the next. Every link
 //! gets one each round, unless the world is idle.
 
-use super::tick::{IDLE_HEARTBEAT_ROUNDS, tick_length};
+use super::tick::tick_length;
 use super::{Peer, Replica};
 use crate::net::link::Link;
 use crate::net::pacer::PACKET_OVERHEAD_BYTES;
 use crate::net::uplink::pack_rate;
+use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::params::{FULL_MESH, NEIGHBOURS, WINDOW};
+use crate::timeouts;
 use crate::types::codec::prefix;
 use crate::wire::{Flags, Frame, Heartbeat};
 
@@ -76,8 +78,7 @@ impl Peer {
 
     fn send_heartbeats(&mut self, common: Heartbeat, all: bool) {
         let (now, net) = (self.net.now, &mut self.net);
-        // A silent link is tried only about as often as an idle one.
-        let silent_pause = net.patience(IDLE_HEARTBEAT_ROUNDS - 1, 20);
+        let silent_pause = net.duration(timeouts::RETRY_SILENT_LINK);
         for id in net.places() {
             let Some(link) = net.get(id).filter(|link| all || is_owed(link)) else { continue };
             let needs_you = link.is_needed(now);

@@ -3,6 +3,7 @@
 use super::{End, Peer, Replica};
 use crate::net::link::Link;
 use crate::params::{self, FULL_MESH, WINDOW};
+use crate::timeouts;
 use crate::types::{CouncilStatus, LinkStatus, Phase, Roll, Status, Time};
 
 impl End {
@@ -51,7 +52,7 @@ impl Peer {
         match self.end {
             Some(end) => end.phase(),
             None if self.catchup.lacks_trusted(Some(ledger.head))
-                && stalled > net.patience(30, 100) =>
+                && stalled > net.duration(timeouts::HOLD) =>
             {
                 (Phase::Holding, UNTRUSTED)
             }
@@ -59,22 +60,22 @@ impl Peer {
                 Phase::Holding,
                 "nobody retains the rounds that it missed, and too few of the members that it knew are left to vouch for a later checkpoint; give it a checkpoint to trust",
             ),
-            None if self.fence.is_copy && stalled > net.patience(30, 100) => (
+            None if self.fence.is_copy && stalled > net.duration(timeouts::HOLD) => (
                 Phase::Holding,
                 "its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it --join; if no newer copy has run, or what that did may be lost, start it with --trust-folder",
             ),
-            None if self.outrun.is_some() && stalled > net.patience(10, 100) => (
+            None if self.outrun.is_some() && stalled > net.duration(timeouts::HOLD_WITH_CAUSE) => (
                 Phase::Holding,
                 "a peer says that the world is ahead of its disk, which would then be an old copy; start it with --join, or with --trust-folder if that peer is wrong or gone for good",
             ),
             None if replica.fell_behind.is_some() => {
                 (Phase::CatchingUp, "replaying rounds that it missed")
             }
-            None if outnumbered && stalled > net.patience(10, 100) => (
+            None if outnumbered && stalled > net.duration(timeouts::HOLD_WITH_CAUSE) => (
                 Phase::Holding,
                 "too few of its neighbours answer: it is cut off, or too much of the world is gone",
             ),
-            None if stalled > net.patience(30, 100) => {
+            None if stalled > net.duration(timeouts::HOLD) => {
                 (Phase::Holding, "no round has been sealed for a while")
             }
             None if ledger.head < replica.held_through => {

@@ -5,10 +5,9 @@ use std::time::Duration;
 use super::Peer;
 use crate::net::Net;
 use crate::order::round::Timing;
+use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::types::{Round, Time, World};
 
-/// An idle world heartbeats this seldom, which keeps a peer under 100 kbit/s.
-pub(super) const IDLE_HEARTBEAT_ROUNDS: u32 = 6;
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
 /// A slow uplink stamps no further ahead than this, which is well inside the window.

@@ -7,12 +7,9 @@ use crate::members::membership::Exit;
 use crate::net::link::Link;
 use crate::params;
 use crate::params::WINDOW;
+use crate::timeouts;
 use crate::types::stats::quantile;
 use crate::types::{Phase, Round};
-
-/// A peer that has fallen behind applies for this long before it has caught up, which is enough for
-/// three tries. One that can never catch up must not keep its seat that way.
-const RETURN_ROUNDS: u32 = 40;
 
 impl Peer {
     pub(super) fn upkeep(&mut self) {
@@ -25,7 +22,7 @@ impl Peer {
         self.review_standing();
         self.review_owner_tasks();
         if self.late > 0 && self.net.now >= self.times.next_late_report {
-            self.times.next_late_report = self.net.now + self.net.patience(10, 100);
+            self.times.next_late_report = self.net.now + self.net.duration(timeouts::REPORT_LATE);
             self.report_late();
         }
     }
@@ -36,9 +33,10 @@ impl Peer {
         let (now, ledger) = (net.now, &replica.ledger);
         let is_stalled = self.times.is_stalled(net);
         neighbours::choose(net, ledger, self.me, self.sample_seed);
-        // A link is taken for dead once it has missed about five heartbeats, or four if it is idle.
-        let (busy_wait, idle_wait) =
-            (net.patience(5, 50) + net.cpu_lag.turns(4), net.patience(20, 25));
+        let (busy_wait, idle_wait) = (
+            net.duration(timeouts::BUSY_LINK_SILENCE) + net.cpu_lag.turns(4),
+            net.duration(timeouts::IDLE_LINK_SILENCE),
+        );
         let council = &ledger.term(ledger.head + WINDOW / 4).council;
         let has_seat = |id| ledger.members() > 2 * council.len() && council.seat_of(id).is_some();
         net.has_seat = has_seat(self.me);
@@ -123,7 +121,8 @@ impl Peer {
         self.has_been_live |= live;
         // After a stall the open rounds are sealed by fits and starts, and it holds until all are.
         if let Some(replica) = self.replica.as_mut().filter(|_| phase == Phase::Holding)
-            && self.net.now.since(self.times.progress) > self.net.patience(10, 100)
+            && self.net.now.since(self.times.progress)
+                > self.net.duration(timeouts::HOLD_WITH_CAUSE)
         {
             replica.held_through = replica.clock.read(self.net.now).0 - 1;
         }
@@ -138,8 +137,9 @@ impl Peer {
         let follows = replica.head_elsewhere <= self.log.delivered().0 + WINDOW / 2
             && self.log.delivered().0 > Round(0);
         // One that is just back from a cut has shown that, and rejoins while it replays.
-        let is_back =
-            |then| self.has_been_live && net.now.since(then) < net.patience(RETURN_ROUNDS, 100);
+        let is_back = |then| {
+            self.has_been_live && net.now.since(then) < net.duration(timeouts::APPLY_WHILE_BEHIND)
+        };
         if follows || replica.fell_behind.is_some_and(is_back) {
             let head = if follows { ledger.head } else { replica.head_elsewhere };
             self.membership.apply(
@@ -167,7 +167,7 @@ impl Peer {
         let Replica { ledger, window, clock, head_elsewhere, .. } = replica;
         let has_listened = clock.round_elsewhere(net.now).is_some()
             || net.neighbours.is_empty()
-            || net.now.since(self.times.started) > net.patience(15, 100);
+            || net.now.since(self.times.started) > net.duration(timeouts::HEAR_THE_CLOCK);
         // The end of the round under way may be too near to reach everyone.
         let soon = clock.read(net.now).0 + 1;
         // The neighbours that accuse this peer may also say that it is behind.
@@ -224,6 +224,7 @@ impl Peer {
         let waits = |(_, link): (_, &Link)| {
             link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.serving
         };
-        self.net.now.since(dismissed) < self.net.patience(20, 50) && self.net.links().any(waits)
+        self.net.now.since(dismissed) < self.net.duration(timeouts::LINGER)
+            && self.net.links().any(waits)
     }
 }

@@ -9,7 +9,8 @@ use crate::net::Net;
 use crate::net::uplink::unpack_rate;
 use crate::publish::flood::FloodGuard;
 use crate::publish::load::Load;
-use crate::publish::publisher::{expiry, stamped_bytes};
+use crate::publish::publisher::stamped_bytes;
+use crate::timeouts;
 use crate::types::stats::quantile;
 use crate::types::{Refused, Round, World};
 
@@ -109,7 +110,9 @@ impl Admission {
         } else if over > 1.0 {
             // Usage fades by a factor of e in `USAGE_ROUNDS`.
             (USAGE_ROUNDS as f64 * over.ln()).clamp(1.0, 50.0)
-        } else if net.round.mul_f64(queued as f64 / pace as f64) > expiry(net) / 2 {
+        } else if net.round.mul_f64(queued as f64 / pace as f64)
+            > net.duration(timeouts::CALL_EXPIRY) / 2
+        {
             4.0
         } else {
             self.usage.add(round, bytes);

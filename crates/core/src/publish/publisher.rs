@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -20,8 +19,8 @@ use crate::chain::parcel::{
 use crate::io::durable::Log;
 use crate::io::output::Output;
 use crate::net::Net;
-use crate::params::DEADLINE_ROUNDS;
 use crate::store::idempotency::IdempotencyKeys;
+use crate::timeouts;
 use crate::types::{Hash, Identity, Receipt, Refused, Round, Ticket, Time};
 
 /// A parcel keeps the time of its first call if it leaves in the first quarter of the next round,
@@ -43,13 +42,6 @@ const ENVELOPE_BYTES: usize = MAX_PARCEL_BYTES - ITEM_ROOM;
 pub(crate) fn stamped_bytes(payload: usize) -> usize {
     let parcels = payload.div_ceil(ITEM_ROOM - ITEM_OVERHEAD).max(1);
     payload + parcels * (ENVELOPE_BYTES + ITEM_OVERHEAD)
-}
-
-/// A call that is in no parcel after this long is refused. The other half of the deadline is for a
-/// slow uplink's lead (8 rounds at most) and the seal (about 7). It is a second at least, so that a
-/// busy machine's pauses refuse nothing when rounds are short.
-pub(crate) fn expiry(net: &Net) -> Duration {
-    net.patience(DEADLINE_ROUNDS / 2, 50)
 }
 
 pub(crate) struct Publisher {
@@ -216,7 +208,7 @@ impl Publisher {
     /// Refuses all calls that wait once the first has expired, so that no batch is left with a hole.
     /// The answer is definite, as no parcel that could still count has any of them.
     pub fn expire(&mut self, net: &mut Net) {
-        let patience = expiry(net);
+        let patience = net.duration(timeouts::CALL_EXPIRY);
         if self.queue.front().is_some_and(|call| net.now.since(call.made) > patience) {
             let busy = Refused::Busy { retry_after: patience };
             let tickets = self.queue.drain(..).flat_map(|call| call.tickets);
@@ -295,7 +287,9 @@ impl Publisher {
         self.floor = self.floor.max(last + 1);
         net.counters.restamped_events += calls.len() as u64;
         // Calls that the world has kept past their deadline gain nothing by a refusal now.
-        let held = calls.first().is_some_and(|it| net.now.since(it.made) > 2 * expiry(net));
+        let held = calls
+            .first()
+            .is_some_and(|it| net.now.since(it.made) > 2 * net.duration(timeouts::CALL_EXPIRY));
         if held {
             let rounds = net.rng.f64() * RESUMING_ROUNDS.min(members - 1) as f64;
             self.resume_at = net.now + net.round.mul_f64(rounds);

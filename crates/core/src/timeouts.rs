@@ -1,0 +1,78 @@
+//! The timeouts that are counted in rounds. A number that cites no formula or run is a guess.
+
+use crate::params::{DEADLINE_ROUNDS, IDLE_HEARTBEAT_ROUNDS, QUIET_BATCH};
+
+/// A wait of some rounds. Each counts as at least `least_round_ms`, so that the wait outlasts a busy
+/// machine or a handshake however short a world's rounds are.
+#[derive(Clone, Copy)]
+pub(crate) struct Timeout {
+    pub rounds: u32,
+    pub least_round_ms: u64,
+}
+
+const fn rounds(rounds: u32, least_round_ms: u64) -> Timeout {
+    Timeout { rounds, least_round_ms }
+}
+
+// Links and members.
+
+/// A busy link is taken for dead after this silence: about five heartbeats.
+pub(crate) const BUSY_LINK_SILENCE: Timeout = rounds(5, 50);
+/// An idle link is taken for dead after this silence: about four heartbeats.
+pub(crate) const IDLE_LINK_SILENCE: Timeout = rounds(20, 25);
+/// A neighbour is accused after this silence. With the window in which it can answer, that outlasts
+/// most restarts, and leaves about 1% of the roster dead at 5% churn a minute.
+pub(crate) const ACCUSE_SILENT: Timeout = rounds(70, 100);
+/// A neighbour that answers but never catches up is accused after this long.
+pub(crate) const ACCUSE_IDLE: Timeout = rounds(600, 100);
+/// Every running neighbour is heard within this, even in an idle world. Peers that quit within it of
+/// each other have quit together (journal 98).
+pub(crate) const HEAR_EVERYONE: Timeout = rounds(12, 50);
+/// A peer that has just started waits this long for its neighbours' clocks, before it says hello.
+pub(crate) const HEAR_THE_CLOCK: Timeout = rounds(15, 100);
+/// A peer that has left stays this long for members that still listen to it.
+pub(crate) const LINGER: Timeout = rounds(20, 50);
+/// A peer that has fallen behind applies for this long before it has caught up, which is enough for
+/// three tries. One that can never catch up must not keep its seat that way.
+pub(crate) const APPLY_WHILE_BEHIND: Timeout = rounds(40, 100);
+/// A silent link is tried only about as often as an idle one.
+pub(crate) const RETRY_SILENT_LINK: Timeout = rounds(IDLE_HEARTBEAT_ROUNDS - 1, 20);
+/// The pause between one peer's messages about members that have moved.
+pub(crate) const RESEND_ADDRESSES: Timeout = rounds(20, 100);
+
+// The vote.
+
+/// What is published now is sealed within this, if the world is well: twice the usual 7 rounds.
+pub(crate) const SEAL: Timeout = rounds(15, 20);
+/// What a seat adds to the stable age, for the least that it waits for a step of the vote.
+pub(crate) const VOTE_SLACK: Timeout = rounds(1, 50);
+/// The least that a suggestion is taken to need to reach every seat.
+pub(crate) const SUGGESTION_SPREAD: Timeout = rounds(1, 20);
+/// Followers, which see no timeouts, believe in one more attempt for each such part of a round's age.
+pub(crate) const SHORTEST_ATTEMPT: Timeout = rounds(10, 10);
+/// Seats prevote the empty set for a round that was this old when its second attempt began.
+pub(crate) const ABANDON_ROUND: Timeout = rounds(DEADLINE_ROUNDS, 100);
+/// In a busy world, a seat pings its collector after this silence.
+pub(crate) const COLLECTOR_SILENCE: Timeout = rounds(3, 20);
+/// The least pause before a collector sends the same sum again.
+pub(crate) const RESEND_SUM: Timeout = rounds(4, 50);
+/// A seat gets a collector's certificates for this long after its last vote: just over a quiet batch.
+pub(crate) const KEEP_CLIENT: Timeout = rounds(QUIET_BATCH as u32 + 4, 20);
+/// A restarted seat votes before its fence once its head has stood still for this long.
+pub(crate) const STALL_BEFORE_VOTING: Timeout = rounds(15, 50);
+/// The only seat waits this long instead, to hear from a world that has grown past its log.
+pub(crate) const STALL_BEFORE_VOTING_ALONE: Timeout = rounds(25, 100);
+/// A restarted seat waits this long instead while its neighbours claim to be ahead.
+pub(crate) const STALL_BEFORE_VOTING_BEHIND: Timeout = rounds(100, 100);
+
+// What the game sees.
+
+/// With no round sealed for this long, a peer says that it is holding, and refuses events.
+pub(crate) const HOLD: Timeout = rounds(30, 100);
+/// It holds this soon if it knows a cause, such as that most neighbours are silent.
+pub(crate) const HOLD_WITH_CAUSE: Timeout = rounds(10, 100);
+/// A call that is in no parcel after this long is refused. The other half of the deadline is for a
+/// slow uplink's lead (8 rounds at most) and the seal (about 7).
+pub(crate) const CALL_EXPIRY: Timeout = rounds(DEADLINE_ROUNDS / 2, 50);
+/// The pause between two reports of late events.
+pub(crate) const REPORT_LATE: Timeout = rounds(10, 100);
