@@ -76,6 +76,13 @@ impl Membership {
         ledger.roster.find(self.contact.id).is_some_and(|(_, me)| me.vote_key == self.vote_key)
     }
 
+    /// Whether this peer means to stay, but must first go off the roster and join again.
+    pub fn must_rejoin(&self, ledger: &Ledger) -> bool {
+        let Some((slot, me)) = ledger.roster.find(self.contact.id) else { return false };
+        let changes_key = me.vote_key != self.vote_key && !ledger.roster.is_last(slot);
+        !self.leaving && (me.until.is_some() || changes_key)
+    }
+
     /// Has the next review ask at once for whatever is needed.
     pub fn hurry(&mut self) {
         self.ask_at = Time(0);

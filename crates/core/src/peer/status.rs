@@ -6,6 +6,12 @@ use crate::params::{self, FULL_MESH, WINDOW};
 use crate::timeouts;
 use crate::types::{CouncilStatus, LinkStatus, Phase, Roll, Status, Time};
 
+/// A member that is about to lose its place would be live for a few seconds only, so it takes no calls.
+pub(super) const REJOINING: (Phase, &str) = (
+    Phase::Joining,
+    "following the world, and going off the roster to join again: its vote key is new, or an earlier run began to leave",
+);
+
 impl End {
     fn phase(self) -> (Phase, &'static str) {
         match self {
@@ -93,6 +99,7 @@ impl Peer {
             None if !self.fence.may_publish(ledger.head) => {
                 (Phase::CatchingUp, "sitting out the rounds that were open before it started")
             }
+            None if self.membership.must_rejoin(ledger) => REJOINING,
             None if replica
                 .slot(self.me, current)
                 .is_some_and(|slot| ledger.mutes.covers(slot, current)) =>

@@ -1,5 +1,6 @@
 //! What a peer reviews once a round: its links, its timing, and its place on the roster.
 
+use super::status::REJOINING;
 use super::{End, Peer, Replica};
 use crate::gossip::neighbours;
 use crate::io::output::Output;
@@ -116,7 +117,7 @@ impl Peer {
 
     /// Joins, moves, accuses and leaves.
     fn review_standing(&mut self) {
-        let phase = self.phase(self.net.now).0;
+        let (phase, reason) = self.phase(self.net.now);
         let live = phase == Phase::Live;
         self.has_been_live |= live;
         // After a stall the open rounds are sealed by fits and starts, and it holds until all are.
@@ -151,8 +152,10 @@ impl Peer {
             );
         }
         let mut changes = self.membership.accusations(net, ledger, live);
-        if live {
+        if live || (phase, reason) == REJOINING {
             changes.extend(self.membership.own_change(net, ledger, &self.identity));
+        }
+        if live {
             let me = replica.slot(self.me, ledger.head + 1).into_iter();
             changes.extend(me.flat_map(|me| self.flood_guard.complaints(net, ledger, me)));
         }

@@ -190,6 +190,41 @@ fn a_peer_without_a_vote_key_publishes_and_follows_and_never_sits() {
     assert_eq!(sitting(&mut village, 0).len(), 3);
 }
 
+/// Asserts that a peer turns live within 30 s, and from then on stays so.
+fn assert_turns_live_once(village: &mut Village, index: usize) {
+    let mut live = Vec::from_iter((0..300).map(|_| {
+        village.run(0.1);
+        village.phase(index) == Phase::Live
+    }));
+    live.dedup();
+    assert_eq!(live, [false, true]);
+}
+
+#[test]
+fn a_member_with_a_new_vote_key_is_not_live_until_it_has_joined_again() {
+    let mut village = Village::of(4);
+    village.cut_power(3);
+    village.rekeyed.insert(3);
+    village.start(3, 0);
+    assert_turns_live_once(&mut village, 3);
+    assert!(village.accepts(3, "with the new key"));
+}
+
+#[test]
+fn a_member_that_restarts_in_the_middle_of_leaving_is_not_live_until_it_has_joined_again() {
+    for tenths in (0..32).step_by(4) {
+        let mut village = Village::of(4);
+        village.run(f64::from(tenths) / 10.0);
+        village.with(3, |peer, now| peer.leave(now));
+        while village.with(0, |peer, now| peer.status(now).members) == 4 {
+            village.run(0.1);
+        }
+        village.cut_power(3);
+        village.start(3, 0);
+        assert_turns_live_once(&mut village, 3);
+    }
+}
+
 #[test]
 fn a_member_with_a_new_vote_key_leaves_and_joins_again_to_sit() {
     let mut village = Village::of(4);
