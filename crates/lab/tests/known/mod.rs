@@ -46,6 +46,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ),
     ("twins on a council that wears down", Trials("known/twins-across-cuts", 4), FIXED),
     ("slow disks lose power", Trials("known/slow-disks-lose-power", 10), FIXED),
+    ("a disk is emptied between two cuts", Trials("known/emptied-between-cuts", 10), FIXED),
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
