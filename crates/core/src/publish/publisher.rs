@@ -208,7 +208,8 @@ impl Publisher {
     /// Refuses all calls that wait once the first has expired, so that no batch is left with a hole.
     /// The answer is definite, as no parcel that could still count has any of them.
     pub fn expire(&mut self, net: &mut Net) {
-        let patience = net.duration(timeouts::CALL_EXPIRY);
+        // A peer that is short of time signs once in four turns, and a call may sit out two signings.
+        let patience = net.duration(timeouts::CALL_EXPIRY) + net.cpu_lag.turns(8);
         if self.queue.front().is_some_and(|call| net.now.since(call.made) > patience) {
             let busy = Refused::Busy { retry_after: patience };
             let tickets = self.queue.drain(..).flat_map(|call| call.tickets);
