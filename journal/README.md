@@ -10,7 +10,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
 [90](90-layout.md) has the table, and [the core's front page](../crates/core/src/lib.rs) has today's glossary.
 
-**For the short story,** read 02, 10, 11, 82 and 93.
+**For the short story,** read 02, 10, 11, 82, 72 and 73.
 
 ## The order and the vote
 
@@ -24,6 +24,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [17](17-tiebreak.md) | Sets suggested by lot, for contested rounds | **In part.** Seats now make the suggestions, under Tendermint's locks |
 | [30](30-vote.md) | The sampled vote | **No.** It can be split: 82 |
 | [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
+| [72](72-the-council.md) | Why a council, which vote, and why no beacon | Yes |
+| [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | Yes |
 | [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
