@@ -33,8 +33,14 @@ impl Peer {
         let by_answers = quantile(catchup.bootstrap.answers.iter().map(|(_, it)| it.head), 0.5);
         replica.head_elsewhere = by_links.or(by_answers).unwrap_or_default().max(ledger.head);
         let lag = replica.head_elsewhere.since(ledger.head);
-        let since = replica.fell_behind.or((lag > WINDOW).then_some(net.now));
-        replica.fell_behind = since.filter(|_| lag > WINDOW / 2);
+        // Just after a cut, the links that answer may be those that were cut off with this peer.
+        let is_returning = replica.fell_behind.is_some() || ledger.head < replica.held_through;
+        let target = catchup.target.filter(|_| is_returning && self.replayed == ledger.head);
+        let to_go = lag.max(target.unwrap_or_default().since(ledger.head));
+        let since = replica.fell_behind.or((to_go > WINDOW).then_some(net.now));
+        // A suspect may be evicted in the very next rounds, and would be live only for a moment.
+        let is_suspect = ledger.roster.find(self.me).is_some_and(|(_, me)| me.suspected.is_some());
+        replica.fell_behind = since.filter(|_| to_go > WINDOW / 2 || is_suspect);
         let is_stuck = self.times.is_stalled(net);
         if is_stuck || (by_links.is_none() && !self.has_been_live && !self.fence.is_known()) {
             catchup.look_around(net, Some(ledger));

@@ -47,7 +47,7 @@ pub(crate) struct Catchup {
     fetcher: Fetcher,
     rounds: Rounds,
     /// The round that it is fetching up to.
-    target: Option<Round>,
+    pub target: Option<Round>,
     skip: Option<Skip>,
     paused_until: Time,
     /// How many tries in a row found that most sources lack the next round.
