@@ -94,4 +94,5 @@ suggestions, which woke the world: 164 kbit/s at 300 idle peers. Quiet batches n
 
 `tests/starvation.rs` gives 40 peers a third, and a sixth, of the time that they need. With the council they took 27% of the calls at a third, where the test demands 90%. Each turn sent votes to 39 peers in datagrams of their own.
 A starved peer's votes now wait for a link's next datagram. At a sixth we first blamed admission, and sparing light publishers changed nothing. Counting refusals showed that a third of the admitted calls expired in
-the queue, since a starved peer signs only once in four turns. Its calls now wait that much longer.
+the queue, since a starved peer signs only once in four turns. Its calls now wait that much longer, which gave 31% against the 30 demanded.
+Sparing the light publishers of a small world then gave 33%. That is little slack, and the sampled vote was cheaper here.

@@ -57,7 +57,7 @@ impl Peer {
         self.gossip.review(net, ledger.head, replica.fell_behind.is_some());
         self.proximity.review(net, ledger, self.me, self.catchup.is_busy());
         self.barred.review(ledger);
-        self.admission.review(net, self.gossip.bytes_per_s());
+        self.admission.review(net, self.gossip.bytes_per_s(), ledger.members());
         self.rate_limits.review(net, self.gossip.bytes_per_s().all);
         self.flood_guard.review(net, ledger, self.gossip.bytes_per_s());
     }

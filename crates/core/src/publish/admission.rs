@@ -7,6 +7,7 @@ use crate::chain::parcel::{ITEM_OVERHEAD, ITEM_ROOM, MAX_PARCEL_BYTES, PARCEL_OV
 use crate::gossip::push::{Stream, own_time};
 use crate::net::Net;
 use crate::net::uplink::unpack_rate;
+use crate::params::FULL_MESH;
 use crate::publish::flood::FloodGuard;
 use crate::publish::load::Load;
 use crate::publish::publisher::stamped_bytes;
@@ -45,7 +46,7 @@ impl Admission {
     }
 
     /// Call this once a round.
-    pub fn review(&mut self, net: &Net, stream: Stream) {
+    pub fn review(&mut self, net: &Net, stream: Stream, members: usize) {
         // Those that do not serve yet may not have measured their uplinks.
         let neighbours = net.neighbours.iter().map(|&id| &net[id]);
         let serving = neighbours.filter(|link| link.alive && link.heartbeat.flags.serving);
@@ -56,7 +57,11 @@ impl Admission {
         });
         let carried = (mean / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
         let capacity = carried.min(self.world_bytes_per_s);
-        self.load.review(stream, capacity, net.cpu_lag.pressure());
+        // A processor's time goes on parcels and votes, not on bytes. A small world's light publishers
+        // make few parcels however much they put in each, so refusing them would save nothing.
+        let pressure = net.cpu_lag.pressure();
+        let on_light = if members > FULL_MESH { pressure } else { 0.0 };
+        self.load.review(stream, capacity, [pressure, on_light]);
         // A publisher keeps its rate and takes a part of the room that is left, or two parcels.
         let room = (AIMED_LOAD * capacity - stream.all) * ROOM_SHARE;
         let spare = (stream.own + room) * net.round.as_secs_f64();

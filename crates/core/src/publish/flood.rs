@@ -192,7 +192,7 @@ impl FloodGuard {
     /// Follows the load, and forgets what has run out. Call this once a round.
     pub fn review(&mut self, net: &Net, ledger: &Ledger, stream: Stream) {
         let capacity = self.capacity_per_round.max(1) as f64 / net.round.as_secs_f64();
-        self.load.review(stream, capacity, 0.0);
+        self.load.review(stream, capacity, [0.0; 2]);
         let greedy = self.load.greedy_usage(ledger.limits) as u64;
         self.greedy_usage = Some(greedy).filter(|&greedy| greedy < ledger.limits.usage());
         let complaint = ledger.mutes.last_complaint;

@@ -30,14 +30,15 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    /// Call this once a round. Processors can be what is full: a `pressure` of 1 is a full world.
-    pub fn review(&mut self, stream: Stream, capacity: f64, pressure: f64) {
-        let least = if pressure > 0.0 { CROWDED + (FULL - CROWDED) * pressure } else { 0.0 };
+    /// Call this once a round. Processors can be what is full: a `pressure` of 1 is a full world, to
+    /// heavy publishers and to light ones.
+    pub fn review(&mut self, stream: Stream, capacity: f64, pressure: [f64; 2]) {
+        let least = pressure.map(|it| if it > 0.0 { CROWDED + (FULL - CROWDED) * it } else { 0.0 });
         for (index, latest) in
             [stream.all / capacity, stream.firsts / capacity].into_iter().enumerate()
         {
             self.mean[index] += (latest.min(OVERFULL) - self.mean[index]) / USAGE_ROUNDS as f64;
-            self.value[index] = self.mean[index].max(LATEST_WEIGHT * latest).max(least);
+            self.value[index] = self.mean[index].max(LATEST_WEIGHT * latest).max(least[index]);
         }
     }
 
