@@ -99,6 +99,8 @@ pub(crate) struct Gossip {
     /// The rate that roles are chosen for. It is never far below what most uplinks could carry, so
     /// that a burst does not find weak peers in strong roles.
     planned_bytes_per_s: f64,
+    /// The head that links' heads are compared with. It follows this peer's without its jumps.
+    head: Round,
 }
 
 /// What asking a link for something costs in time, allowing for the requests that it fails.
@@ -135,6 +137,7 @@ impl Gossip {
             measured: now,
             bytes_per_s: Stream::default(),
             planned_bytes_per_s: 0.0,
+            head: Round(0),
         }
     }
 
@@ -303,7 +306,10 @@ impl Gossip {
             *rate += (bytes / span.as_secs_f64() - *rate) / 4.0;
         }
 
-        let level = |link: &Link| link.alive && link.heartbeat.head + WINDOW / 2 >= head;
+        // A quiet batch moves the head at a stroke. Until their next heartbeats all links would then
+        // seem far behind, and this peer would have nobody to push to or listen to.
+        self.head = (self.head + 2).clamp(Round(head.0.saturating_sub(params::QUIET_BATCH)), head);
+        let level = |link: &Link| link.alive && link.heartbeat.head + WINDOW / 2 >= self.head;
         let mut near: Vec<_> = net
             .links()
             .filter(|(_, link)| level(link))
