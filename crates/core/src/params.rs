@@ -76,7 +76,10 @@ pub fn listeners(streams: f64) -> usize {
 /// one-way delays to a far link and to a source: the far pushes, the last push, an announcement,
 /// and a tenth of a round for the clocks and ticks. A single push must reach even the farthest.
 pub fn stable_age(members: usize, round: Duration, far: Duration, near: Duration) -> Duration {
-    far.mul_f64(f64::from(far_pushes(members)).max(1.5)) + near * 2 + round / 10
+    let travel = far.mul_f64(f64::from(far_pushes(members)).max(1.5)) + near * 2 + round / 10;
+    // Beyond a full mesh some peers have to ask. However short the paths, the announcement waits a
+    // fifth of a round for company, and each hop waits for a tick (`lan`).
+    if members > FULL_MESH { travel.max(round * 3 / 4) } else { travel }
 }
 
 /// How many rounds after the first peer delivers a set most others have, if a round trip takes
