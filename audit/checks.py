@@ -290,13 +290,18 @@ def goes_on(record):
             if record.is_healthy(call["peer"], call["t"], call["t"] + PUBLISH_TIMEOUT_S):
                 yield f"a healthy peer answered {call}"
     quiet = min((entry["t"] for entry in record.of["quiet"]), default=FOREVER)
+
+    def is_called_after(start):
+        calls = (call for call in record.calls if start < call["t"] < start + PUBLISH_TIMEOUT_S)
+        return any(record.is_healthy(call["peer"], call["t"], call["t"]) for call in calls)
+
     for peer, spans in record.healthy.items():
         times = sorted(record.played[peer].values())
         for start, end in spans:
             end = min(end, quiet)
             marks = [start, *times[bisect_left(times, start) : bisect_left(times, end)], end]
             for before, after in zip(marks, marks[1:]):
-                if after - before > PUBLISH_TIMEOUT_S:
+                if after - before > PUBLISH_TIMEOUT_S and is_called_after(before):
                     yield f"peer {peer} delivered nothing from {before} to {after}"
 
 

@@ -7,6 +7,7 @@ import itertools
 import json
 import random
 from contextlib import aclosing
+from functools import lru_cache
 
 import wire
 
@@ -16,6 +17,12 @@ UNKNOWN = (wire.BROKEN, 504)
 
 def digest(data):
     return hashlib.sha256(data).hexdigest()[:20]
+
+
+@lru_cache(2_000)
+def digest_of_encoded(payload):
+    """Every peer delivers the same payloads, and decoding them all would make the readers late."""
+    return digest(base64.b64decode(payload, validate=True))
 
 
 def next_state(state, payload_digest):
@@ -134,7 +141,7 @@ async def read(peer, after, role, query=None):
                 reader = next(NUMBERS)
                 world.note("open", reader=reader, peer=peer.index, after=after, role=role)
             if item["type"] == "event":
-                item["payload"] = digest(base64.b64decode(item["payload"], validate=True))
+                item["payload"] = digest_of_encoded(item["payload"])
                 world.top = max(world.top, item["position"])
             item.pop("message", None)
             world.note(item.pop("type"), reader=reader, peer=peer.index, disk=peer.disk, **item)

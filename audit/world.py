@@ -81,6 +81,7 @@ class Peer:
             (self.data / "certificate").write_text(re.search(r"murmuration-cert\S+", output)[0])
         with open(world.folder / f"peer{self.index}.log", "ab") as log:
             self.process = await asyncio.create_subprocess_exec(
+                *("nice", "-n", "10"),  # the audit times the peers, so it must not wait behind them
                 *(world.binary, "run", "--world", world.file, "--data", self.data),
                 *("--listen", f"{self.ip}:7700", "--api", f"{self.ip}:7701"),
                 *world.flags,
