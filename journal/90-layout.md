@@ -69,7 +69,7 @@ checks that the files which `lib.rs` and `ARCHITECTURE.md` name exist, and that 
 
 `3e08d33` takes the simulator's memo out of a player's build, and `vote` and `wire` out of its API. Before they were rebased,
 the two commits left the history and the trace of `skyreach`, `cheaters` and `power-loss` as they were (`--peers 60 --rate 100 --seed 7`),
-but for the name of one counter.
+but for the name of one counter. `5e80cd6` names the timeouts that count rounds and gathers them in `timeouts.rs`, and passed the same check.
 
 ### One downloader
 
@@ -96,6 +96,6 @@ at p99 while a fifth of the world logs in. We took that, for one scheduler in pl
 ### The core has grown
 
 We meant the core to be no larger with the council than without, and missed by far. Counting each file of `crates/core/src` up to its
-first `#[cfg(test)]`, and leaving out files of tests, it had 12,386 lines at `1cd41b3`, and has about 16,500. The renames and merges here saved
+first `#[cfg(test)]`, and leaving out files of tests, it had 12,386 lines at `1cd41b3`, and 16,807 at `3a76f27`. The renames and merges here saved
 next to nothing. Still as they were: `Peer` tests for its ledger in some fifty places, most parts borrow all of `Net`, checkpoints and
 snapshots each have a manifest, and few constants cite a run or a formula. No heuristic was switched off to see whether a scenario noticed.

@@ -68,7 +68,7 @@
 //! | EpTO | Here | Why | Journal |
 //! |---|---|---|---|
 //! | Relays every young event to K peers in every round: K = 23 for 55 rounds, at 10,000 peers | Pushes a parcel until half the peers have it, and the rest pull: 1.2 copies each | Its upload was 480 to 860 times the payload, and its rounds overran our 40 | 02, 11 |
-//! | Delivers an event when it is old enough | Votes when its round is old enough, and delivers on the proof | A peer cannot tell a quiet world from a cut. A cut of 5 s left two worlds, and no report | 02, 10, 82 |
+//! | Delivers an event when it is old enough | Votes when its round is old enough, and delivers on the proof | A peer cannot tell a quiet world from a cut. A cut of 5 s left two worlds, and no report | 02, 10, 72 |
 //! | Is done with an event when its time to live runs out | Asks again until it has the sealed set | Dead links then cost time, and not events | 70 |
 //! | Takes the highest clock that it hears | Steers toward the median, and never follows an event | One packet could drag every clock to its maximum | 02, 14 |
 //! | Gives an event its ID at once | Accepts an event when it is sealed | A late event can be stamped again, and an accepted one is on a quorum's disks | 10, 15 |
