@@ -90,6 +90,11 @@ impl Bootstrap {
         self.pause = PAUSE.0;
     }
 
+    /// A checkpoint is about to be chosen, so it asks at once, and [`Self::starts`] waits for the answers.
+    pub fn hurry(&mut self, now: Time) {
+        (self.ask_at, self.first_answer.0) = (now, now);
+    }
+
     /// Takes an answer. The peers that the first one names are asked too, since the first may have no
     /// snapshot to go by, and they will be needed as servers.
     pub fn on_info(&mut self, net: &mut Net, me: PeerId, from: PeerId, mut info: BootstrapInfo) {

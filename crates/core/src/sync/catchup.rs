@@ -259,6 +259,9 @@ impl Catchup {
         self.fetcher = self.fetcher.successor();
         (self.target, self.skip, self.paused_until) = (None, None, net.now + PAUSE);
         self.bootstrap.answers.clear();
+        if self.refusals >= MAX_REFUSALS {
+            self.bootstrap.hurry(net.now);
+        }
     }
 
     fn blame(&mut self, net: &mut Net, server: PeerId) {

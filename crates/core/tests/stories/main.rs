@@ -314,6 +314,28 @@ fn history_past_retention_is_one_explicit_gap() {
 }
 
 #[test]
+fn a_peer_that_was_cut_off_past_retention_skips_promptly_whenever_the_cut_heals() {
+    for tenths in (0..30).step_by(3) {
+        let mut village = Village::of(5);
+        village.isolate(&[4]);
+        for _ in 0..100 {
+            village.publish(0, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();
+            village.run(0.3);
+        }
+        village.run(f64::from(tenths) / 10.0);
+        let head = village.with(0, |peer, now| peer.status(now).round);
+        village.houses.iter_mut().for_each(|house| house.retains_from = Round(200));
+        village.cut.clear();
+        let waited = (0..600).take_while(|_| {
+            village.run(0.1);
+            village.with(4, |peer, now| peer.status(now).round) < head
+        });
+        let waited = waited.count();
+        assert!(waited < 22, "{waited} tenths of a second after a cut of {}", 300 + tenths);
+    }
+}
+
+#[test]
 fn a_peer_with_another_history_says_so_and_stops() {
     let mut village = Village::of(4);
     let mut parallel = Village::of(4);
