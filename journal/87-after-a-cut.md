@@ -83,3 +83,7 @@ was live just before its eviction. Both now stay `catching_up`, but that seed wa
 
 When 39 of 40 peers left at once (`shrink`), the world stalled for up to 4.4 s. Gossip was sized for the one member that would stay, so parcels were not pushed
 to the 39 that were still voting. It is now sized for all who are listed, and four seeds of four pass, where one of three did.
+
+A peer that had to skip to a checkpoint chose one from the answers of the last 400 ms, but after a long stall it asked only every 3 s. With no answer in hand it began again by
+asking for the rounds that nobody retained. It now asks at the moment that it gives up on those. In a story of five peers with a cut of 30 s past retention, healed at ten
+different moments, it was level after 1.3 to 1.7 s, where it had taken 2.5 to 6.1 s.

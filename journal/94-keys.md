@@ -47,6 +47,9 @@ and their owners replay.
   2,000 keyed events a second and 100 Mbit/s down, the peer took about 25 s to be live. Nothing was delivered twice, but that
   is longer than the lab allows a restart, and it failed the run for 2,932 hung calls, with 7,774 misses. Fetching only the
   rounds with the peer's own keys would cure it for a light publisher, at the price of a second way to check history.
+  A second run, with `--trace`, showed where its 23 s went: 2 s to find a checkpoint, 16 s to replay at about four fifths of the line, and 5 s to pass its fence. It said
+  `joining` or `catching_up` throughout. The lab counts a peer as healthy 10 s after a restart, and "unknown" as no answer, which made 2,547 hung calls. Of the 144,157 calls
+  made once it was live, none hung or was refused. The bytes alone need 13 s, so no tuning passes that run.
 - If the log is old or empty *and* nobody retains those ten minutes, every key that the peer does not know is
   answered "unknown" until the forgotten ones expire. Events without a key still go.
 - Keys belong to an identity. A folder that is lost whole is a new publisher, and its retry is a new event.
