@@ -63,3 +63,16 @@ is harmless at these sizes, where f covers every liar in it. The planted bug now
   It costs a peer with a blank log up to 31 rounds more before it is live, since its fence moves to the start of a term. Ordinary restarts pay nothing. Signing a hash of the council instead would have
   left a false first term free to seal a false fence.
 - Answering protects a member from eviction, but nothing answers a mute. Without certificates, a gang can rejoin until it is most of a victim's neighbours.
+
+## The price of blank terms
+
+Blank votes after a checkpoint cost progress too. In `scenarios/known/skipped-seats.toml`, three of nine peers lose power every 15 to 20 s, and a third of the fuzzer's seeds retain only
+20 rounds. Of 60 seeds, two held for good with every seat running, and one after later changes. In that one, seed 6, three of eight seats had lost their logs and two more had skipped, which
+left three disks where four are needed. With the rule taken out of `Fence::on_skip`, it recovers. In all three, two seats had also been rolled back, where the world bears one.
+
+The rule stays, and [the guarantees](../docs/guarantees.md#when-the-world-holds) state the limit. Neither way out was built:
+
+| Option | Why not |
+|---|---|
+| Waive the rule when members vouched for the checkpoint | Those members may have left and turned since. A peer that they misled would again be a lying seat, which the bound does not count |
+| Sign the council's hash in each vote, and waive the rule for a seat that has its log | It may well be sound, but it changes what every vote signs and what the search of restarts checks, and we have no proof of it |
