@@ -41,47 +41,82 @@ fn sitting(village: &mut Village, at: usize) -> Vec<PeerId> {
 
 /// The network hides each event from some peers for a while, and each step of each attempt from others.
 /// Some thus seal a set while the rest go on to later attempts, and are offered another.
-#[test]
-fn delays_alone_never_split_the_vote() {
-    let mut contested = 0;
-    for (seed, (size, seats)) in (0..).zip([(4, 4), (7, 7), (20, 20), (30, 9), (60, 24)].repeat(3))
-    {
-        let mut village = sampled(size, seats);
-        let hides = move |what: &[u64], percent| {
-            let bytes = Vec::from_iter(what.iter().chain([&seed]).flat_map(|it| it.to_le_bytes()));
-            blake3::hash(&bytes).as_bytes()[0] < (percent * 256 / 100) as u8
-        };
-        village.censor = Some(Box::new(move |now, to, datagram| {
-            let (to, spell) = (to as u64, now.0 / 3_000_000);
-            let hides_parcel = Frame::parse(datagram).any(|frame| {
-                let Ok(Frame::Ball(_, parcel)) = frame else { return false };
-                let header = Header::peek(parcel).unwrap();
-                header.name.is_ordinary() && hides(&[to, header.round.0, spell], 40)
-            });
-            hides_parcel
-                || statements(datagram).any(|it| {
-                    let percent = [30, 70, 0][it.step as usize] / (1 + it.attempt / 2);
-                    hides(&[to, it.round.0, it.attempt.into(), it.step as u64, spell], percent)
-                })
-        }));
-        village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
-        let mut tickets = Vec::new();
-        for turn in 0..40 {
-            tickets.push(village.publish(turn % size, format!("{turn}")));
-            village.run(0.35);
-        }
-        village.censor = None;
-        village.settle();
-        village.assert_one_world(0..size);
-        // A call that was taken is delivered, or else refused for missing its rounds. Never both.
-        for (turn, ticket) in tickets.into_iter().enumerate() {
-            let expired = village.houses[turn % size].expired.as_ref().unwrap();
-            let is_due = ticket.is_ok_and(|ticket| !expired.contains(&ticket));
-            assert_eq!(village.story(0).iter().any(|it| *it == turn.to_string()), is_due, "{turn}");
-        }
-        contested += village.with(0, |peer, now| peer.status(now).counters.contested_rounds);
+fn delay_the_votes(size: usize, seats: u16, seed: u64) {
+    let mut village = sampled(size, seats);
+    let hides = move |what: &[u64], percent| {
+        let bytes = Vec::from_iter(what.iter().chain([&seed]).flat_map(|it| it.to_le_bytes()));
+        blake3::hash(&bytes).as_bytes()[0] < (percent * 256 / 100) as u8
+    };
+    village.censor = Some(Box::new(move |now, to, datagram| {
+        let (to, spell) = (to as u64, now.0 / 3_000_000);
+        let hides_parcel = Frame::parse(datagram).any(|frame| {
+            let Ok(Frame::Ball(_, parcel)) = frame else { return false };
+            let header = Header::peek(parcel).unwrap();
+            header.name.is_ordinary() && hides(&[to, header.round.0, spell], 40)
+        });
+        hides_parcel
+            || statements(datagram).any(|it| {
+                let percent = [30, 70, 0][it.step as usize] / (1 + it.attempt / 2);
+                hides(&[to, it.round.0, it.attempt.into(), it.step as u64, spell], percent)
+            })
+    }));
+    village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+    let mut tickets = Vec::new();
+    for turn in 0..40 {
+        tickets.push(village.publish(turn % size, format!("{turn}")));
+        village.run(0.35);
     }
-    assert!(contested > 100, "only {contested} rounds were contested");
+    village.censor = None;
+    village.settle();
+    village.assert_one_world(0..size);
+    // A call that was taken is delivered, or else refused for missing its rounds. Never both.
+    for (turn, ticket) in tickets.into_iter().enumerate() {
+        let expired = village.houses[turn % size].expired.as_ref().unwrap();
+        let is_due = ticket.is_ok_and(|ticket| !expired.contains(&ticket));
+        assert_eq!(village.story(0).iter().any(|it| *it == turn.to_string()), is_due, "{turn}");
+    }
+    let contested = village.with(0, |peer, now| peer.status(now).counters.contested_rounds);
+    assert!(contested > 20, "only {contested} rounds were contested");
+    assert!(village.story(0).len() > 4, "hardly any call was delivered");
+}
+
+mod delays_alone_never_split_the_vote {
+    use super::delay_the_votes;
+
+    #[test]
+    fn among_4_peers() {
+        [0, 5, 10].into_iter().for_each(|seed| delay_the_votes(4, 4, seed));
+    }
+
+    #[test]
+    fn among_7_peers() {
+        [1, 6, 11].into_iter().for_each(|seed| delay_the_votes(7, 7, seed));
+    }
+
+    #[test]
+    fn among_20_peers() {
+        [2, 7, 12].into_iter().for_each(|seed| delay_the_votes(20, 20, seed));
+    }
+
+    #[test]
+    fn among_30_peers() {
+        [3, 8, 13].into_iter().for_each(|seed| delay_the_votes(30, 9, seed));
+    }
+
+    #[test]
+    fn among_60_peers_with_seed_4() {
+        delay_the_votes(60, 24, 4);
+    }
+
+    #[test]
+    fn among_60_peers_with_seed_9() {
+        delay_the_votes(60, 24, 9);
+    }
+
+    #[test]
+    fn among_60_peers_with_seed_14() {
+        delay_the_votes(60, 24, 14);
+    }
 }
 
 #[test]
