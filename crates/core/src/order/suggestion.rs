@@ -286,3 +286,105 @@ impl Suggestions {
         Some((unfair.len() > 1).then(|| unfair[0].clone()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Contact, Scheme, World};
+
+    const ROUND: Round = Round(1);
+    const SPREAD: Duration = Duration::from_millis(300);
+
+    /// A seat in attempt 1 that has one parcel from each of 12 members, of which the last came late.
+    struct Chooser {
+        net: Net,
+        ledger: Ledger,
+        pool: Pool,
+        suggestions: Suggestions,
+    }
+
+    fn identity(slot: Slot) -> Identity {
+        Identity::from_secret([slot.0 as u8; 32])
+    }
+
+    impl Chooser {
+        fn new() -> Self {
+            let (addr, slots) = (([127, 0, 0, 1], 1).into(), (0..12).map(Slot));
+            let founder = |it: Identity| {
+                let key = Scheme::Bls.key(it.vote_secret().unwrap());
+                (Contact { id: it.id(), addr, relay: None }, key)
+            };
+            let founders = Vec::from_iter(slots.clone().map(identity).map(founder));
+            let ledger = Ledger::founded(&World::new(founders[0].0.id), &founders, &[0; 32]);
+            let (mut net, mut pool) = (Net::new(Time(0), SPREAD, 0), Pool::new(ROUND, 1 << 20, 0));
+            for slot in slots {
+                let name = ParcelId { slot, index: 0 };
+                let header = Header { round: ROUND, name, sequence: 0, fraction: 0 };
+                let parcel = Parcel::sign(&ledger.generation(), &identity(slot), header, &[]);
+                pool.closing = slot.0 == 11;
+                pool.insert(&mut net, parcel.into(), None);
+            }
+            Self { net, ledger, pool, suggestions: Suggestions::default() }
+        }
+
+        /// Hears the suggester of this `rank` list the first `count` parcels.
+        fn hear(&mut self, rank: usize, count: usize, false_digest: Option<Digest>) {
+            let set = ParcelSet::from(self.pool.snapshot().parcels()[..count].to_vec());
+            let digest = false_digest.unwrap_or(set.digest());
+            let content = pack(&Content::Listed(digest, set.entries(version_salt(digest))));
+            let mut items = Vec::new();
+            Item::Piece(&[&[1], &content[..]].concat()).write(&mut items);
+            let slot = suggesters(&self.ledger, ROUND, 1)[rank];
+            let name = name_of(slot, 1, 0);
+            let header = Header { round: ROUND, name, sequence: 0, fraction: 0 };
+            let parcel = Parcel::sign(&self.ledger.generation(), &identity(slot), header, &items);
+            self.pool.insert(&mut self.net, parcel.into(), None);
+            self.suggestions.on_parcel(name);
+            self.suggestions.look(&mut self.net, &mut self.pool, |_| false);
+        }
+
+        /// The size of the set that it would prevote after this many spreads.
+        fn choice(&mut self, spreads: u32, excused: f64) -> Option<usize> {
+            let (mut voter, ranked) = (Voter::default(), suggesters(&self.ledger, ROUND, 1));
+            voter.on_timeouts(0);
+            let times = (Time(0) + SPREAD * spreads, SPREAD * spreads, SPREAD);
+            Some(match self.suggestions.choose((&voter, &ranked), times, &self.pool, excused)? {
+                Some(Choice::Set(set)) => set.parcels().len(),
+                Some(Choice::Certified(_)) => unreachable!("none was suggested"),
+                None => self.pool.snapshot().parcels().len(),
+            })
+        }
+    }
+
+    #[test]
+    fn a_seat_waits_a_while_for_the_first_by_lot() {
+        let mut seat = Chooser::new();
+        seat.hear(1, 11, None);
+        assert_eq!([0, 1].map(|spreads| seat.choice(spreads, 0.0)), [None, Some(11)]);
+        seat.hear(0, 12, None);
+        assert_eq!(seat.choice(1, 0.0), Some(12));
+    }
+
+    #[test]
+    fn with_no_suggestion_it_prevotes_what_it_has_in_the_end() {
+        let mut seat = Chooser::new();
+        assert_eq!([0, 2, 3].map(|spreads| seat.choice(spreads, 0.0)), [None, None, Some(12)]);
+    }
+
+    #[test]
+    fn a_censor_and_a_false_digest_are_passed_over() {
+        let mut seat = Chooser::new();
+        seat.hear(0, 10, None);
+        seat.hear(1, 12, Some(Digest([7; 32])));
+        seat.hear(2, 11, None);
+        assert_eq!(seat.choice(0, 0.0), Some(11));
+    }
+
+    #[test]
+    fn while_bars_spread_a_few_may_be_left_out_but_not_many() {
+        let mut seat = Chooser::new();
+        seat.hear(0, 7, None);
+        seat.hear(1, 10, None);
+        assert_eq!(seat.choice(0, 1.0 / 3.0), Some(10));
+    }
+}

@@ -17,4 +17,6 @@ mod rounds;
 pub(crate) mod server;
 pub(crate) mod snapshot;
 mod survey;
+#[cfg(test)]
+mod tests;
 pub(crate) mod trust;

@@ -197,3 +197,26 @@ fn one_false_outline_does_not_make_a_newcomer_give_up_its_checkpoint() {
     village.run(20.0);
     assert_nothing_lost(&village, newcomer);
 }
+
+#[test]
+fn a_server_cannot_put_events_in_a_members_mouth() {
+    let mut village = Village::of(SIZE);
+    assert!(village.accepts(1, "I keep my gold"));
+    village.run(10.0);
+    // Whoever serves the event first is the liar. It keeps the round's true proof.
+    let mut liar = None;
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let Frame::Message(Message::Chunk(chunk)) = frame
+            && let Chunk { object: Object::Sets(..), bytes, version, count: 1, .. } = chunk
+            && let Some(at) = bytes.windows(6).position(|it| it == b"I keep")
+            && *liar.get_or_insert(from) == from
+        {
+            *bytes = [&bytes[..at], b"I give", &bytes[at + 6..]].concat().into();
+            *version = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
+        }
+    }));
+    let newcomer = village.add(1);
+    village.run(20.0);
+    assert_eq!(village.story(newcomer), ["I keep my gold"]);
+    assert!(village.with(newcomer, |peer, now| peer.status(now).counters.dropped_forged) > 0);
+}
