@@ -2,7 +2,9 @@
 
 mod known;
 
-use murmuration_lab::fuzz::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, Outcome, scenario, trial};
+use murmuration_lab::fuzz::{
+    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, Outcome, scenario, trial,
+};
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
 use rayon::prelude::*;
@@ -80,6 +82,16 @@ fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
         do.stop = { how = 'power_loss', new_address = true }";
     let scenario = Scenario::parse(text).unwrap();
     assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+}
+
+/// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
+#[test]
+fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
+    let outcome = trial(&scenario(286), &Trace::default());
+    assert!(
+        matches!(outcome, Outcome::Recovered | Outcome::Excused(Excuse::Amnesia)),
+        "{outcome:?}"
+    );
 }
 
 #[test]

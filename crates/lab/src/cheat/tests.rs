@@ -1,3 +1,5 @@
+use rayon::prelude::*;
+
 use super::*;
 use crate::check::judge;
 use crate::scenario::{Scenario, Scope};
@@ -40,9 +42,7 @@ fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
 fn equivocating_publishers_are_barred_before_they_divide_many_rounds() {
     let report = simulate(&scenario(&[Cheat::Equivocate]), true);
     assert_eq!(report.failures, [""; 0]);
-    // A world that has just started contests some rounds by itself.
-    let usual = simulate(&scenario(&[Cheat::Equivocate]), false).counters["contested_rounds"];
-    assert!(report.counters["contested_rounds"] < usual + 10 * u64::from(report.peers));
+    assert!(report.counters["contested_rounds"] < 10 * u64::from(report.peers));
 }
 
 #[test]
@@ -69,14 +69,14 @@ fn flooders_are_muted_and_nobody_else_is() {
 #[test]
 fn honest_publishers_that_swamp_the_world_are_not_muted() {
     let text = include_str!("../../../../scenarios/stampede.toml");
-    // A quarter of the peers no longer sets off a throttle, so here three quarters stampede.
-    let text = text.replace("on.random = 20", "on.random = 60");
-    let mut report = simulate(&Scenario::parse(&text).unwrap(), false);
-    // A throttle's first rounds can take over 40 rounds to seal.
-    report.failures.retain(|failure| !failure.starts_with("hung_calls"));
-    assert_eq!(report.failures, [""; 0]);
-    assert!(report.counters["throttles"] > 0);
-    assert_eq!(report.counters["muted_rounds"], 0);
+    // A quarter of the peers is refused before it sets off a throttle. Three quarters are not.
+    [20, 60].into_par_iter().for_each(|stampeders| {
+        let text = text.replace("on.random = 20", &format!("on.random = {stampeders}"));
+        let report = simulate(&Scenario::parse(&text).unwrap(), false);
+        assert_eq!(report.failures, [""; 0]);
+        assert!(stampeders == 20 || report.counters["throttles"] > 0);
+        assert_eq!(report.counters["muted_rounds"], 0);
+    });
 }
 
 #[test]

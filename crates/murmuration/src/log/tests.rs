@@ -308,10 +308,14 @@ fn whatever_is_retained_has_a_checkpoint_before_it_for_a_newcomer_to_start_from(
 #[test]
 fn what_follows_the_newest_snapshot_is_kept_up_to_twice_the_retention() {
     let mut growing = Growing { snapshot: Some(Position(2)), ..Growing::new() };
-    let sizes = (0..200).map(|_| growing.grow(1, 2)).filter(|it| it.retained_after == Position(0));
-    let grown = sizes.last().unwrap().retained_bytes;
-    assert!((RETENTION * 7 / 4..=RETENTION * 5 / 2).contains(&grown), "{grown}");
-    assert!(growing.log.stats().retained_bytes <= RETENTION * 3 / 2);
+    let sizes = Vec::from_iter((0..200).map(|_| growing.grow(1, 2)));
+    let (whole, trimmed) = sizes.split_at(sizes.partition_point(|it| it.retained_after.0 == 0));
+    // The log is dropped in whole stretches of ten rounds, so it can be over by less than one.
+    let stretch = sizes[19].retained_bytes - sizes[9].retained_bytes;
+    assert!(whole.last().unwrap().retained_bytes >= RETENTION * 7 / 4);
+    assert!(whole.iter().all(|it| it.retained_bytes <= RETENTION * 7 / 4 + stretch));
+    assert!(trimmed.iter().all(|it| it.retained_bytes <= RETENTION * 7 / 8 + stretch));
+    assert!(!trimmed.is_empty());
 }
 
 #[test]
