@@ -39,7 +39,7 @@ time in a world of 1,000, and the kernel a quarter.
 ## A peer alone costs more
 
 With 10,000 members, a peer played from a tape takes 18 to 19% of a core on a machine that is otherwise
-idle ([benchmarks](../docs/benchmarks.md#one-peer)), where [43](43-one-peer.md) had 13 to 15% on a
+idle ([benchmarks](67-benchmarks-of-the-sampled-vote.md#one-peer)), where [43](43-one-peer.md) had 13 to 15% on a
 crowded one. That is no comparison of the code: the very same 30 s of tape took 10 to 13% in one play
 and 17 to 20% in two others. We suspect idle cores, which are slow to wake, and which each packet to a
 far end on loopback has to wake. We have not shown that, and quote the higher figure.

@@ -3,7 +3,7 @@
 Every run here is `murmuration-lab swarm scenarios/NAME.toml --peers 100 --rate 200`, seed 1, unless it
 says otherwise, on a 32-core machine shared with other work (load average 60 to 135). None broke order, at-most-once,
 only-if-broadcast or resume, and each had one world. A scenario that failed was run again only after
-something had changed. `docs/benchmarks.md` has the last runs.
+something had changed. [67](67-benchmarks-of-the-sampled-vote.md) has the last runs.
 
 ## 1. A busy machine looked like a narrow uplink
 

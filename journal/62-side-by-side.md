@@ -1,6 +1,6 @@
 # Being fair to the alternatives
 
-`docs/benchmarks.md` has the results. These choices could have tilted them.
+[67](67-benchmarks-of-the-sampled-vote.md) has the results. These choices could have tilted them.
 
 - **One driver for all.** The same program draws the traffic, times it from when each call was due, and checks
   every delivery. Each system is an adapter of about a hundred lines. It is in Go, for NATS's own client.

@@ -1,7 +1,7 @@
 # Measuring the price of order
 
 We expected unordered gossip to be much faster than Murmuration, and wanted to know by how much.
-`docs/benchmarks.md` has the results for iroh-gossip. With its defaults it was slower, so most of the work
+[67](67-benchmarks-of-the-sampled-vote.md) has the results for iroh-gossip. With its defaults it was slower, so most of the work
 was making sure that this was not our doing.
 
 - **Its own driver.** The simulator's `Node` trait delivers ordered blocks over lossy datagrams. iroh-gossip

@@ -1,6 +1,6 @@
 # A thousand real peers
 
-`docs/benchmarks.md` has the figures. This is what it took to believe them.
+[67](67-benchmarks-of-the-sampled-vote.md) has the figures. This is what it took to believe them.
 
 ## 4,885 misses at 80 peers
 

@@ -90,6 +90,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [63](63-price-of-order.md) | Being fair to unordered gossip | Yes |
 | [64](64-a-thousand-real-peers.md) | A thousand real peers | As history |
 | [66](66-fuzzing.md) | Fuzzing the decoders | Yes |
+| [67](67-benchmarks-of-the-sampled-vote.md) | Every benchmark of the sampled vote, and the comparisons with other systems | As history |
 | [80](80-audit.md) | An audit from the documents alone | Yes |
 | [81](81-what-the-lab-missed.md) | Seven failures that the lab had passed | Yes |
 | [82](82-a-hostile-network.md) | A network that reads the votes | Yes |

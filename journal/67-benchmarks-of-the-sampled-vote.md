@@ -1,4 +1,6 @@
-# Benchmarks
+# Benchmarks of the sampled vote
+
+These were the project's figures until the council replaced that vote ([72](72-the-council.md)). [docs/benchmarks.md](../docs/benchmarks.md) has today's.
 
 Every figure here is from real processes unless it says `sim`. Unless a section says otherwise, they ran
 on one 32-core virtual machine that was busy with other work (load average 70 to 180), with raised
@@ -26,15 +28,15 @@ each accepted over 99.99% of the calls at healthy peers.
 
 From 1,000 to 10,000 peers the p99 grows by 5% and the upload by 3%. Of the three streams that a peer uploads, about 1.35 are
 the events with their signatures, 0.55 duplicates, 0.65 packet headers, and the rest votes and announcements. The leanest setting that
-[we tried](../journal/11-spread.md) reached 2.52, at a p99 of 919 ms.
+[we tried](11-spread.md) reached 2.52, at a p99 of 919 ms.
 
-Before [catch-up was rebuilt](../journal/20-joining.md), two of four such runs broke the limits, through peers that had just joined: seed 7701 had 965
+Before [catch-up was rebuilt](20-joining.md), two of four such runs broke the limits, through peers that had just joined: seed 7701 had 965
 misses and a slowest delivery of 5.2 s, and seed 7703 one of 4.6 s (`e950ffd`). A run takes about 4.5 core-hours and 12 GiB.
 
 ### Before and after the defences
 
 The same with `--seconds 30`, on seeds 8300 to 8302, alternately on an idle machine. `e01d32d` is before this round of work against
-[cheaters](security.md), and before the new catch-up too. Neither had a violation or a miss.
+[cheaters](../docs/security.md), and before the new catch-up too. Neither had a violation or a miss.
 
 | Commit | p99 (ms) | Slowest | Mean upload | p99 peer's |
 |---|---|---|---|---|
@@ -57,14 +59,14 @@ Each is `sim scenarios/NAME.toml`, with 10,000 peers for 60 s unless it says oth
 
 In `stale-views-20` one healthy peer was evicted. `bloat`, both `stale-views` and the run of 50,000 have all failed on earlier code, with 6,039, 18,740 and 84,469 misses and five
 newcomers that never joined, and `stale-views-20` also
-gave some newcomers no live contact at all, which [no longer happens](scenarios.md). `bloat` at 300 peers has failed its test of the p99 after
-the burst on two of seven runs. [Cheaters](security.md) have their own figures.
+gave some newcomers no live contact at all, which [no longer happens](../docs/scenarios.md). `bloat` at 300 peers has failed its test of the p99 after
+the burst on two of seven runs. [Cheaters](../docs/security.md) have their own figures.
 
 ## On several real machines
 
 1,000 real processes ran on 40 virtual machines of 8 cores, with an MTU of 1,500 and tunnels between them
 that share those cores. The reference network's delay, loss, uplinks and churn came on top. The machines'
-hosts had other guests, and processors differ between them. [swarm.md](swarm.md) has the procedure, and
+hosts had other guests, and processors differ between them. [swarm.md](../docs/swarm.md) has the procedure, and
 [bench/results](../bench/results/thousand.jsonl) has every run at this size, with each machine's load.
 
 ```sh
@@ -166,7 +168,7 @@ healthy peers in its window unaccepted.
 | 80, 4, `a25fe65` | 2,000, 100 | 0 | 718, 867, 1,238 | 2.41 |
 
 In small worlds the busiest peers upload more than twice the mean (4.5 times at 80 peers), since one publisher has a fifth of the
-load. Outside faults on 80 peers at `2ab3804` gave **4,885 misses**; [the journal](../journal/64-a-thousand-real-peers.md) traces them.
+load. Outside faults on 80 peers at `2ab3804` gave **4,885 misses**; [the journal](64-a-thousand-real-peers.md) traces them.
 
 ## One peer
 
@@ -213,7 +215,7 @@ Its host did, and took up to 6 of the cores. Every run had 0 violations and 0 mi
 | **2,000** | 20 | 1 s | 3,741 | 1.1 | 1.2% | `7a4abeb` |
 
 So it holds 180 peers at the full rate within the p99 of 1.3 s, and 400 at a tenth of it while it has all its
-cores. With more it [slows down](../journal/47-starvation.md). The single runs had 15 or 20 s of load, and we
+cores. With more it [slows down](47-starvation.md). The single runs had 15 or 20 s of load, and we
 tried no more than 2,000, which keep 24 cores busy and take 51 GiB. The runs of 180 fail one condition of
 `skyreach`: in so small a world the 99th-percentile peer uploads 2.8 to 3.0 times the mean.
 
@@ -229,7 +231,7 @@ with 1,500-byte packets and no delay or loss. They take turns, three times each,
 checked. Cells give the median and the range. Murmuration is at `8516f27`, with its default 100 ms
 rounds. The trials are in [bench/results](../bench/results).
 
-![Latency, the busiest node's upload and the stall, against the number of members](side-by-side.svg)
+![Latency, the busiest node's upload and the stall, against the number of members](../docs/side-by-side.svg)
 
 | Members | System | p50 (ms) | p99 (ms) | Busiest node's upload (x payload) | Stall after the leader is killed (ms) |
 |---|---|---|---|---|---|
@@ -278,7 +280,7 @@ sudo MEMBERS=20 SYSTEMS="murmuration baseline" bench/run.sh baseline.jsonl \
 ```
 
 The baseline is the tag `v0.1-epto`. This is loopback again, with no cap on uplinks, which is kind to it;
-[the journal](../journal/01-textbook-baseline.md) has it on the reference network.
+[the journal](01-textbook-baseline.md) has it on the reference network.
 
 | Events/s | System | p50 (ms) | p99 (ms) | Busiest node's upload (x payload) | Deliveries missing, in three trials |
 |---|---|---|---|---|---|
@@ -296,7 +298,7 @@ bench/gossip/run.sh 1000 2000     # peers, events/s; also 1000 200 and 3000 200
 iroh-gossip 0.101 (HyParView and Plumtree) promises no order. Its own state machine gets the schedule,
 payloads, churn, uplinks and loss of `skyreach`, for 10 s of load and 8 s of calm, on seeds 1 to 3. It runs
 with its defaults, and as "fast": 8 neighbours, not 5, and a 10 ms graft timeout, not 80
-([why](../journal/63-price-of-order.md)). Murmuration is at `c857b36`. An event is missed at a healthy peer that
+([why](63-price-of-order.md)). Murmuration is at `c857b36`. An event is missed at a healthy peer that
 lacks it after 4 s; a run owes about 20, 2 and 6 million deliveries, in the table's order. Neither system
 repeated or forged one. The runs are in [bench/results](../bench/results/gossip.jsonl).
 
@@ -338,8 +340,8 @@ into one message would lower its upload; we did not try that.
 murmuration-lab swarm scenarios/NAME.toml --peers 100 --rate 200    # lan: no options
 ```
 
-All but `lan` have the reference network's delay, loss, uplinks and churn ([swarm.md](swarm.md)). One run each, with
-seed 1. Earlier runs on earlier code, some of which failed, are in [the journal](../journal/61-real-runs.md).
+All but `lan` have the reference network's delay, loss, uplinks and churn ([swarm.md](../docs/swarm.md)). One run each, with
+seed 1. Earlier runs on earlier code, some of which failed, are in [the journal](61-real-runs.md).
 
 | Scenario | Commit | Violations, misses, worlds | Accepted at healthy peers | p50, p99, max (ms) | Longest stall (ms) | A peer's share of a core |
 |---|---|---|---|---|---|---|
