@@ -38,6 +38,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[2_000_344, 2_001_437],
     // A peer far behind asked for proofs that nobody kept, which left no rate limit for its replay.
     &[233],
+    // After a blackout every collector seemed too weak to be in use, so none was sent any sums.
+    &[2_209_360],
 ];
 
 /// Returns how many of the seeds' worlds recovered.

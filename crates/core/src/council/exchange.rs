@@ -334,7 +334,9 @@ impl Exchange {
             let turn = (statement.round.0 / QUIET_BATCH) as usize * QUIET_ROOTS % all.len();
             Vec::from_iter(all.clone().cycle().skip(turn).take(QUIET_ROOTS.min(all.len())))
         } else {
-            all.filter(|&id| !self.collectors.is_idle(net, council, id)).collect()
+            // Where every line is weak, those that seemed idle may be all that there are.
+            let is_idle = |id| !count.is_asked_again && self.collectors.is_idle(net, council, id);
+            all.filter(|&id| !is_idle(id)).collect()
         };
         others.retain(|&id| id != self.me);
         // In a small council sums share datagrams, and each is one seat's vote, so none can be saved.
