@@ -65,6 +65,8 @@ pub struct Heartbeat {
     pub clock: u16,
     /// The logarithm of its uplink's rate.
     pub uplink: u8,
+    /// The same for the mean of its neighbours' uplinks, or zero if it has none.
+    pub mean_uplink: u8,
 }
 
 /// Yes-or-no facts about the sender of a heartbeat.
@@ -341,7 +343,7 @@ impl Heartbeat {
         let bits = [needs_you, serving, on_time, busy, listening, announcing, full];
         let flags =
             bits.iter().fold(u8::from(self.echo.is_some()), |all, &b| all << 1 | u8::from(b));
-        out.extend([0, flags, self.number, self.missed, self.uplink]);
+        out.extend([0, flags, self.number, self.missed, self.uplink, self.mean_uplink]);
         for short in [self.sent, self.echo.unwrap_or(0), self.clock] {
             out.extend(short.to_le_bytes());
         }
@@ -351,7 +353,7 @@ impl Heartbeat {
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
-        let [bits, number, missed, uplink] = input.array()?;
+        let [bits, number, missed, uplink, mean_uplink] = input.array()?;
         let [echoes, needs_you, serving, on_time, busy, listening, announcing, full] =
             std::array::from_fn(|index| bits << index >= 0x80);
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
@@ -370,6 +372,6 @@ impl Heartbeat {
             leaving,
         };
         let echo = echoes.then_some(echo);
-        Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink })
+        Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink, mean_uplink })
     }
 }

@@ -66,6 +66,7 @@ fn heartbeat(rng: &mut Rng) -> Heartbeat {
         chain_hash: [rng.u8(..), rng.u8(..)],
         clock: rng.u16(..),
         uplink: rng.u8(..),
+        mean_uplink: rng.u8(..),
     }
 }
 
@@ -141,6 +142,7 @@ fn the_documented_examples_are_what_is_sent() {
         flags: Flags { needs_you: true, serving: true, ..Flags::default() },
         number: 7,
         uplink: 167,
+        mean_uplink: 174,
         sent: 0x1234,
         echo: Some(0x5678),
         clock: 0x0680,

@@ -72,6 +72,7 @@ impl Peer {
             chain_hash: prefix(&ledger.chain),
             clock: clock.pack(now, ledger.head),
             uplink: pack_rate(self.net.uplink.offered_bytes_per_s()),
+            mean_uplink: self.admission.mean_uplink.map_or(0, pack_rate),
             ..Heartbeat::default()
         }
     }

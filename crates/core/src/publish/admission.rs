@@ -32,17 +32,25 @@ pub(crate) struct Admission {
     limits: Limits,
     world_bytes_per_s: f64,
     load: Load,
+    /// The mean of the neighbours' uplinks, in bytes a second.
+    pub mean_uplink: Option<f64>,
     /// What both this peer's uplink and the world have room for in a round.
     bytes_per_round: usize,
     /// The bytes of the calls that were admitted.
     usage: Usage,
 }
 
+/// The mean of some rates, each held between the `lowest` quantile and the upper quartile.
+fn mean(rates: impl Iterator<Item = f64> + Clone, lowest: f64) -> Option<f64> {
+    let (least, most) = (quantile(rates.clone(), lowest)?, quantile(rates.clone(), 0.75)?);
+    Some(rates.clone().map(|rate| rate.clamp(least, most)).sum::<f64>() / rates.count() as f64)
+}
+
 impl Admission {
     pub fn new(world: &World) -> Self {
         let (limits, world_bytes_per_s) = (Limits::of(world), world.capacity_bytes_per_s.into());
-        let (load, usage) = Default::default();
-        Self { limits, world_bytes_per_s, load, bytes_per_round: usize::MAX, usage }
+        let (load, mean_uplink, usage) = Default::default();
+        Self { limits, world_bytes_per_s, load, mean_uplink, bytes_per_round: usize::MAX, usage }
     }
 
     /// Call this once a round.
@@ -51,10 +59,12 @@ impl Admission {
         let neighbours = net.neighbours.iter().map(|&id| &net[id]);
         let serving = neighbours.filter(|link| link.alive && link.heartbeat.flags.serving);
         // Strong peers relay for weak ones, so the mean counts. A few boasters must not raise it.
-        let uplinks = serving.map(|link| unpack_rate(link.heartbeat.uplink));
-        let mean = quantile(uplinks.clone(), 0.75).map_or(f64::MAX, |most| {
-            uplinks.clone().map(|rate| rate.min(most)).sum::<f64>() / uplinks.count() as f64
-        });
+        self.mean_uplink =
+            mean(serving.clone().map(|link| unpack_rate(link.heartbeat.uplink)), 0.0);
+        // One peer's sample can be a quarter out, and the hopeful would crowd out the rest. So
+        // neighbours pool their means (journal 86).
+        let theirs = serving.map(|link| link.heartbeat.mean_uplink).filter(|&packed| packed > 0);
+        let mean = mean(theirs.map(unpack_rate).chain(self.mean_uplink), 0.25).unwrap_or(f64::MAX);
         let carried = (mean / STREAMS_PER_UPLINK).max(LEAST_CAPACITY_BYTES_PER_S);
         let capacity = carried.min(self.world_bytes_per_s);
         // A processor's time goes on parcels and votes, not on bytes. A small world's light publishers
