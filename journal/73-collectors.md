@@ -90,6 +90,15 @@ Empty rounds cost as many votes as full ones. So one signature covers 16 of them
 suggestions, which woke the world: 164 kbit/s at 300 idle peers. Quiet batches now get three times the patience. `idle` passes at 10,000 peers, where collectors are under 1%.
 **It fails its limit of 100 kbit/s at 2,500 peers and at 300,** since a collector's certificates alone can take that.
 
+**Waking.** In `wake` one round was always contested. We took it for the first, but a trace of the prevotes showed the sixth, just as the last quiet batch was sealed. That moved every head by 16 and more at a stroke.
+Until their next heartbeats all links seemed too far behind to relay, so for a round peers had nobody to push to or listen to. Links are now compared with a head that follows without jumps.
+On seeds 12 and 13, p99 went from 1,477 and 1,249 ms to 742 and 713, with no contested round.
+
+## One room
+
+`lan` had a p99 of 124 ms, and we suspected the timeouts. But one round in seven was contested, and the timeout only set the price. Fifty peers are two more than a full mesh, so some must ask for each parcel.
+The stable age was 2.3 ms, and the announcement alone waits 2 ms for company. Beyond a full mesh it is now three quarters of a round at least. On seed 12, p50 went from 57 to 22 ms, and p99 to 30 (runs of 10 and 5 s).
+
 ## Short of processor time
 
 `tests/starvation.rs` gives 40 peers a third, and a sixth, of the time that they need. With the council they took 27% of the calls at a third, where the test demands 90%. Each turn sent votes to 39 peers in datagrams of their own.

@@ -65,6 +65,9 @@ We expected a clear winner and got a tie: the pacer and the probes do nearly all
 - **TCP uploads.** `shared-uplink` passes its conditions on the call (200 peers: the worst queue is 15 ms, and every call has its share). But its p99 is
   1.8 s against a limit of 1.3, with 19 hung calls. Uploads into queues of 1 s on 30% of the lines give a p99 of 11 s, as they did before, and some misses.
 - **The slowest line beside a call** has too little left to publish well, and its queue still reaches 80 to 170 ms in its worst second.
+- **The slowest line can lose its own parcel.** `clock-skew` at 500 peers, seed 12, once had a sort skew of 1,438 ms against a limit of 1,000, and no clock was to blame. A 1 Mbit/s peer went from 36 links to 44,
+  its rate fell to the floor, and it stamped 8 events again. It was sending only about 20 kB/s, so we suspect handshakes, which the pacer does not hold back when others dial. This is not fixed.
+  A build from a few minutes later had 171 ms on that seed, by luck.
 - **A policer** that drops with no queue at all is taken for random loss until it drops half of a probe.
 - **Real peers.** An idle world of 100 once refused 4% of its first calls. The simulator never showed that, with the old code or the new. Our guess is a rate
   that was measured too low at the start and never again, so a peer now probes when it wakes. `swarm scenarios/wake.toml --peers 20`, on a machine with

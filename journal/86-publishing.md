@@ -48,6 +48,19 @@ was let in at once. On the short `bloat`, two seeds:
 
 With 0.65, and neighbours still judging by the latest value, honest publishers were muted. Both sides now use the same smoothing.
 
+## Peers disagreed on the capacity
+
+In `flood` at 500 peers, seed 12, only 87% of the honest calls were accepted. A trace of every refusal showed two honest publishers, both busy, and neither had been muted. Each peer took the
+world's capacity from the mean of its own 32 neighbours' uplinks. The flooder made it 1 MB/s and filled three quarters of that. Those two made it 0.85 MB/s or less, so they found no room, and slowed
+to two parcels a round. The same error kept refusing busy publishers long after the burst in `bloat`.
+
+**Wrong guess:** that the busiest publisher should simply leave more room. With 0.6 of its own rate left free, 98.4% were accepted and 5.7% were still refused once, since in that run a busy publisher's estimate was 0.73 MB/s.
+
+Heartbeats now carry each peer's mean, in one byte, and a peer goes by the mean of those, each held between the quartiles. On seed 12, `flood` at 500 peers then passes. So does the latency of `bloat` at 500, whose p99 after
+the burst had been 1,249 ms against a limit of 1,050. `skyreach` at 500 and `stampede` at 200 barely change (p99 743 and 2,756 ms, from 743 and 2,594).
+
+**`bloat` at 500 still fails, with 6 hung calls** (21 before). All were at one 1 Mbit/s peer, whose rate had fallen to the floor. Its parcel missed a round, and it delivered the second stamping 3 s late.
+
 ## Repair before the round closes
 
 A line that goes dead for 30 ms loses all copies of a parcel, and its announcements too. Our first repair answered *any* request for one's own parcel with some reach. It cost 1 to 4% of upload,
