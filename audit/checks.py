@@ -291,8 +291,10 @@ def goes_on(record):
                 yield f"a healthy peer answered {call}"
     quiet = min((entry["t"] for entry in record.of["quiet"]), default=FOREVER)
 
-    def is_called_after(start):
-        calls = (call for call in record.calls if start < call["t"] < start + PUBLISH_TIMEOUT_S)
+    def is_called_between(start, end):
+        """Whether a call came early in a silence, or long before its end."""
+        latest = max(start + PUBLISH_TIMEOUT_S, end - PUBLISH_TIMEOUT_S)
+        calls = (call for call in record.calls if start < call["t"] < latest)
         return any(record.is_healthy(call["peer"], call["t"], call["t"]) for call in calls)
 
     for peer, spans in record.healthy.items():
@@ -301,7 +303,7 @@ def goes_on(record):
             end = min(end, quiet)
             marks = [start, *times[bisect_left(times, start) : bisect_left(times, end)], end]
             for before, after in zip(marks, marks[1:]):
-                if after - before > PUBLISH_TIMEOUT_S and is_called_after(before):
+                if after - before > PUBLISH_TIMEOUT_S and is_called_between(before, after):
                     yield f"peer {peer} delivered nothing from {before} to {after}"
 
 
