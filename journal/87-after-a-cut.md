@@ -74,7 +74,7 @@ was live just before its eviction. Both now stay `catching_up`, but that seed wa
 **What falls short.**
 
 - After a split, peers are live within 3 s, but the held calls and the games' retries then fill the world for 2 to 4 s more, and the busiest publishers are told to wait.
-  The scenario's first draft allowed 3 s for that too. It now allows 9 s, which the old code failed.
+  The scenario allows 3 s for that too, so it fails, and is listed as an open bug.
 - With 1,000 seats, all on such lines, the split takes far longer. The collectors' uplinks must carry three steps of 32 rounds at once.
 - The real runs shared a saturated machine. A first pair, in which peers waited for a core 62 to 80% of the time, failed widely: the split was live after 7.9 s with
   16 relapses, and calls were refused to the end. The ones above had a higher priority, and waited 27 to 34% of the time. We could not reproduce the 3 relapses.

@@ -52,6 +52,11 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("a region is lost", Sim("region-lost", 100), FIXED),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), FIXED),
+    (
+        "publishing is slow to resume after a split",
+        Sim("heal-split", 100),
+        "recovery.publishing_ms",
+    ),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
