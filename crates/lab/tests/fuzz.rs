@@ -40,6 +40,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[233],
     // After a blackout every collector seemed too weak to be in use, so none was sent any sums.
     &[2_209_360],
+    // A liar that was heard more often than the honest outvoted them on the timer's pace.
+    &[2_216_662],
 ];
 
 /// Returns how many of the seeds' worlds recovered.

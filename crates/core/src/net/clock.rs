@@ -6,15 +6,16 @@
 //!
 //! A wrong clock costs time and never order: its peer's parcels miss their round and go again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::net::link::LinkId;
 use crate::params::WINDOW;
 use crate::types::stats::quantile;
 use crate::types::{Round, Time};
 
-/// How often the timer's pace is reviewed, and on how many readings at most.
+/// How often the timer's pace is reviewed.
 const PACE_REVIEW: Duration = Duration::from_millis(500);
-const MAX_PACES: usize = 256;
 /// Jitter alone can make two paces differ by this share, so they count as the same.
 const PACE_NOISE: f64 = 0.05;
 /// A timer that is off by a smaller share than this is left to the steering of the clock.
@@ -136,14 +137,21 @@ pub(crate) struct Timer {
     /// A raw time and its corrected one.
     anchor: (Time, Time),
     rate: f64,
-    paces: Vec<f64>,
+    /// The latest from each link, so that one which speaks often has no more say.
+    paces: BTreeMap<LinkId, f64>,
     reviewed: Time,
     last_median: f64,
 }
 
 impl Timer {
     pub fn new(now: Time) -> Self {
-        Self { anchor: (now, now), rate: 1.0, paces: Vec::new(), reviewed: now, last_median: 1.0 }
+        Self {
+            anchor: (now, now),
+            rate: 1.0,
+            paces: BTreeMap::new(),
+            reviewed: now,
+            last_median: 1.0,
+        }
     }
 
     pub fn corrected(&self, raw: Time) -> Time {
@@ -157,10 +165,8 @@ impl Timer {
     }
 
     /// A neighbour's timer ran this fast against the corrected time.
-    pub fn note_pace(&mut self, pace: f64) {
-        if self.paces.len() < MAX_PACES {
-            self.paces.push(pace);
-        }
+    pub fn note_pace(&mut self, link: LinkId, pace: f64) {
+        self.paces.insert(link, pace);
     }
 
     /// Corrects the rate if two reviews running found it off by the same factor, which a pause or
@@ -172,7 +178,7 @@ impl Timer {
         self.reviewed = now;
         let paces = std::mem::take(&mut self.paces);
         // Our own pace counts twice, so that a tie leaves it alone.
-        let median = quantile(paces.into_iter().chain([1.0, 1.0]), 0.5).unwrap_or(1.0);
+        let median = quantile(paces.into_values().chain([1.0, 1.0]), 0.5).unwrap_or(1.0);
         let before = std::mem::replace(&mut self.last_median, median);
         let steady = (median / before - 1.0).abs() < PACE_NOISE;
         // What is left of a mistaken correction may be too small to be corrected in its turn.

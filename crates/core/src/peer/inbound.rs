@@ -130,7 +130,7 @@ impl Peer {
             replica.clock.offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
         if link.is_neighbour {
             if let Some(pace) = sample.pace.filter(|_| !net.cpu_lag.is_felt()) {
-                self.timer.note_pace(pace);
+                self.timer.note_pace(id, pace);
             }
             if let Some(echo) = sample.echo.filter(|_| counts) {
                 net.uplink.note_echo(echo);
