@@ -110,6 +110,12 @@ impl Collectors {
         })
     }
 
+    /// Whether this peer's line could not bear a collector's work, and no seat has chosen it. It then
+    /// keeps no connections to the other collectors.
+    pub fn is_resting(&self, net: &Net, council: &Council) -> bool {
+        council.len() > ALL_COLLECT && self.own.clients == 0 && load(net, council, self.own) >= 1.0
+    }
+
     /// Whether a collector is too weak to be chosen, so that sums would be wasted on it.
     pub fn is_idle(&self, net: &Net, council: &Council, id: PeerId) -> bool {
         let pong = self.known.get(&id).and_then(|known| known.pong);
@@ -207,7 +213,7 @@ impl Collectors {
         // Collectors keep their connections to each other open, where links do not.
         let is_collector = council.len() > ALL_COLLECT
             && others.clone().count() < council.collectors().len()
-            && (self.own.clients > 0 || load(net, council, self.own) < 1.0);
+            && !self.is_resting(net, council);
         let is_good = |&(cost, _): &(Duration, PeerId)| cost <= net.nearby * 5 / 4 + net.round / 5;
         let needed = if ranked.first().is_some_and(|&(_, best)| best == me) { 1 } else { 2 };
         let searches = !ranked.get(needed - 1).is_some_and(is_good);

@@ -50,6 +50,8 @@ pub(crate) struct Exchange {
     banned: BTreeMap<PeerId, Time>,
     /// What goes out with the next [`Exchange::flush`], so that it shares datagrams.
     mail: Vec<(PeerId, Message)>,
+    /// Whether the world had stalled at the last review.
+    is_stalled: bool,
     /// No sum is sent before this.
     next_sum: Time,
     /// The collector that was last sent a vote, and the latest round of one.
@@ -83,6 +85,7 @@ impl Exchange {
             clients: BTreeMap::new(),
             banned: BTreeMap::new(),
             mail: Vec::new(),
+            is_stalled: false,
             next_sum: Time(0),
             last_vote: None,
         }
@@ -325,7 +328,9 @@ impl Exchange {
         let is_minor = !count.is_own && MINORITY_ONE_IN * count.tally.votes.len() < all_votes;
         // The sums that made a certificate here are on their way to the others too.
         let is_spare = count.certified && count.sent_votes > 0 && !count.is_asked_again;
-        if is_minor || is_spare || all.clone().all(|id| id != self.me) {
+        // One stray vote would cost a weak line a handshake with every collector.
+        let is_too_dear = !self.is_stalled && self.collectors.is_resting(net, council);
+        if is_minor || is_spare || is_too_dear || all.clone().all(|id| id != self.me) {
             return;
         }
         let Some(sum) = count.tally.own_sum(council, notary) else { return };
@@ -399,9 +404,10 @@ impl Exchange {
         &mut self,
         net: &mut Net,
         ledger: &Ledger,
-        busy: bool,
+        (busy, is_stalled): (bool, bool),
         attempt_in: impl Fn(Round) -> Option<Attempt>,
     ) {
+        self.is_stalled = is_stalled;
         let (now, client_time) = (net.now, net.duration(timeouts::KEEP_CLIENT));
         self.counts.retain(|it, _| attempt_in(it.round).is_some_and(|own| it.attempt + 1 >= own));
         self.clients.retain(|_, voted| now.since(*voted) < client_time);

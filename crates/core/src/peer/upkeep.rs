@@ -71,7 +71,11 @@ impl Peer {
             return;
         }
         let unsealed = |round| window.open(round).filter(|open| open.proof.is_none());
-        self.exchange.review(&mut self.net, ledger, busy, |round| Some(unsealed(round)?.attempt()));
+        // A peer that has only fallen behind sees its links go on.
+        let is_stalled = self.times.is_stalled(&self.net) && *head_elsewhere <= ledger.head;
+        self.exchange.review(&mut self.net, ledger, (busy, is_stalled), |round| {
+            Some(unsealed(round)?.attempt())
+        });
         // Decompressing all of a council's keys for its first proof would hold that up by 60 ms.
         if let Some(council) = &ledger.succession.successors {
             let seats = (0..council.len() as u16).skip((ledger.head.0 % WINDOW) as usize);
