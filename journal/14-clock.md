@@ -42,6 +42,25 @@ We had also thought that a pause could not imitate a slow timer twice running. T
 paused four peers in turn for 3.47 s. Each time the waiting pulses came at once and looked eight times too
 fast, every peer sped up, and no event made its round again. Pulses that arrive bunched no longer count.
 
+## Timers that kept each other fast
+
+Paces were compared between *corrected* timers, so any common pace was as stable as the true one. In the fuzzer's seed 2100168 a quarter of the peers
+claim to run twice as fast, and 29 ms of jitter makes each reading uncertain by a tenth. The median was then often 8% high, peers followed it one by one, and a minute later
+all ran three times too fast. In seed 2216662 they reached the limit of eight. We first took these seeds for lost hellos, since restarted peers never got past their fences.
+
+Giving each link one say did not stop it. So a heartbeat now says whether its timer is corrected, and such a neighbour counts for the listener's own raw pace.
+In the story for this, five of twelve peers still stayed at eight times: their idle neighbours seemed silent, and gave no readings. A correction that nothing reviews for 10 s now lapses.
+
+The same liars zeroed the uplink's estimate of jitter, which was a lower quartile. Jitter then passed for a queue, every rate fell to 50 kB/s, and the votes waited in the pacer.
+The way back now counts by its median. Seed 2100168's scenario with 24 other seeds (`fuzz --scenario FILE --seeds 24`), before corrections could lapse:
+
+| | Recovered | Stuck | Excused |
+|---|---|---|---|
+| One say for each link | 5 | 13 | 6 |
+| And the flag | 7 | 12 | 5 |
+| And the median, without the flag | 16 | 5 | 3 |
+| Both | 22 | 1 | 1 |
+
 ## Limit
 
 A timer that is off by less than 8% is not corrected. Steering copes, but that peer misjudges its uplink.

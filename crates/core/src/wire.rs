@@ -90,6 +90,8 @@ pub struct Flags {
     pub flooded: bool,
     /// Its player has quit.
     pub leaving: bool,
+    /// Its timer has been corrected to its neighbours' pace, and so is no witness to the true one.
+    pub timer_corrected: bool,
 }
 
 /// Something that can be fetched in chunks.
@@ -349,7 +351,8 @@ impl Heartbeat {
         }
         out.extend(self.chain_hash);
         put_number(out, self.head.0);
-        out.push(u8::from(self.flags.flooded) | u8::from(self.flags.leaving) << 1);
+        let Flags { flooded, leaving, timer_corrected, .. } = self.flags;
+        out.push(u8::from(flooded) | u8::from(leaving) << 1 | u8::from(timer_corrected) << 2);
     }
 
     fn read(input: &mut Reader) -> Result<Self, Malformed> {
@@ -359,7 +362,7 @@ impl Heartbeat {
         let (sent, echo, clock) = (input.short()?, input.short()?, input.short()?);
         let (chain_hash, head) = (input.array()?, Round(input.number()?));
         let more = input.byte()?;
-        let (flooded, leaving) = (more & 1 != 0, more & 2 != 0);
+        let [flooded, leaving, timer_corrected] = [1, 2, 4].map(|bit| more & bit != 0);
         let flags = Flags {
             needs_you,
             serving,
@@ -370,6 +373,7 @@ impl Heartbeat {
             full,
             flooded,
             leaving,
+            timer_corrected,
         };
         let echo = echoes.then_some(echo);
         Ok(Self { flags, number, missed, sent, echo, head, chain_hash, clock, uplink, mean_uplink })

@@ -57,6 +57,7 @@ fn heartbeat(rng: &mut Rng) -> Heartbeat {
             full,
             flooded,
             leaving,
+            timer_corrected: rng.bool(),
         },
         number: rng.u8(..),
         missed: rng.u8(..),

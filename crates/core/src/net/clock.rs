@@ -20,6 +20,9 @@ const PACE_REVIEW: Duration = Duration::from_millis(500);
 const PACE_NOISE: f64 = 0.05;
 /// A timer that is off by a smaller share than this is left to the steering of the clock.
 const LEAST_PACE_ERROR: f64 = 0.08;
+/// A correction lapses after this long without a review. A peer that runs far too fast takes its
+/// neighbours for silent, and so gets no readings to put it right. A guess.
+const CORRECTION_LIFE: Duration = Duration::from_secs(10);
 /// No timer is corrected by more than this factor, either way.
 const MAX_RATE: f64 = 8.0;
 
@@ -164,14 +167,23 @@ impl Timer {
         Time(self.anchor.0.0 + span.ceil() as u64 + u64::from(self.rate != 1.0))
     }
 
-    /// A neighbour's timer ran this fast against the corrected time.
-    pub fn note_pace(&mut self, link: LinkId, pace: f64) {
-        self.paces.insert(link, pace);
+    pub fn is_corrected(&self) -> bool {
+        self.rate != 1.0
+    }
+
+    /// A neighbour's timer ran this fast against the corrected time. One that `is_corrected` itself
+    /// counts for this peer's raw pace, or peers that were once misled would keep each other wrong.
+    pub fn note_pace(&mut self, link: LinkId, pace: f64, is_corrected: bool) {
+        self.paces.insert(link, if is_corrected { 1.0 / self.rate } else { pace });
     }
 
     /// Corrects the rate if two reviews running found it off by the same factor, which a pause or
     /// a change of route does not imitate. Returns whether it did.
     pub fn review(&mut self, now: Time, neighbours: usize) -> bool {
+        if self.is_corrected() && now.since(self.reviewed) > CORRECTION_LIFE {
+            *self = Self { anchor: (self.raw(now), now), ..Self::new(now) };
+            return true;
+        }
         if now.since(self.reviewed) < PACE_REVIEW || 2 * self.paces.len() < neighbours {
             return false;
         }

@@ -163,7 +163,10 @@ impl Uplink {
         self.downlink_queues = back_s > LONG_QUEUE_S;
         // These follow over about 2 s, so that congestion both ways is not taken for noise at once.
         self.path_loss += (back_loss.min(loss) - self.path_loss) / 8.0;
-        self.noise_s += (2.0 * back_s.min(out_s) - self.noise_s) / 8.0;
+        // A quarter of liars can zero the lower quartile, and all jitter would then pass for a queue.
+        let usual_back = quantile(echoes.iter().map(|[_, back]| back.delay), 0.5);
+        self.noise_s +=
+            (2.0 * usual_back.unwrap_or_default().as_secs_f64().min(out_s) - self.noise_s) / 8.0;
         self.queue_s = (out_s - cpu_lag.as_secs_f64()).max(0.0);
         let least_s = self.queue_s.min(self.standing_queue_s.unwrap_or(f64::MAX));
         let Some(standing_s) = self.standing_queue_s.replace(least_s) else { return };
@@ -192,4 +195,25 @@ pub(crate) fn pack_rate(bytes_per_s: f64) -> u8 {
 
 pub(crate) fn unpack_rate(packed: u8) -> f64 {
     (f64::from(packed) / 8.0).exp2().min(BYTES_PER_S.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::link::Way;
+
+    #[test]
+    fn a_quarter_of_liars_cannot_make_jitter_pass_for_a_queue() {
+        let way = |ms| Way { delay: Duration::from_millis(ms), sent: 1, lost: 0 };
+        let mut uplink = Uplink::new(Time(0), Duration::from_millis(100));
+        for review in 1..100 {
+            // Honest links jitter alike both ways. Five of nineteen claim that only the way out is slow.
+            let step_ms = if review > 20 && review % 4 == 0 { 10 } else { 4 };
+            (0..14).for_each(|link| uplink.note_echo([way(link * step_ms); 2]));
+            (0..5).for_each(|_| uplink.note_echo([way(500), way(0)]));
+            uplink.sent_bytes = 25_000;
+            uplink.review_delays(Time(0) + REVIEW * review, Duration::ZERO);
+        }
+        assert_eq!(uplink.bytes_per_s(), FIRST_BYTES_PER_S);
+    }
 }

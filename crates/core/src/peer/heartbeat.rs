@@ -64,6 +64,7 @@ impl Peer {
             flooded: self.flood_guard.was_just_flooded(),
             full: self.gossip.is_full(),
             leaving: self.membership.leaving,
+            timer_corrected: self.timer.is_corrected(),
             ..Flags::default()
         };
         Heartbeat {

@@ -124,13 +124,14 @@ impl Peer {
         if link.is_overtaken(&heartbeat) {
             return Some(id);
         }
+        let is_corrected = heartbeat.flags.timer_corrected;
         let sample = link.on_heartbeat(now, heartbeat);
         let delay = link.round_trip.unwrap_or_default() / 2;
         link.clock_offset =
             replica.clock.offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
         if link.is_neighbour {
             if let Some(pace) = sample.pace.filter(|_| !net.cpu_lag.is_felt()) {
-                self.timer.note_pace(id, pace);
+                self.timer.note_pace(id, pace, is_corrected);
             }
             if let Some(echo) = sample.echo.filter(|_| counts) {
                 net.uplink.note_echo(echo);

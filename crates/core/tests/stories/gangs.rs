@@ -169,3 +169,24 @@ fn one_seats_votes_cannot_make_a_collector_flood_the_others() {
     let (usual, heckled) = (sums_sent(false), sums_sent(true));
     assert!(heckled < 3 * usual, "{heckled} for {usual}");
 }
+
+/// Liars and jitter can mislead timers one by one. Here all are misled at once, for a while.
+#[test]
+fn timers_that_were_all_sped_up_return_to_their_own_pace() {
+    let mut village = Village::of(12);
+    village.forger = Some(Box::new(|_, _, frame| {
+        if let Frame::Heartbeat(heartbeat) = frame {
+            heartbeat.sent = heartbeat.sent.wrapping_mul(2);
+            heartbeat.flags.timer_corrected = false;
+        }
+    }));
+    village.run(5.0);
+    village.forger = None;
+    village.run(20.0);
+    let round = |village: &mut Village| village.with(5, |peer, now| peer.status(now).round);
+    let before = round(&mut village);
+    village.run(20.0);
+    let rounds = round(&mut village).since(before);
+    assert!((170..230).contains(&rounds), "{rounds} rounds in 20 s");
+    assert!(village.accepts(5, "on time"));
+}

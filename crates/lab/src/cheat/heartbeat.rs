@@ -28,6 +28,7 @@ impl Cheater {
             heartbeat.clock = if ahead { heartbeat.clock.saturating_add(30 * 256) } else { 0 };
             // Its timer runs at twice the pace, and its echoes make the listener's line look full.
             heartbeat.sent = heartbeat.sent.wrapping_mul(2);
+            heartbeat.flags.timer_corrected = false;
             heartbeat.echo = heartbeat.echo.map(|echo| echo.wrapping_sub(self.rng.u16(..2000)));
             self.count(Cheat::LieClock);
         }
