@@ -46,6 +46,7 @@ class Peer:
         self.status = {}
         self.position = 0  # how far its game has read
         self.disk = 0  # counts the times that its disk lost something
+        self.is_paused = False
         self.runs = 0
         self.copied = False  # whether the audit has ever given it cause to say `is_copy`
         self.said_copy = False  # in this run
@@ -115,6 +116,7 @@ class Peer:
 
     def signal(self, number):
         self.world.note("signal", peer=self.index, name=signal.Signals(number).name)
+        self.is_paused = number == signal.SIGSTOP
         if self.running():
             self.process.send_signal(number)
 
@@ -224,6 +226,7 @@ class World:
 
     def contact(self):
         live = [peer for peer in self.peers if peer.running() and peer.status.get("state") == "live"]
+        live = [peer for peer in live if not peer.is_paused]  # its last status stands while it sleeps
         if not live:
             raise GaveUp("no peer is live")
         return "--join", self.dice.choice(live).status["contact"]
