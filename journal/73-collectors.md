@@ -35,6 +35,10 @@ Sums are cumulative, so a slow line can just send fewer. A collector now gives t
 **3. Handshakes, at each draw.** Seats tried collectors at random until two were near and fast, about 15 each. That is 450 handshakes for each collector, or ten seconds of a 1 Mbit/s
 line, and such a peer missed its deliveries. Now a seat tries one at a time, and each answer refers it to others with fast lines (`8fad173`).
 
+**And one deadlock, of our own making.** Collectors send no sums to one that is weak and has no clients. Once only first votes made a client, a blackout left every collector
+without any, since all votes were then repeats. If all lines seemed weak, no sum was sent at all, and rounds took ten seconds each. The fuzzer found it (seed 2209360), and an old regression seed (648) caught it too.
+Sums now go to everyone once seats ask again (`57a4e15`).
+
 ## How many
 
 At 3,000 peers, with sums paced:
