@@ -39,6 +39,9 @@ line, and such a peer missed its deliveries. Now a seat tries one at a time, and
 without any, since all votes were then repeats. If all lines seemed weak, no sum was sent at all, and rounds took ten seconds each. The fuzzer found it (seed 2209360), and an old regression seed (648) caught it too.
 Sums now go to everyone once seats ask again (`57a4e15`).
 
+**A wrong guess.** At 10,000 peers `stale-views` left one weak peer behind (seed 710). We took it for a collector that one stray vote had made dial all the others, and stopped that (`58b03b7`).
+The same peer fell behind again. The change is kept on reasoning alone, and the cause is still unknown.
+
 ## How many
 
 At 3,000 peers, with sums paced:
