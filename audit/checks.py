@@ -238,7 +238,8 @@ def one_council(record):
     """In each term all peers name a council of one size, and no more of them than that say they sit.
 
     A status names the council after the last round sealed, but shows the last round delivered, which
-    is a sync behind. So it counts only if its peer went on to deliver more rounds of that term.
+    is a sync behind. So it counts only if its peer went on to deliver more rounds of that term. Any other
+    status must name the council of its term or of the next.
     """
     live = [s for s in record.of["status"] if s["state"] == "live" and not record.of["forfeit"]]
     latest = {(status["peer"], term(status)): status["round"] for status in live}
@@ -246,8 +247,13 @@ def one_council(record):
     for status in live:
         if status["round"] + 8 <= latest[status["peer"], term(status)]:
             terms[term(status)].append(status)
+    size = lambda status: (status["seats"], status["liars"])
+    for status in [] if record.of["forfeit"] else record.of["status"]:
+        near = [terms.get(term(status) + ahead) for ahead in (0, 1)]
+        if status["seats"] and all(near) and all(size(status) != size(it[0]) for it in near):
+            yield f"peer {status['peer']} named neither this term's council nor the next's in round {status['round']}"
     for number, statuses in terms.items():
-        sizes = {(status["seats"], status["liars"]) for status in statuses}
+        sizes = {size(status) for status in statuses}
         sitting = {status["peer"] for status in statuses if status["seated"]}
         if len(sizes) > 1 or len(sitting) > statuses[0]["seats"]:
             yield f"term {number} has the seats and liars {sizes}, and {sitting} sit"

@@ -83,8 +83,8 @@ def shrink_a_quorum(record):
 
 
 def add_a_seat(record):
-    for status in record.of["status"]:
-        status["seats"] += status["peer"] == 0
+    seated = [status for status in record.of["status"] if status["seats"]]
+    seated[len(seated) // 2]["seats"] += 1
 
 
 def disappoint(promise, record):
