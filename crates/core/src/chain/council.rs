@@ -83,6 +83,11 @@ impl Council {
         &self.collectors
     }
 
+    /// The members that hold the collectors' seats.
+    pub fn collector_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
+        self.collectors.iter().map(|&seat| self.id(seat))
+    }
+
     pub fn seat_of(&self, member: PeerId) -> Option<u16> {
         self.members.binary_search_by_key(&member, |&(id, _)| id).ok().map(|seat| seat as u16)
     }

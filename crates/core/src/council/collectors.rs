@@ -90,7 +90,7 @@ impl Collectors {
 
     /// The collectors that answer, the best first.
     fn ranked(&self, net: &Net, council: &Council, me: PeerId) -> Vec<(Duration, PeerId)> {
-        let ids = council.collectors().iter().map(|&seat| council.id(seat));
+        let ids = council.collector_ids();
         let mut ranked =
             Vec::from_iter(ids.filter_map(|id| Some((self.cost(net, council, me, id)?, id))));
         ranked.sort_unstable();
@@ -170,9 +170,7 @@ impl Collectors {
         let mut councils = Vec::from_iter(ledger.councils());
         councils.retain(|council| council.seat_of(me).is_some());
         councils.dedup_by_key(|council| council.seed);
-        let collectors =
-            councils.iter().flat_map(|it| it.collectors().iter().map(|&seat| it.id(seat)));
-        let collectors = Vec::from_iter(collectors);
+        let collectors = Vec::from_iter(councils.iter().flat_map(|it| it.collector_ids()));
         self.known.retain(|id, _| collectors.contains(id));
         for known in self.known.values_mut() {
             let wait = known.round_trip.map_or(FIRST_PING_TIME, |it| it * 2 + PING_SLACK);
@@ -208,8 +206,7 @@ impl Collectors {
         ranked: &[(Duration, PeerId)],
         busy: bool,
     ) -> Vec<PeerId> {
-        let others =
-            council.collectors().iter().map(|&seat| council.id(seat)).filter(|&id| id != me);
+        let others = council.collector_ids().filter(|&id| id != me);
         // Collectors keep their connections to each other open, where links do not.
         let is_collector = council.len() > ALL_COLLECT
             && others.clone().count() < council.collectors().len()

@@ -156,7 +156,7 @@ impl Exchange {
     ) {
         let mut targets = self.targets(net, council, seat, resends);
         if targets.contains(&self.me) && council.collectors().contains(&seat) {
-            targets.extend(council.collectors().iter().map(|&seat| council.id(seat)));
+            targets.extend(council.collector_ids());
         }
         targets.sort_unstable();
         targets.dedup();
@@ -287,7 +287,7 @@ impl Exchange {
                 && !count.certified
                 && let Some(certificate) = count.tally.certificate(council, notary).map(Arc::new)
             {
-                let all = council.collectors().iter().map(|&seat| council.id(seat));
+                let all = council.collector_ids();
                 let others = all.filter(|&id| statement.whole_batch && id != self.me);
                 self.mail.extend(others.map(|to| (to, Message::Certificate(certificate.clone()))));
                 certificates.push(certificate);
@@ -324,7 +324,7 @@ impl Exchange {
         let all_votes: usize = self.same_step(statement).map(|count| count.tally.votes.len()).sum();
         let count = self.counts.get_mut(&statement).expect("it is due");
         count.send_at = None;
-        let all = council.collectors().iter().map(|&seat| council.id(seat));
+        let all = council.collector_ids();
         let is_minor = !count.is_own && MINORITY_ONE_IN * count.tally.votes.len() < all_votes;
         // The sums that made a certificate here are on their way to the others too.
         let is_spare = count.certified && count.sent_votes > 0 && !count.is_asked_again;

@@ -168,8 +168,7 @@ impl Peer {
 
     /// The collectors of a round that is open here.
     pub fn collectors(&self, round: Round) -> Vec<PeerId> {
-        let ids =
-            |council: &Council| council.collectors().iter().map(|&it| council.id(it)).collect();
+        let ids = |council: &Council| council.collector_ids().collect();
         self.council(round).map_or(Vec::new(), ids)
     }
 
@@ -202,7 +201,7 @@ impl Peer {
     /// Whether it is one of the next round's collectors.
     pub fn collects(&self) -> bool {
         let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
-        council.is_some_and(|it| it.collectors().iter().any(|&seat| it.id(seat) == self.me))
+        council.is_some_and(|it| it.collector_ids().any(|id| id == self.me))
     }
 
     /// How well it remembers its votes in the next round.
