@@ -183,7 +183,7 @@ fn the_shipped_program_keeps_one_world_with_the_faults_below_quic() {
     // The router's count of upload is about the peers' own, which misses a crashed one's last second.
     let load = history.plan.load.start / SECOND..history.plan.load.end / SECOND;
     let seconds = history.streams.iter().flat_map(|stream| (0..).zip(&stream.uploads));
-    let routed: u64 = seconds.filter(|(at, _)| load.contains(at)).map(|(_, bytes)| bytes).sum();
+    let routed: u64 = seconds.filter(|(at, _)| load.contains(at)).map(|(_, sent)| sent.bytes).sum();
     let ratio = routed as f64 / history.runner.usage[0].socket_bytes as f64;
     assert!((0.85..1.15).contains(&ratio), "{ratio}");
 }

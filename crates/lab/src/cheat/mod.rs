@@ -28,13 +28,14 @@ use murmuration_core::{
 };
 
 use crate::report::Report;
-use crate::scenario::Cheat;
-use crate::schedule::{Micros, Schedule, micros};
+use crate::scenario::{Cheat, Scenario};
+use crate::schedule::{Micros, PeerPlan, Schedule, micros};
 use crate::sim::{Boot, Node, Options, Protocol, Shipped};
 
 /// The shipped protocol, in which the schedule's cheaters cheat.
 pub struct Gang {
-    hostile: Vec<bool>,
+    /// For each hostile peer, the simulation's time until which it behaves.
+    hostile: Vec<Option<Micros>>,
     plot: Arc<Plot>,
 }
 
@@ -65,6 +66,10 @@ impl Gang {
             let peers = ids.iter().zip(&schedule.peers);
             peers.filter(move |(_, plan)| plan.cheater == hostile).map(|(&id, _)| id)
         };
+        let cheats_from = |plan: &PeerPlan| match plan.cheats_from {
+            0 => 0,
+            at => micros(options.warm_up_s) + at,
+        };
         let twins = those(true).filter(|_| ways.contains(&Cheat::Twins));
         let plot = Plot {
             members: those(true).collect(),
@@ -79,7 +84,11 @@ impl Gang {
             false_log: OnceLock::new(),
         };
         Self {
-            hostile: schedule.peers.iter().map(|plan| plan.cheater).collect(),
+            hostile: schedule
+                .peers
+                .iter()
+                .map(|plan| plan.cheater.then(|| cheats_from(plan)))
+                .collect(),
             plot: plot.into(),
         }
     }
@@ -101,9 +110,9 @@ impl Protocol for Gang {
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
-        if !self.hostile[boot.peer as usize] {
+        let Some(cheats_from) = self.hostile[boot.peer as usize] else {
             return Shipped.start(boot);
-        }
+        };
         if self.plot.twins.contains(&boot.config.identity.id()) {
             return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
         }
@@ -115,7 +124,8 @@ impl Protocol for Gang {
             peer: boot.into_peer()?,
             rng: fastrand::Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
             now,
-            at_work: self.plot.load_begins < at,
+            behaves_until: Time(now.0 + cheats_from.saturating_sub(at)),
+            at_work: self.plot.load_begins.max(cheats_from) < at,
             forked: false,
             acted: Round(0),
             heartbeats: BTreeMap::new(),
@@ -128,9 +138,10 @@ impl Protocol for Gang {
 }
 
 /// Fails a run in which the cheaters never used one of their ways, since it then proves nothing.
-pub fn demand_deeds(schedule: &Schedule, report: &mut Report) {
-    let cheaters = &schedule.scenario.cheaters;
-    for name in cheaters.behaviours.iter().filter(|_| cheaters.share > 0.0).map(|&w| counter(w)) {
+pub fn demand_deeds(scenario: &Scenario, report: &mut Report) {
+    let cheaters = &scenario.cheaters;
+    for name in cheaters.behaviours.iter().filter(|_| scenario.has_cheaters()).map(|&w| counter(w))
+    {
         if report.counters.get(&name).is_none_or(|&count| count == 0) {
             report.failures.push(format!("{name} is 0: no honest peer met that way of cheating"));
             report.passed = false;
@@ -151,6 +162,7 @@ struct Cheater {
     peer: Peer,
     rng: fastrand::Rng,
     now: Time,
+    behaves_until: Time,
     at_work: bool,
     /// Whether the peer inside has left the world's history for one of its own.
     forked: bool,

@@ -31,8 +31,9 @@ impl Cheater {
     pub(super) fn overhear(&mut self, from: PeerId, bytes: &[u8]) {
         let Ok(Header { round, name, .. }) = Header::peek(bytes) else { return };
         let has_event = |parcel: Parcel| parcel.items().any(|item| matches!(item, Item::Event(..)));
-        self.at_work =
-            self.at_work || Parcel::parse(from, Bytes::copy_from_slice(bytes)).is_ok_and(has_event);
+        self.at_work = self.at_work
+            || self.now >= self.behaves_until
+                && Parcel::parse(from, Bytes::copy_from_slice(bytes)).is_ok_and(has_event);
         let Loot { parcels, names, .. } = &mut self.loot;
         names.push_front((round, name));
         names.truncate(KEPT);

@@ -1,9 +1,8 @@
 use rayon::prelude::*;
 
 use super::*;
-use crate::check::judge;
 use crate::scenario::{Scenario, Scope};
-use crate::sim::{Simulation, recorder};
+use crate::sim::{Run, Simulation};
 
 /// The shipped scenario with its own pass conditions, in a world too large for a full mesh.
 fn scenario(ways: &[Cheat]) -> Scenario {
@@ -18,16 +17,9 @@ fn simulate(scenario: &Scenario, cheating: bool) -> Report {
     let (schedule, options) =
         (Schedule::new(scenario), Options { threads: 1, ..Options::default() });
     let gang = Gang::new(&schedule, &options);
-    let mut recorder = recorder(&schedule);
     let protocol: &dyn Protocol = if cheating { &gang } else { &Shipped };
     let mut simulation = Simulation::new(&schedule, &options, protocol);
-    while !simulation.finished() {
-        simulation.advance().into_iter().for_each(|observation| recorder.record(observation));
-    }
-    let mut report = judge(&recorder.finish(), &Scope::default());
-    report.counters = simulation.totals().0;
-    demand_deeds(&schedule, &mut report);
-    report
+    Run::of(&mut simulation, Simulation::advance).report(&Scope::default())
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::healthy;
 use super::measure::View;
 use crate::history::{CallRecord, Millis, Stream};
 use crate::report::{Latency, NEVER};
-use crate::schedule::Life;
+use crate::schedule::{Life, PeerIx};
 
 /// Plots are drawn from this many peers at most. The figures use them all.
 const PLOTTED_PEERS: usize = 256;
@@ -29,6 +29,10 @@ pub(super) struct Owed {
     /// Of the pairs that were delivered at all.
     pub latencies: Histogram,
     worst_peer_p99: Millis,
+    /// The pairs whose caller and receiver no fault strikes, and the latencies of those that came.
+    unstruck: (u64, Histogram),
+    /// The slowest pair whose call found its peer live.
+    max_live: Millis,
 }
 
 /// When an accepted event was called for, and when it is overdue.
@@ -36,25 +40,45 @@ pub(super) struct Owed {
 struct Debt {
     called: Millis,
     deadline: Millis,
+    /// Whether a fault ever strikes the peer that was called.
+    struck: bool,
+    /// Whether the first try found that peer live.
+    live: bool,
 }
 
 /// Stands for an event that is not accepted, or not in the window: nobody is healthy that long.
-const NOT_OWED: Debt = Debt { called: 0, deadline: Millis::MAX };
+const NOT_OWED: Debt = Debt { called: 0, deadline: Millis::MAX, struck: false, live: false };
 
 impl View<'_> {
     pub fn owed(&self) -> Owed {
         let by_event = self.debts_by_event();
         // Taken from the calls, so that an event that nobody delivered is still owed.
         let all: Vec<_> = self.case.history.calls.values().map(|call| self.debt(call)).collect();
-        let of_peer = |&(_, stream, life): &(_, &Stream, &Life)| {
-            let mut owed = Owed::default();
+        let of_peer = |&(peer, stream, life): &(PeerIx, &Stream, &Life)| {
+            let (mut owed, mut live_pairs) = (Owed::default(), 0u64);
+            let is_unstruck = |debt: &Debt| !(debt.struck || self.case.struck[peer as usize]);
             for span in healthy(life) {
-                owed.pairs += all.iter().filter(|debt| debt.within(&span)).count() as u64;
+                for debt in all.iter().filter(|debt| debt.within(&span)) {
+                    owed.pairs += 1;
+                    owed.unstruck.0 += u64::from(is_unstruck(debt));
+                    live_pairs += u64::from(debt.live);
+                }
             }
             each_paid(stream, life, &by_event, |at, debt| {
+                let latency = at.saturating_sub(debt.called);
                 owed.in_time += u64::from(at <= debt.deadline + self.case.clock_error);
-                owed.latencies.add(at.saturating_sub(debt.called));
+                owed.latencies.add(latency);
+                if is_unstruck(&debt) {
+                    owed.unstruck.1.add(latency);
+                }
+                if debt.live {
+                    owed.max_live = owed.max_live.max(latency);
+                    live_pairs -= 1;
+                }
             });
+            if live_pairs > 0 {
+                owed.max_live = NEVER;
+            }
             owed.worst_peer_p99 = owed.quantile(0.99);
             owed
         };
@@ -85,7 +109,12 @@ impl View<'_> {
 
     fn debt(&self, call: &CallRecord) -> Debt {
         let counts = self.window.contains(&call.scheduled) && !self.case.life(call.peer).cheater;
-        let debt = |(at, _)| Debt { called: call.scheduled, deadline: at + self.case.deadline };
+        let debt = |(at, _)| Debt {
+            called: call.scheduled,
+            deadline: at + self.case.deadline,
+            struck: self.case.struck[call.peer as usize],
+            live: !call.found_not_live,
+        };
         call.accepted.filter(|_| counts).map_or(NOT_OWED, debt)
     }
 
@@ -121,7 +150,9 @@ impl Debt {
 impl Owed {
     pub fn latency(&self) -> Latency {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| self.quantile(q));
-        Latency { p50, p99, p999, max, worst_peer_p99: self.worst_peer_p99 }
+        let unstruck_p99 = self.unstruck.1.quantile(0.99, self.unstruck.0);
+        let Self { worst_peer_p99, max_live, .. } = *self;
+        Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live }
     }
 
     /// Of all the pairs. One that was never delivered is later than any that was.
@@ -135,6 +166,8 @@ impl Owed {
             in_time: self.in_time + other.in_time,
             latencies: self.latencies.plus(other.latencies),
             worst_peer_p99: self.worst_peer_p99.max(other.worst_peer_p99),
+            unstruck: (self.unstruck.0 + other.unstruck.0, self.unstruck.1.plus(other.unstruck.1)),
+            max_live: self.max_live.max(other.max_live),
         }
     }
 }

@@ -31,7 +31,10 @@ impl View<'_> {
         let refused = peers().flat_map(|peer| self.meters(peer)).map(|it| it.relay_refused_bytes);
         let (all, refused) = (peers().map(carried).sum(), refused.sum::<u64>() as f64);
         let uploads = self.peers.iter().map(|(_, stream, _)| stream.uploads.iter());
-        let sent: u64 = uploads.flat_map(|it| it.take(seconds.end).skip(seconds.start)).sum();
+        let sent: u64 = uploads
+            .flat_map(|it| it.take(seconds.end).skip(seconds.start))
+            .map(|it| it.bytes)
+            .sum();
         let mbit_s = |bytes| divide(bytes * 8e-6, seconds.len() as f64);
         Relays {
             mbit_s: mbit_s(all),

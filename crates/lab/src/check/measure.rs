@@ -29,8 +29,7 @@ impl<'a> View<'a> {
         let in_group = |peer: &PeerIx| {
             let Some(group) = &scope.group else { return true };
             let name = group.strip_prefix("not ").unwrap_or(group);
-            let members = case.history.plan.groups.get(name);
-            members.is_some_and(|members| members.binary_search(peer).is_ok()) == (name == group)
+            case.is_in(name, *peer) == (name == group)
         };
         let peers = case.peers().filter(|(peer, ..)| in_group(peer)).collect();
         Self { case, window: window(case, scope), peers }
@@ -215,5 +214,6 @@ fn window(case: &Case, scope: &Scope) -> Range<Millis> {
     let start = millis(start + micros(scope.wait_s.unwrap_or(0.0)));
     // A call in the load's last half millisecond is rounded to its very end.
     let end = ends.into_iter().flatten().map(millis).fold(millis(plan.load.end) + 1, Millis::min);
+    let end = scope.for_s.map_or(end, |for_s| end.min(start + millis(micros(for_s))));
     start..end.max(start)
 }

@@ -85,6 +85,8 @@ struct Case<'a> {
     calls: Vec<Option<&'a CallRecord>>,
     /// For each event, when an honest peer first delivered it.
     first_delivered: Vec<Option<Millis>>,
+    /// For each peer, whether any fault ever strikes it.
+    struck: Vec<bool>,
     /// 40 rounds.
     deadline: Millis,
     /// By how much two recorded times may be out.
@@ -215,8 +217,14 @@ impl<'a> Case<'a> {
             Payload::Call(number) => history.calls.get(&number),
             Payload::Other(_) => None,
         };
+        let mut struck = vec![false; history.streams.len()];
+        let faults = history.scenario.faults.iter().filter(|fault| fault.kind.strikes_peers());
+        for &peer in faults.filter_map(|fault| history.plan.groups.get(&fault.name)).flatten() {
+            struck[peer as usize] = true;
+        }
         Self {
             history,
+            struck,
             first_delivered: calls::first_deliveries(history),
             calls: history.events.iter().map(call).collect(),
             deadline: history.deadline(),
@@ -232,6 +240,10 @@ impl<'a> Case<'a> {
 
     fn life(&self, peer: PeerIx) -> &'a Life {
         &self.history.plan.lives[peer as usize]
+    }
+
+    fn is_in(&self, group: &str, peer: PeerIx) -> bool {
+        self.history.plan.groups.get(group).is_some_and(|peers| peers.binary_search(&peer).is_ok())
     }
 
     /// Whether a call's peer was healthy from the call until an answer was overdue.

@@ -141,10 +141,19 @@ pub struct Stream {
     pub entries: Vec<Entry>,
     /// When the runs' events arrived. The counts add up to those of the runs.
     pub arrivals: Vec<Arrival>,
-    /// The bytes that the peer sent in each second of the run.
-    pub uploads: Vec<u64>,
+    /// What the peer sent in each second of the run.
+    pub uploads: Vec<Sent>,
     /// The seconds in which its line carried something for others, and what.
     pub meters: Vec<(usize, Meter)>,
+}
+
+/// What left a peer's uplink.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// The bytes, with every header.
+    pub bytes: u64,
+    /// The packets, or zero where the runner cannot count them.
+    pub packets: u64,
 }
 
 /// What a peer's line did for others in one second.

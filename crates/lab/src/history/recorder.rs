@@ -7,7 +7,7 @@ use murmuration_core::{Block, Event, Gap, PeerId, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Stream,
+    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Stream,
     fingerprint, hash, millis,
 };
 use crate::council::Council;
@@ -47,8 +47,8 @@ pub enum What {
     Delivered(Vec<Event>),
     /// The peer reported a gap.
     Gap(Gap),
-    /// The peer sent this many bytes since this was last recorded, within the present second.
-    Uploaded(u64),
+    /// What the peer sent since this was last recorded, within the present second.
+    Uploaded(Sent),
     /// The world dropped the peer from its members.
     Evicted,
     /// The peer died, diverged or failed to recover, and no injected fault explains it.
@@ -134,11 +134,12 @@ impl Recorder {
             }
             What::DeliveredShared(batch) => self.delivered_shared(peer, &batch, now),
             What::Gap(gap) => stream.entries.push(Entry::Gap(now, gap)),
-            What::Uploaded(bytes) => {
+            What::Uploaded(sent) => {
                 // A runner's timer fires a little after the second that it reports on.
                 let second = (at.saturating_sub(SECOND / 10) / SECOND) as usize;
-                stream.uploads.resize(stream.uploads.len().max(second + 1), 0);
-                stream.uploads[second] += bytes;
+                stream.uploads.resize(stream.uploads.len().max(second + 1), Sent::default());
+                stream.uploads[second].bytes += sent.bytes;
+                stream.uploads[second].packets += sent.packets;
             }
             What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
             What::Seated(councils) => self.sittings.push((at, councils)),

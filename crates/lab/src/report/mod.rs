@@ -47,6 +47,8 @@ pub struct Report {
     pub conditions: Vec<Verdict>,
     /// The figures of each region and each class of link, if there are several.
     pub groups: Vec<Group>,
+    /// How many rounds were contested and events stamped again, where the runner knows it.
+    pub contention: Option<Contention>,
     /// Sums of what the peers and their transports counted, where the runner knows them.
     pub counters: BTreeMap<String, u64>,
     /// What else a reader should know.
@@ -108,6 +110,17 @@ pub struct Figures {
     pub relays: Relays,
 }
 
+/// How often the fast path failed, from the start of the load to the end of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Contention {
+    /// The rounds that were sealed.
+    pub rounds: u64,
+    /// Those that took more than one attempt, as the median honest peer counted them.
+    pub contested_rounds: u64,
+    /// How often an honest peer stamped an event again because it had missed its round.
+    pub restamped_events: u64,
+}
+
 /// How some of the peers fared.
 #[derive(Clone, Debug, Serialize)]
 pub struct Group {
@@ -134,6 +147,11 @@ pub struct Latency {
     pub max: Millis,
     /// The greatest of the peers' own 99th percentiles.
     pub worst_peer_p99: Millis,
+    /// The 99th percentile of calls made at peers that no fault ever strikes, as delivered at such
+    /// peers. Zero if there are none.
+    pub unstruck_p99: Millis,
+    /// The slowest delivery of a call whose first try found its peer live.
+    pub max_live: Millis,
 }
 
 /// How peers came back into use, healthy or not. Times are from the start of the scope.
@@ -158,12 +176,18 @@ pub struct Upload {
     pub mean_ratio: f64,
     /// The same for the 99th-percentile peer.
     pub p99_ratio: f64,
-    /// That peer's upload as a multiple of the mean.
-    pub p99_over_mean: f64,
     /// The mean as a rate.
     pub mean_kbit_s: f64,
     /// The 99th-percentile peer's rate.
     pub p99_kbit_s: f64,
+    /// The mean peer's packets a second.
+    pub packets_s: f64,
+    /// The mean rate, less one copy of the payload of each peer's own accepted calls.
+    pub given_kbit_s: f64,
+    /// The same for the leaves, whose uplinks are under 5 Mbit/s.
+    pub leaf_kbit_s: f64,
+    /// The largest share of its own uplink that any peer gave over any minute, less its own events.
+    pub max_line_share: f64,
 }
 
 /// The traffic that shared the peers' uplinks.
@@ -257,6 +281,7 @@ impl Report {
             breaches,
             conditions,
             groups: Vec::new(),
+            contention: None,
             counters: BTreeMap::new(),
             notes,
             machines: history.runner.usage.clone(),
@@ -279,8 +304,10 @@ impl Figures {
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);
             }
-            Some("latency_ms" | "misses" | "never_delivered") => self.owed_pairs > 0,
+            Some("misses" | "never_delivered") => self.owed_pairs > 0,
             Some("accepted_share" | "unrefused_share") => self.calls_at_healthy_peers > 0,
+            Some("latency_ms") if key.ends_with("unstruck_p99") => self.number(key)? > 0.0,
+            Some("latency_ms") => self.owed_pairs > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,
         };

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Group, Latency, NEVER, Report, Upload, Verdict};
+use super::{Contention, Group, Latency, NEVER, Report, Upload, Verdict};
 use crate::history::Millis;
 
 impl Report {
@@ -15,9 +15,12 @@ impl Report {
     /// The figures, each with a label.
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let figures = &self.figures;
-        let Latency { p50, p99, p999, max, worst_peer_p99: worst } = figures.latency_ms;
-        let [p50, p99, p999, max, worst] = [p50, p99, p999, max, worst].map(shown);
-        let Upload { mean_ratio, p99_ratio, mean_kbit_s, p99_kbit_s, .. } = figures.upload;
+        let Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live } =
+            figures.latency_ms;
+        let [p50, p99, p999, max, worst, unstruck, max_live] =
+            [p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live].map(shown);
+        let Upload { mean_ratio, p99_ratio, mean_kbit_s, p99_kbit_s, packets_s, .. } =
+            figures.upload;
         let calls = format!(
             "{} made, {} accepted, {} refused, {} with no answer",
             figures.calls,
@@ -37,7 +40,7 @@ impl Report {
             figures.misses, figures.owed_pairs, figures.never_delivered, figures.lost_gaps
         );
         let upload = format!(
-            "mean {mean_ratio:.2} x payload ({mean_kbit_s:.0} kbit/s), \
+            "mean {mean_ratio:.2} x payload ({mean_kbit_s:.0} kbit/s, {packets_s:.0} packets/s), \
              p99 peer {p99_ratio:.2} x ({p99_kbit_s:.0} kbit/s)"
         );
         let mut rows = vec![
@@ -48,11 +51,27 @@ impl Report {
             ("healthy calls", healthy_calls),
             ("misses", misses),
             ("latency", format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")),
+            ("unstruck", format!("p99 {unstruck} ms, from and to the peers that no fault strikes")),
+            ("found live", format!("max {max_live} ms")),
             ("worst peer", format!("p99 {worst} ms")),
             ("longest stall", format!("{} ms", figures.longest_stall_ms)),
             ("world stopped", format!("{} ms", figures.world_stopped_ms)),
             ("upload", upload),
+            (
+                "given",
+                format!(
+                    "at most {:.1}% of a line; a leaf {:.0} kbit/s",
+                    figures.upload.max_line_share * 100.0,
+                    figures.upload.leaf_kbit_s
+                ),
+            ),
         ];
+        if let Some(Contention { rounds, contested_rounds, restamped_events }) = self.contention {
+            let text = format!(
+                "{contested_rounds} of {rounds} rounds; {restamped_events} events restamped"
+            );
+            rows.push(("contested", text));
+        }
         let relays = figures.relays;
         if relays != Default::default() {
             let text = format!(
@@ -94,7 +113,7 @@ impl Report {
     }
 }
 
-fn shown(latency: Millis) -> String {
+pub(crate) fn shown(latency: Millis) -> String {
     if latency == NEVER { "infinite".into() } else { latency.to_string() }
 }
 
@@ -107,12 +126,14 @@ impl fmt::Display for Report {
         for Group { name, misses, latency_ms: Latency { p50, p99, max, .. }, upload } in
             &self.groups
         {
-            let Upload { mean_kbit_s, p99_kbit_s, .. } = upload;
+            let Upload { mean_kbit_s, packets_s, given_kbit_s, max_line_share, .. } = upload;
+            let percent = max_line_share * 100.0;
             let [p50, p99, max] = [*p50, *p99, *max].map(shown);
             writeln!(
                 f,
                 "  {name:<14} p50 {p50}, p99 {p99}, max {max} ms; {misses} misses; \
-                 upload {mean_kbit_s:.0} kbit/s, p99 peer {p99_kbit_s:.0}"
+                 upload {mean_kbit_s:.0} kbit/s, {packets_s:.0} packets/s; \
+                 given {given_kbit_s:.0} kbit/s, at most {percent:.1}% of a line"
             )?;
         }
         let counted = self.counters.iter().filter(|(_, count)| **count > 0);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration_core::ClockJump;
+use murmuration_core::{ClockJump, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::link::OtherTraffic;
@@ -49,6 +49,44 @@ pub enum Target {
     Oldest(Amount),
     /// The founder and those that joined first.
     FirstContacts(Amount),
+    /// The peers with these numbers.
+    Peers(Vec<u32>),
+    /// Those that sent most over the last few seconds.
+    TopUploaders(Amount),
+    /// Those that hold any of these roles at that moment.
+    Roles(Vec<Role>),
+}
+
+/// A duty that the protocol gives to some peers for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// They add up the council's votes.
+    Collectors,
+}
+
+impl Role {
+    /// Whether a peer holds it now.
+    pub fn is_held_by(self, peer: &Peer) -> bool {
+        match self {
+            Self::Collectors => peer.collects(),
+        }
+    }
+}
+
+impl Target {
+    /// Whether its peers can be found only by watching the run. A schedule has it strike nobody, so
+    /// the simulator replaces it with [`Target::Peers`] first.
+    pub fn needs_rehearsal(&self) -> bool {
+        matches!(self, Self::TopUploaders(_) | Self::Roles(_))
+    }
+}
+
+impl FaultKind {
+    /// Whether it does anything to the peers that it is `on`.
+    pub fn strikes_peers(&self) -> bool {
+        !matches!(self, Self::RateTimes(_) | Self::Join(_))
+    }
 }
 
 /// A number of peers: `3` is a count, and `0.25` a share.
@@ -108,6 +146,8 @@ pub enum FaultKind {
     StopReading,
     /// The network reads what is sent to the peers, and delays or drops it by what it says.
     Intercept(Tactic),
+    /// The peers join the cheaters, for good.
+    Cheat,
 }
 
 /// How a hostile network treats votes.

@@ -11,8 +11,8 @@ use murmuration_core::{CouncilSettings, PeerId, World};
 use serde::{Deserialize, Serialize};
 
 pub use fault::{
-    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, Scramble, Split,
-    StopHow, Tactic, Target,
+    Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, Role, Scramble,
+    Split, StopHow, Tactic, Target,
 };
 pub use pass::{Pass, Scope};
 pub use validate::{Impossible, ScenarioError};
@@ -245,6 +245,11 @@ pub struct Churn {
 }
 
 impl Scenario {
+    /// Whether any peers are hostile, from the start or from some fault on.
+    pub fn has_cheaters(&self) -> bool {
+        self.cheaters.share > 0.0 || self.faults.iter().any(|fault| fault.kind == FaultKind::Cheat)
+    }
+
     /// Makes the load last `seconds`. Moments move in proportion; durations stay, so that a
     /// shorter run has the same faults closer together and not milder ones.
     pub fn stretch(&mut self, seconds: f64) {

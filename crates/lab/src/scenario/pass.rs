@@ -49,6 +49,9 @@ pub struct Scope {
     /// Start the window this much later.
     #[arg(long, value_name = "S")]
     pub wait_s: Option<f64>,
+    /// End the window this long after it starts, at the latest.
+    #[arg(long, value_name = "S")]
+    pub for_s: Option<f64>,
 }
 
 impl fmt::Display for Scope {
@@ -61,6 +64,7 @@ impl fmt::Display for Scope {
             self.during.as_ref().map(|fault| format!("during {fault}")),
             self.after.as_ref().map(|fault| format!("after {fault}")),
             self.wait_s.map(|wait_s| format!("less the first {wait_s} s")),
+            self.for_s.map(|for_s| format!("for {for_s} s")),
         ];
         let parts: Vec<_> = parts.into_iter().flatten().collect();
         f.write_str(&if parts.is_empty() { "the whole run".into() } else { parts.join(", ") })

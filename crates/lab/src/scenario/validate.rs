@@ -163,8 +163,15 @@ impl Scenario {
         within("every_s", fault.every_s.unwrap_or(HUGE), TINY..=HUGE)?;
         within("times", fault.times.unwrap_or(1).into(), 1.0..=HUGE)?;
         require("times", fault.times.is_none() || fault.every_s.is_some(), "needs `every_s`")?;
+        let is_watched = fault.on.needs_rehearsal();
+        require(
+            "redraw",
+            !(fault.redraw && is_watched),
+            "cannot follow roles or upload; write one fault for each strike",
+        )?;
         match &fault.on {
-            Target::All => {}
+            Target::All | Target::Peers(_) => {}
+            Target::Roles(roles) => require("on", !roles.is_empty(), "must name a role")?,
             Target::Region(name) => {
                 let known = self.network.regions.iter().any(|region| region.name == *name);
                 require("on", known, "must name one of the network's regions")?;
@@ -172,12 +179,14 @@ impl Scenario {
             Target::Random(peers)
             | Target::Busiest(peers)
             | Target::Oldest(peers)
+            | Target::TopUploaders(peers)
             | Target::FirstContacts(peers) => amount("on", *peers, 1.0)?,
         }
         match fault.kind {
             FaultKind::Partition(_) => {
                 require("on", fault.on != Target::All, "must choose one side of the partition")
             }
+            FaultKind::Cheat => require("for_s", fault.for_s.is_none(), "cannot end cheating"),
             FaultKind::DeadLinks(dead) => share("do", dead),
             FaultKind::Join(peers) => amount("do", peers, 100.0),
             FaultKind::JumpClock(Jump::AheadS(by_s) | Jump::BehindS(by_s)) => {
@@ -238,7 +247,12 @@ impl Scenario {
         for (field, name) in faults {
             require(field, name.as_deref().is_none_or(is_fault), "must name a fault")?;
         }
-        let times = [("from_s", scope.from_s), ("to_s", scope.to_s), ("wait_s", scope.wait_s)];
+        let times = [
+            ("from_s", scope.from_s),
+            ("to_s", scope.to_s),
+            ("wait_s", scope.wait_s),
+            ("for_s", scope.for_s),
+        ];
         for (field, seconds) in times {
             within(field, seconds.unwrap_or(0.0), 0.0..=HUGE)?;
         }

@@ -134,6 +134,7 @@ impl<'a> Expansion<'a> {
             wall_offset_s: self.rng.random_range(-1.0..1.0) * machines.wall_clock_error_s,
             rank,
             cheater,
+            cheats_from: 0,
         };
         self.schedule.peers.push(plan);
         self.running_since.push(None);
@@ -345,6 +346,12 @@ impl<'a> Expansion<'a> {
     /// The faults that strike each running peer by itself, in an instant.
     fn hit(&mut self, fault: &Fault, peer: PeerIx) {
         match fault.kind {
+            FaultKind::Cheat => {
+                let plan = &mut self.schedule.peers[peer as usize];
+                if !plan.cheater {
+                    (plan.cheater, plan.cheats_from) = (true, self.now);
+                }
+            }
             FaultKind::JumpClock(jump) => self.act(Action::JumpClock { peer, jump }),
             FaultKind::JumpWallClockS(by_s) => self.act(Action::JumpWallClock { peer, by_s }),
             FaultKind::Stop { how, disk, new_address } => {
@@ -366,6 +373,11 @@ impl<'a> Expansion<'a> {
                 peers.retain(|&peer| self.takes_in(target, peer));
                 &Amount::Share(1.0)
             }
+            Target::Peers(chosen) => {
+                peers.retain(|peer| chosen.contains(peer));
+                &Amount::Share(1.0)
+            }
+            Target::TopUploaders(_) | Target::Roles(_) => &Amount::Count(0),
             Target::Random(amount) => amount,
             Target::Busiest(amount) => {
                 peers.sort_by_key(|&peer| self.schedule.peers[peer as usize].rank);

@@ -81,6 +81,8 @@ pub struct PeerPlan {
     pub rank: u32,
     /// Whether it is hostile.
     pub cheater: bool,
+    /// A hostile peer behaves until this time.
+    pub cheats_from: Micros,
 }
 
 /// An action and its time.

@@ -89,6 +89,11 @@ impl<'a> Simulation<'a> {
         self.now.saturating_sub(self.stage.origin)
     }
 
+    /// How much time [`Self::advance`] simulates.
+    pub fn window(&self) -> Micros {
+        self.stage.window_us
+    }
+
     /// What it follows.
     pub fn schedule(&self) -> &'a Schedule {
         self.stage.schedule
@@ -182,6 +187,13 @@ impl<'a> Simulation<'a> {
     pub fn totals(&self) -> Totals {
         let mut totals = Totals([("handovers".into(), self.handovers)].into());
         self.shards.iter().flat_map(|it| &it.hosts).for_each(|it| it.count(self.now, &mut totals));
+        totals
+    }
+
+    /// What one peer has counted so far, over all its runs.
+    pub fn totals_of(&self, peer: PeerIx) -> Totals {
+        let mut totals = Totals::default();
+        self.host(peer).inspect(|host| host.count(self.now, &mut totals));
         totals
     }
 

@@ -22,7 +22,7 @@ use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
 use super::transport::{Incoming, Transport};
-use crate::history::{Answer, Meter, What};
+use crate::history::{Answer, Meter, Sent, What};
 use crate::link::{Line, Link};
 use crate::schedule::Micros;
 use crate::schedule::{self, Action, Call, Effect, Exit, InForce, PeerIx, SECOND};
@@ -65,7 +65,7 @@ pub struct Host {
     conditions: InForce,
     paused: bool,
     next_second: Micros,
-    reported_bytes: u64,
+    reported: Sent,
     stopped_at: Micros,
     /// The counters of the runs that have ended.
     totals: Totals,
@@ -108,7 +108,7 @@ impl Host {
             conditions: InForce::default(),
             paused: false,
             next_second: stage.origin % SECOND,
-            reported_bytes: 0,
+            reported: Sent::default(),
             stopped_at: 0,
             totals: Totals::default(),
             rng,
@@ -338,10 +338,13 @@ impl Host {
     }
 
     fn report_upload(&mut self, now: Micros, outside: &mut Outside) {
-        let total = self.transport.wire().traffic.wire_bytes;
-        let bytes = total - std::mem::replace(&mut self.reported_bytes, total);
-        if bytes > 0 && now > outside.stage.origin {
-            outside.observe(now, self.peer, What::Uploaded(bytes));
+        let traffic = self.transport.wire().traffic;
+        let total = Sent { bytes: traffic.wire_bytes, packets: traffic.wire_packets };
+        let before = std::mem::replace(&mut self.reported, total);
+        let sent =
+            Sent { bytes: total.bytes - before.bytes, packets: total.packets - before.packets };
+        if sent.bytes > 0 && now > outside.stage.origin {
+            outside.observe(now, self.peer, What::Uploaded(sent));
         }
     }
 

@@ -14,6 +14,8 @@ mod intercept;
 mod mail;
 mod node;
 mod processor;
+mod rehearsal;
+mod run;
 mod shard;
 mod snapshots;
 mod stage;
@@ -31,12 +33,13 @@ use murmuration_core::{MAX_SNAPSHOT_BYTES, Scheme};
 
 pub use engine::Simulation;
 pub use node::{Boot, Node, Protocol, Shipped};
+pub use rehearsal::rehearse;
+pub use run::{Run, simulate};
 pub use totals::Totals;
 pub use trace::{Trace, census};
 
 use crate::args::RunArgs;
-use crate::cheat::{Gang, demand_deeds};
-use crate::check::judge;
+use crate::cheat::Gang;
 use crate::history::{Recorder, Runner};
 use crate::progress::Progress;
 use crate::schedule::Schedule;
@@ -114,33 +117,26 @@ impl SimArgs {
     /// Simulates the scenario and reports on it.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let began = Instant::now();
-        let schedule = Schedule::new(&self.run.scenario()?);
-        let mut recorder = recorder(&schedule);
+        let schedule = Schedule::new(&rehearse(self.run.scenario()?, &self.options)?);
         let protocol: &dyn Protocol = match self.protocol {
             Choice::Shipped => &Gang::new(&schedule, &self.options),
             Choice::Textbook => &Textbook::new(schedule.scenario.peers as usize),
         };
         let mut simulation = Simulation::new(&schedule, &self.options, protocol);
         let progress = Progress::new(schedule.scenario.name.clone(), schedule.end);
-        while !simulation.finished() {
-            for it in self.trace.advance(&mut simulation) {
-                recorder.record(it);
-            }
+        let run = Run::of(&mut simulation, |simulation| {
             progress.set(simulation.now());
-        }
+            self.trace.advance(simulation)
+        });
         drop(progress);
         let (simulated_s, real_s) = (simulation.now() as f64 / 1e6, began.elapsed().as_secs_f64());
         eprintln!("Simulated {simulated_s:.0} s in {real_s:.1} s.");
-        let history = recorder.finish();
         if let Some(path) = &self.run.history {
-            history.save(path)?;
+            run.history.save(path)?;
         }
-        let mut report = judge(&history, &self.run.output.scope);
-        report.counters = simulation.totals().0;
-        demand_deeds(&schedule, &mut report);
         // Freeing ten thousand peers takes seconds, and the process is about to end.
         std::mem::forget(simulation);
-        self.run.output.publish(&report)
+        self.run.output.publish(&run.report(&self.run.output.scope))
     }
 }
 

@@ -1,6 +1,7 @@
 use murmuration_core::Identity;
 
 use super::*;
+use crate::check::judge;
 use crate::history::{History, What};
 use crate::scenario::{Scenario, Scope};
 
@@ -28,13 +29,8 @@ pub(super) fn simulate(scenario: &Scenario, threads: usize) -> (History, Totals)
 }
 
 fn simulate_with(scenario: &Scenario, options: &Options) -> (History, Totals) {
-    let schedule = Schedule::new(scenario);
-    let mut recorder = recorder(&schedule);
-    let mut simulation = Simulation::new(&schedule, options, &Shipped);
-    while !simulation.finished() {
-        simulation.advance().into_iter().for_each(|observation| recorder.record(observation));
-    }
-    (recorder.finish(), simulation.totals())
+    let Run { history, totals, .. } = super::simulate(scenario, options).unwrap();
+    (history, totals)
 }
 
 #[test]
@@ -153,4 +149,51 @@ fn an_isolated_or_paused_peer_delivers_nothing_new() {
         }
         assert!(elsewhere > 0);
     }
+}
+
+/// Sixty peers, of which a fault strikes some in the third second.
+fn aimed(rest: &str) -> Run {
+    let head = "peers = 60\nseconds = 5\nsettle_s = 0\ncalm_s = 4\nload.rate = 100\nchurn.per_minute = 0\n\
+        cheaters.behaviours = ['relay_nothing']\nworld.council.seats = 12\n\
+        [[fault]]\nname = 'x'\nat_s = 3.5\n";
+    let scenario = Scenario::parse(&format!("{head}{rest}")).unwrap();
+    super::simulate(&scenario, &Options { threads: 1, ..Options::default() }).unwrap()
+}
+
+#[test]
+fn a_fault_on_top_uploaders_strikes_those_that_sent_most_in_the_real_run() {
+    let History { plan, streams, .. } =
+        aimed("on.top_uploaders = 0.1\ndo.stop.how = 'crash'").history;
+    let sent =
+        |peer: &u32| streams[*peer as usize].uploads[..3].iter().map(|it| it.bytes).sum::<u64>();
+    let (struck, spared): (Vec<_>, Vec<_>) =
+        (0..60).partition(|peer| plan.lives[*peer as usize].running[0].end == 3_500_000);
+    assert_eq!(struck.len(), 6);
+    assert!(struck.iter().map(sent).min() > spared.iter().map(sent).max());
+}
+
+#[test]
+fn the_collectors_of_the_moment_can_be_made_to_lie_from_then_on() {
+    let calm = aimed("on.roles = ['collectors']\ndo.slow_disk_ms = 3");
+    let lying = aimed("on.roles = ['collectors']\ndo = 'cheat'");
+    // In a council this small, every seat collects.
+    assert_eq!(lying.history.plan.groups["x"].len(), 12);
+    assert!(lying.totals.0["cheat_relay_nothing"] > 0);
+    for (calm, lying) in calm.history.streams.iter().zip(&lying.history.streams) {
+        assert_eq!(calm.uploads[..3], lying.uploads[..3]);
+    }
+}
+
+#[test]
+fn contested_rounds_are_counted_once_and_not_by_each_peer() {
+    let contention = |fault| aimed(fault).report(&Scope::default()).contention.unwrap();
+    let calm = contention("do.rate_times = 1");
+    let split = contention("do.intercept.scramble = { share = 0.3, delay_ms = 500, dropped = 0 }");
+    assert!((80..=100).contains(&calm.rounds), "{calm:?}");
+    assert!(
+        (calm.contested_rounds + 1..=split.rounds).contains(&split.contested_rounds),
+        "{split:?}"
+    );
+    let cut = contention("on.busiest = 1\nfor_s = 1\ndo = 'isolate'");
+    assert!(cut.restamped_events > calm.restamped_events, "{cut:?}");
 }

@@ -22,7 +22,7 @@ use super::monitor::{Monitor, Sighting};
 use super::peer::orders::{Damage, Order, Setup, Surroundings};
 use super::process::{Entry, Process, Program};
 use super::stage::Stage;
-use crate::history::{Answer, Meter, What};
+use crate::history::{Answer, Meter, Sent, What};
 use crate::schedule::{Call, Disk, Exit, Micros, PeerIx};
 
 /// What the conductor asks of a keeper.
@@ -305,9 +305,9 @@ impl Keeper {
 
     fn sample(&self, at: Micros) {
         if let Some(router) = &self.stage.router {
-            let bytes = router.take_sent_bytes(self.peer);
-            if bytes > 0 {
-                self.stage.observe_at(self.peer, at, What::Uploaded(bytes));
+            let sent = router.take_sent(self.peer);
+            if sent.bytes > 0 {
+                self.stage.observe_at(self.peer, at, What::Uploaded(sent));
             }
             let meter = Meter { other: router.take_other_tally(self.peer), ..Meter::default() };
             if meter != Meter::default() {
@@ -322,7 +322,11 @@ impl Keeper {
     fn sampled(&self, at: Micros, sample: &Sample) {
         let stage = &self.stage;
         if stage.router.is_none() {
-            stage.observe_at(self.peer, at, What::Uploaded(sample.socket_bytes));
+            stage.observe_at(
+                self.peer,
+                at,
+                What::Uploaded(Sent { bytes: sample.socket_bytes, packets: 0 }),
+            );
         }
         if stage.schedule.load.contains(&at.saturating_sub(1)) {
             stage.meter().add(self.peer, sample);

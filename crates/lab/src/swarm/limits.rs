@@ -18,7 +18,7 @@ pub fn review(
     use FaultKind::*;
     let (scenario, outside) = (&schedule.scenario, shaping == Shaping::Outside);
     ensure!(
-        scenario.cheaters.share == 0.0,
+        !scenario.has_cheaters(),
         "real peers cannot be made to cheat: use `sim`, or add `--cheaters 0`"
     );
     ensure!(
@@ -26,6 +26,11 @@ pub fn review(
         "a swarm has no home routers: use `sim`, or scripts/home-routers for real ones"
     );
     for fault in &scenario.faults {
+        ensure!(
+            !fault.on.needs_rehearsal(),
+            "the fault {} chooses its peers by watching a simulation: use `sim`",
+            fault.name
+        );
         match fault.kind {
             JumpClock(_) | TimerSpeed(_) | SlowDiskMs(_) | FullDisk if shipped => bail!(
                 "the fault {} reaches inside a peer; leave out --program to run the lab's own",

@@ -22,6 +22,7 @@ use anyhow::Context;
 
 use super::layout::Layout;
 use super::namespace;
+use crate::history::Sent;
 use crate::link::{Fate, Link, Network, OtherTally, Site};
 use crate::schedule::{InForce, Micros, PeerIx, Schedule};
 
@@ -72,7 +73,7 @@ struct Access {
     link: Link,
     /// The link's clock, which must not go back although several lanes use it.
     latest: Micros,
-    sent_bytes: u64,
+    sent: Sent,
 }
 
 /// One thread of the router.
@@ -110,7 +111,7 @@ impl Router {
             let (site, line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
             let link = Link::new(site, line, schedule.scenario.seed.rotate_right(16) ^ peer as u64);
             let place = if layout.is_local(peer) {
-                Place::Here(Box::new(Mutex::new(Access { link, latest: 0, sent_bytes: 0 })))
+                Place::Here(Box::new(Mutex::new(Access { link, latest: 0, sent: Sent::default() })))
             } else {
                 Place::Elsewhere(layout.host(peer))
             };
@@ -158,8 +159,8 @@ impl Router {
     }
 
     /// What has left a peer's uplink since the last call, with all headers, whether or not it arrived.
-    pub fn take_sent_bytes(&self, peer: PeerIx) -> u64 {
-        self.access(peer).map_or(0, |mut access| std::mem::take(&mut access.sent_bytes))
+    pub fn take_sent(&self, peer: PeerIx) -> Sent {
+        self.access(peer).map(|mut access| std::mem::take(&mut access.sent)).unwrap_or_default()
     }
 
     /// How the other traffic on a peer's uplink has fared since the last call.
@@ -203,7 +204,8 @@ impl Router {
         let now = access.advance(self.now());
         let fate = access.link.send(now, bytes, &self.network, self.peers[to as usize].site);
         if fate != Fate::Overflowed {
-            access.sent_bytes += bytes as u64;
+            access.sent.bytes += bytes as u64;
+            access.sent.packets += 1;
         }
         if in_force.blocks(from, to) { Fate::Lost } else { fate }
     }

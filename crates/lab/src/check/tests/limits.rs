@@ -21,14 +21,14 @@ impl Trial {
     }
 
     /// Has one call get its first answer as usual, and its real one this long after it was made.
-    fn answer_late(&mut self, first: Answer, after: Micros) {
+    pub(super) fn answer_late(&mut self, first: Answer, after: Micros) {
         let (call, answer) = self.calls[AT];
         self.calls[AT].1 = first;
         let answered = move || What::Answered { call: call.number, answer };
         self.more.push((call.peer, call.at + after, Box::new(answered)));
     }
 
-    fn retry(&mut self, after: Micros) {
+    pub(super) fn retry(&mut self, after: Micros) {
         let call = Call { at: self.calls[AT].0.at + after, retry: true, ..self.calls[AT].0 };
         self.more.push((call.peer, call.at, Box::new(move || What::Called(call))));
     }

@@ -6,11 +6,12 @@ use murmuration_core::{
     Block, Event, EventId, Gap, Identity, PeerId, Position, Receipt, Round, Timestamp,
 };
 
+mod figures;
 mod limits;
 
 use super::Breach::*;
 use super::*;
-use crate::history::{Answer, Observation, Recorder, Runner, What};
+use crate::history::{Answer, Observation, Recorder, Runner, Sent, What};
 use crate::scenario::Scenario;
 use crate::schedule::{Call, Micros, PeerPlan, SECOND, Schedule};
 
@@ -89,7 +90,9 @@ impl Trial {
                     Item::Restart { forgot } => record(peer, 0, What::Started { id, forgot }),
                 }
             }
-            (1..=10).for_each(|second| record(peer, second * SECOND, What::Uploaded(5000)));
+            (1..=10).for_each(|second| {
+                record(peer, second * SECOND, What::Uploaded(Sent { bytes: 5000, packets: 10 }))
+            });
         }
         recorder.finish()
     }
