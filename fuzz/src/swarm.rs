@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use murmuration_core::wire::{Frame, Header, Parcel, ParcelId, Slot};
+use murmuration_core::wire::{Line, Frame, Header, Parcel, ParcelId, Slot};
 use murmuration_core::*;
 
 use crate::cheat::{Cheat, can_sign};
@@ -135,7 +135,7 @@ impl<'a> Swarm<'a> {
         let contacts: Vec<_> = (7000..).zip(&identities).map(contact).collect();
         let world = World::new(owner().id());
         let key = |it: &Identity| Scheme::Insecure.key(it.vote_secret().expect("each has one"));
-        let members = contacts.iter().copied().zip(identities.iter().map(key));
+        let members = contacts.iter().zip(&identities).map(|(&at, it)| (at, key(it), Line::Strong));
         let logs = Peer::genesis(&world, &Vec::from_iter(members.take(MEMBERS.into())), [0; 32]);
         let hosts = logs.into_iter().chain([Vec::new()]).map(|log| Host { log, ..Host::default() });
         let (hosts, shared) = (hosts.collect(), Shared::unshared(Scheme::Insecure));

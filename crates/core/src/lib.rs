@@ -148,6 +148,8 @@
 
 #![forbid(unsafe_code)]
 
+#[macro_use]
+mod x;
 mod chain;
 mod council;
 pub mod forecast;
@@ -186,7 +188,7 @@ pub use net::clock::ClockJump;
 pub use peer::Peer;
 pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
-pub use peer::lab::Bearings;
+pub use peer::lab::{Bearings, Founder};
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use sync::trust::Trust;
 #[cfg(feature = "lab")]

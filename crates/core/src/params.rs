@@ -23,6 +23,8 @@ pub const NEIGHBOURS: usize = 32;
 pub const FULL_MESH: usize = 48;
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
+/// A leaf listens to this many near sources instead.
+pub const LEAF_SOURCES: usize = 4;
 /// A ball with no more reach than this is on its last push, which goes to the nearest links.
 pub const LAST_REACH: usize = 10;
 /// A link relays pushed parcels if its uplink carries this many times the world's stream.
@@ -128,8 +130,10 @@ pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
 /// Up to this many seats, every one is a collector. One whose line can bear it then collects for
 /// itself, which saves two hops and a signature check in each step.
 pub const ALL_COLLECT: usize = 64;
-/// A larger council has at least this many collectors, so that most regions have one.
-const LEAST_COLLECTORS: usize = 16;
+/// A larger council has at least this many hubs, so that most regions have one.
+const LEAST_HUBS: usize = 16;
+/// How many of its nearest hubs a publisher hands each parcel to. One of them is enough.
+pub const INGRESS_HUBS: usize = 5;
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
 pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
@@ -145,11 +149,10 @@ pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5
 }
 
-/// How many of a council's seats are collectors. A collector talks to each of the others and to its
-/// share of the seats, which is least at √seats. Twice as many allows for weak lines, and puts one
-/// near most seats.
-pub fn collectors(seats: usize) -> usize {
-    if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_COLLECTORS) }
+/// How many of a council's seats are hubs. A hub talks to each of the others and to its share of
+/// the seats, which is least at √seats. Twice as many puts several near most peers.
+pub fn hubs(seats: usize) -> usize {
+if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_HUBS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

@@ -51,7 +51,7 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Protocol for Chatter {
-    fn genesis(&self, _: &World, members: &[(Contact, VoteKey)], _: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(&self, _: &World, members: &[murmuration_core::Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
         self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
         Vec::new()
     }

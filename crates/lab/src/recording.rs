@@ -144,7 +144,7 @@ impl Protocol for Taping {
     fn genesis(
         &self,
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)

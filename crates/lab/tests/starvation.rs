@@ -44,7 +44,7 @@ impl Protocol for Famine {
     fn genesis(
         &self,
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)

@@ -1,5 +1,6 @@
 //! The council: the committee whose votes seal a round, and the check of what it has signed.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,11 +22,13 @@ pub(crate) struct Council {
     slots: Vec<Slot>,
     liars: usize,
     rollbacks: u8,
+    /// The seats that are hubs, and then those that stand by for them.
+    hubs: Vec<u16>,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
-    /// The seats that add up the others' votes: the first by rank.
+    /// The keys of the hubs, in order.
     #[serde(skip)]
-    collectors: Vec<u16>,
+    hub_ids: Vec<PeerId>,
 }
 
 /// A member's place in a lot. The lowest come first.
@@ -44,8 +47,16 @@ impl Council {
     ) -> Self {
         slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
         let liars = liars.min(slots.len().saturating_sub(1));
-        let mut council =
-            Self { seed, slots, liars, rollbacks, members: Vec::new(), collectors: Vec::new() };
+        // The lot picks the hubs from the strongest lines that can be dialled.
+        let mut hubs = Vec::from_iter(0..slots.len() as u16);
+        hubs.sort_by_cached_key(|&seat| {
+            let member = roster.member(slots[usize::from(seat)]).expect("a council has members");
+            let line = member.contact.relay.is_none().then_some(member.line);
+            (Reverse(line), rank(&seed, member.contact.id))
+        });
+        hubs.truncate(2 * params::hubs(slots.len()));
+        let (members, hub_ids) = Default::default();
+        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids };
         council.index(roster).expect("a council has members, who have vote keys");
         council
     }
@@ -58,12 +69,13 @@ impl Council {
         };
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
-        if !is_sorted || self.len() > MAX_SEATS || self.liars >= self.len() {
+        let has_hubs = self.hubs.len() == self.len().min(2 * params::hubs(self.len()))
+            && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
+        if !is_sorted || !has_hubs || self.len() > MAX_SEATS || self.liars >= self.len() {
             return Err(Malformed);
         }
-        let mut seats = Vec::from_iter(0..self.len() as u16);
-        seats.sort_by_cached_key(|&seat| rank(&self.seed, self.id(seat)));
-        self.collectors = seats[..params::collectors(self.len())].to_vec();
+        self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
+        self.hub_ids.sort_unstable();
         Ok(())
     }
 
@@ -79,13 +91,32 @@ impl Council {
         &self.slots
     }
 
-    pub fn collectors(&self) -> &[u16] {
-        &self.collectors
+    /// Whether it is too large for every seat to add up the votes itself. Hubs then do that.
+    pub fn is_large(&self) -> bool {
+        self.len() > params::ALL_COLLECT
     }
 
-    /// The members that hold the collectors' seats.
-    pub fn collector_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
-        self.collectors.iter().map(|&seat| self.id(seat))
+    /// The seats that add up the others' votes. In a small council that is every seat.
+    pub fn hubs(&self) -> &[u16] {
+        &self.hubs[..params::hubs(self.len())]
+    }
+
+    /// The seats that add up votes if the hubs fail. A small council has none.
+    pub fn standbys(&self) -> &[u16] {
+        &self.hubs[params::hubs(self.len())..]
+    }
+
+    /// The seats with which a seat swaps sums: the hubs or the standbys, if it is one of them.
+    pub fn crew_of(&self, seat: u16) -> &[u16] {
+        [self.hubs(), self.standbys()].into_iter().find(|it| it.contains(&seat)).unwrap_or_default()
+    }
+
+    pub fn hub_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
+        self.hub_ids.iter().copied()
+    }
+
+    pub fn is_hub(&self, member: PeerId) -> bool {
+        self.hub_ids.binary_search(&member).is_ok()
     }
 
     pub fn seat_of(&self, member: PeerId) -> Option<u16> {

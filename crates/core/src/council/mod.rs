@@ -6,11 +6,11 @@
 //! goes to a second collector, then to the others, and then to each seat in turn.
 //!
 //! - [`seat`] has one round's timers, and says what to sync and what to send.
-//! - [`tally`] adds up votes, and [`collectors`] chooses whom to send them to.
+//! - [`tally`] adds up votes.
 //! - [`exchange`] joins those two to the network.
 //! - [`fence`] says how well a restarted seat remembers each round.
 
-mod collectors;
+
 pub(crate) mod exchange;
 pub(crate) mod fence;
 pub(crate) mod seat;

@@ -188,7 +188,7 @@ impl Conditions {
         let parcels = self.parcels_per_s();
         let names = parcels * 2.0 * (params::SOURCES + 1) as f64;
         let seats = self.draw().fresh().seats as f64;
-        let (vote, collectors) = (packet + 110.0, params::collectors(seats as usize) as f64);
+        let (vote, collectors) = (packet + 110.0, params::hubs(seats as usize) as f64);
         let certificate = vote + seats / 8.0;
         // In each of two steps a seat's vote brings a certificate, and collectors swap two sums each.
         // Where every seat collects, each sends its one vote to the others.

@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod cpu_lag;
+pub(crate) mod hubs;
 pub(crate) mod link;
 pub(crate) mod links;
 pub(crate) mod pacer;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::chain::change::{Change, Slot};
+use crate::chain::change::{Change, Line, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
@@ -16,6 +16,9 @@ use crate::store::record::{Checkpoint, Record};
 use crate::types::codec::{prefix, unpack};
 use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
 use crate::vote::{Digest, Memory, Step, Thresholds};
+
+/// One of the members that a test's world is founded with, and the line that the roster lists for it.
+pub type Founder = (Contact, VoteKey, Line);
 
 /// Where a peer stands. Whoever modifies a peer knows this much.
 #[derive(Clone, Copy, Debug)]
@@ -168,7 +171,7 @@ impl Peer {
 
     /// The collectors of a round that is open here.
     pub fn collectors(&self, round: Round) -> Vec<PeerId> {
-        let ids = |council: &Council| council.collector_ids().collect();
+        let ids = |council: &Council| council.hub_ids().collect();
         self.council(round).map_or(Vec::new(), ids)
     }
 
@@ -201,7 +204,7 @@ impl Peer {
     /// Whether it is one of the next round's collectors.
     pub fn collects(&self) -> bool {
         let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
-        council.is_some_and(|it| it.collector_ids().any(|id| id == self.me))
+        council.is_some_and(|it| it.is_hub(self.me))
     }
 
     /// How well it remembers its votes in the next round.
@@ -223,10 +226,12 @@ impl Peer {
     /// power cut, and are live some 60 rounds later.
     pub fn genesis(
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
-        let ledger = Arc::new(Ledger::founded(world, members, &seed));
+        let keys = Vec::from_iter(members.iter().map(|(contact, key, _)| (*contact, key.clone())));
+        let lines = members.iter().map(|&(.., line)| line);
+        let ledger = Arc::new(Ledger::founded(world, &keys, &seed).with_lines(lines));
         vec![vec![Record::Checkpoint(Arc::new(Checkpoint::bare(ledger)))]; members.len()]
     }
 }

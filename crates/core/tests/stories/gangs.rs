@@ -82,7 +82,7 @@ fn an_applicant_cannot_make_its_sponsor_flood_the_world() {
 
 #[test]
 fn a_liars_pings_and_probes_cannot_fill_an_uplink() {
-    for frame in [Frame::Message(Message::Ping(1)), Frame::Probe(1, 0)] {
+    for frame in [Frame::Message(Message::Ping(Default::default())), Frame::Probe(1, 0)] {
         let mut village = Village::of(3);
         let before = village.houses[VICTIM].bytes_sent;
         (0..50_000).for_each(|_| tell(&mut village, LIAR, &frame));

@@ -98,7 +98,7 @@ impl Protocol for Gang {
     fn genesis(
         &self,
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
         let mut cheaters = members.to_vec();

@@ -136,7 +136,7 @@ impl Cheater {
         let Some(way) = self.pick(ways) else { return Some(message) };
         match (way, &mut message) {
             // It seems the best collector there is, and then passes nothing on.
-            (_, Message::Pong(pong)) => (pong.uplink, pong.clients) = (AMPLE_UPLINK, 0),
+            (_, Message::Pong(pong)) => (pong.uplink, pong.subscribers) = (AMPLE_UPLINK, 0),
             (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum(sum)) => {
                 // A well-formed signature, so that only checking the whole sum shows it up.
                 let other = Statement { digest: Digest([0xbd; 32]), ..sum.statement };

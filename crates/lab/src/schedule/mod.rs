@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use murmuration_core::wire::Line;
 use serde::{Deserialize, Serialize};
 
 pub use calls::Call;
@@ -184,6 +185,13 @@ enum Surge {
 }
 
 impl Schedule {
+    /// The line that a first peer is listed with. It would have measured and declared that long ago.
+    pub fn declared_line(&self, peer: PeerIx) -> Line {
+        let class = &self.scenario.network.links[self.peers[peer as usize].link];
+        Line::of(0.9 * class.up_mbit_s * 1e6 / 8.0)
+    }
+
+
     /// Expands a valid scenario.
     pub fn new(scenario: &Scenario) -> Self {
         let mut schedule = expand::expand(scenario);

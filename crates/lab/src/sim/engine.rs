@@ -276,7 +276,7 @@ fn hosts<'a>(stage: &'a Stage) -> impl Iterator<Item = Host> + 'a {
     let member = |peer: PeerIx| {
         let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
         let secret = identity.vote_secret().expect("it follows from the secret");
-        (first_contact(stage, peer), stage.options.scheme().key(secret))
+        (first_contact(stage, peer), stage.options.scheme().key(secret), schedule.declared_line(peer))
     };
     let members: Vec<_> = (0..schedule.initial).map(member).collect();
     let mut logs = match members.len() {

@@ -18,7 +18,7 @@ pub trait Protocol: Sync {
     fn genesis(
         &self,
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>>;
 
@@ -160,7 +160,7 @@ impl Protocol for Shipped {
     fn genesis(
         &self,
         world: &World,
-        members: &[(Contact, VoteKey)],
+        members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
         Peer::genesis(world, members, seed)

@@ -67,7 +67,7 @@ mod tests {
         fn genesis(
             &self,
             world: &World,
-            members: &[(Contact, VoteKey)],
+            members: &[murmuration_core::Founder],
             seed: [u8; 32],
         ) -> Vec<Vec<Record>> {
             self.0.get_or_init(|| members.iter().map(|member| member.0).collect());

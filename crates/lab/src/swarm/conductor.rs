@@ -69,7 +69,7 @@ impl Conductor {
         let member = |peer: PeerIx| {
             let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
             let secret = identity.vote_secret().expect("it follows from the secret");
-            (self.layout.contact(peer), Scheme::Bls.key(secret))
+            (self.layout.contact(peer), Scheme::Bls.key(secret), schedule.declared_line(peer))
         };
         let members: Vec<_> = (0..schedule.initial).map(member).collect();
         let logs = Peer::genesis(&world.world, &members, world.world.id());
