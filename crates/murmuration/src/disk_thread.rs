@@ -6,14 +6,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
-use murmuration_core::{LogIndex, Read, Record, Ticket};
+use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
 use crate::data_dir::DataDir;
 use crate::feed::Cursor;
 use crate::log::Log;
-use crate::snapshot_store::SnapshotStore;
 use crate::{Delivery, LogError, LogStats, Pending, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one
@@ -27,6 +26,7 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<VecDeque<Delivery>>),
+    Synced(oneshot::Sender<()>),
 }
 
 /// What the disk thread tells the driver. The channel closes once the directory is free.
@@ -44,9 +44,10 @@ pub(crate) struct DiskHandle {
 }
 
 impl DiskHandle {
+    /// Starts the thread. The newest snapshot that the log lists is at `snapshot`.
     pub fn spawn(
         log: Log,
-        snapshot_store: Arc<SnapshotStore>,
+        snapshot: Option<Position>,
         mut dir: DataDir,
     ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
         let (jobs, queue) = mpsc::channel();
@@ -54,7 +55,7 @@ impl DiskHandle {
         let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
-            let outcome = serve(log, &mut dir, &snapshot_store, queue, &done, &stats);
+            let outcome = serve(log, &mut dir, snapshot, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
@@ -78,6 +79,11 @@ impl DiskHandle {
         batch
     }
 
+    /// Replies once everything that was appended before this call is synced.
+    pub fn when_synced(&self, reply: oneshot::Sender<()>) {
+        let _ = self.jobs.send(Job::Read(Query::Synced(reply)));
+    }
+
     pub fn close(&self) {
         let _ = self.jobs.send(Job::Close);
     }
@@ -90,7 +96,7 @@ impl DiskHandle {
 fn serve(
     mut log: Log,
     dir: &mut DataDir,
-    snapshot_store: &SnapshotStore,
+    mut snapshot: Option<Position>,
     jobs: mpsc::Receiver<Job>,
     done: &UnboundedSender<Done>,
     stats: &Mutex<LogStats>,
@@ -112,15 +118,19 @@ fn serve(
             log.commit(&appends)?;
             dir.note_progress(&log);
             synced = synced + appends.len() as u64;
+            if let Some(listed) = appends.iter().rev().find_map(Record::snapshots) {
+                snapshot = listed.iter().map(|offer| offer.position).max();
+            }
             appends.clear();
             let _ = done.send(Done::Synced(synced));
-            log.trim(snapshot_store.newest_position())?;
+            log.trim(snapshot)?;
             *lock(stats) = log.stats();
         }
         // One read between commits: appends wait for little, and readers are never starved.
         match queries.pop_front() {
             Some(Query::Core(ticket, read)) => drop(done.send(Done::Read(ticket, log.read(read)?))),
             Some(Query::Reader(cursor, reply)) => drop(reply.send(log.deliveries(cursor)?)),
+            Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}
         }
     }

@@ -77,7 +77,7 @@ impl LogThread {
     pub fn open(options: &Options) -> Result<Self, StartError> {
         let dir = DataDir::open(&options.data_dir)?;
         let (log, _) = Log::open(Box::new(dir.files()), options.retention_bytes)?;
-        let spawned = DiskHandle::spawn(log, dir.snapshot_store()?.into(), dir);
+        let spawned = DiskHandle::spawn(log, None, dir);
         spawned.map(|(disk, results)| Self { disk, results }).map_err(StartError::Thread)
     }
 
