@@ -24,6 +24,7 @@ fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
     Node::start(options).unwrap()
 }
 
+#[track_caller]
 fn until(mut done: impl FnMut() -> bool) {
     let start = Instant::now();
     while !done() {
@@ -32,12 +33,14 @@ fn until(mut done: impl FnMut() -> bool) {
     }
 }
 
+#[track_caller]
 fn answer<T>(mut pending: Pending<T>) -> T {
     let mut answer = None;
     until(|| (answer = pending.try_take(), answer.is_some()).1);
     answer.unwrap()
 }
 
+#[track_caller]
 fn live(node: Node) -> Node {
     answer(node.live()).unwrap();
     node
@@ -52,6 +55,14 @@ fn play(node: &Node, state: &'static str) -> Snapshot {
 
 fn snapshot(node: &Node) -> Option<Snapshot> {
     answer(node.snapshot(Position(0))).unwrap()
+}
+
+/// Asks until the peer has one.
+#[track_caller]
+fn fetch(node: &Node) -> Snapshot {
+    let mut found = None;
+    until(|| (found = snapshot(node), found.is_some()).1);
+    found.unwrap()
 }
 
 #[test]
@@ -86,11 +97,8 @@ fn a_snapshot_of_a_history_that_a_recovery_gave_up_is_never_handed_out_again() {
     guest.stop().wait();
     let guest = live(start(&world, &guest_dir, Some(&host)));
     assert_eq!(guest.snapshots(), []);
-    for node in [&guest, &live(start(&world, &newcomer_dir, Some(&guest)))] {
-        let mut found = None;
-        until(|| (found = snapshot(node), found.is_some()).1);
-        assert_eq!(found.as_ref(), Some(&truth));
-    }
+    assert_eq!(fetch(&guest), truth);
+    assert_eq!(fetch(&live(start(&world, &newcomer_dir, Some(&guest)))), truth);
 }
 
 #[test]
