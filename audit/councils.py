@@ -20,7 +20,7 @@ async def thirds(world):
         dead += lost
         await world.settle(world.others(dead))
         for peer in world.others(dead):
-            world.expect("council", f"at risk, says peer {peer.index}", peer.council("at_risk"), True)
+            world.expect("council", f"liars borne, says peer {peer.index}", peer.council("liars"), 2)
         await sleep(3)
 
     lost = world.dice.sample(world.others(dead), 4)
@@ -37,7 +37,7 @@ async def thirds(world):
     shortfall = left[0].status.get("shortfall") or {}
     world.expect("holds", "absent seats", len(shortfall.get("absent", [])), 4)
     needed = lost[: shortfall.get("needed") or 4]
-    world.expect("holds", "seats needed for a grown quorum of five", len(needed), 1)
+    world.expect("holds", "seats needed for a grown quorum of six", len(needed), 2)
     for peer in needed:
         await peer.start()
     await world.recover(left + needed + dead[:7], "the return of the seats that it asked for")

@@ -7,7 +7,6 @@ tests:
       - { series: 'murmuration_state{job="w", instance="a", state="holding"}', values: 0 1 0 1 1 1 1 1 1 }
       - { series: 'murmuration_state{job="w", instance="b", state="holding"}', values: 0 0 0 0 0 0 1 1 1 }
       - { series: 'murmuration_state{job="w", instance="c", state="diverged"}', values: 0 0 0 0 0 0 0 0 1 }
-      - { series: 'murmuration_council_at_risk{job="w", instance="a"}', values: 0 0 0 1 1 1 1 1 1 }
       - { series: 'murmuration_lag_seconds{job="w", instance="a"}', values: 0 9 0 5 5 5 5 5 5 }
       - { series: 'murmuration_gaps_total{job="w", instance="a", reason="late"}', values: 0+1x8 }
       - { series: 'murmuration_gaps_total{job="w", instance="b", reason="lost"}', values: 0 0 0 0 0 0 0 0 1 }
@@ -24,6 +23,5 @@ tests:
           - { labels: '{alertname="MurmurationDiverged"}', value: 1 }
           - { labels: '{alertname="MurmurationHolding"}', value: 2 }
           - { labels: '{alertname="MurmurationWorldHolding"}', value: 1 }
-          - { labels: '{alertname="MurmurationCouncilAtRisk"}', value: 1 }
           - { labels: '{alertname="MurmurationLagging"}', value: 1 }
           - { labels: '{alertname="MurmurationLostGap"}', value: 1 }

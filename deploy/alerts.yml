@@ -23,14 +23,6 @@ groups:
         annotations:
           summary: Most of the watched peers are holding, so the world itself may have stopped.
 
-      # The players of a region that was cut off are often back within minutes.
-      - alert: MurmurationCouncilAtRisk
-        expr: max by (job) (murmuration_council_at_risk) == 1
-        for: 2m
-        labels: { severity: warning }
-        annotations:
-          summary: So many members were evicted that liars could fill more seats than a council bears.
-
       # Delivery is promised within 40 rounds, which is 4 s at the default round length.
       - alert: MurmurationLagging
         expr: murmuration_lag_seconds > 4

@@ -780,8 +780,7 @@ components:
     Council:
       description: The members that vote on the next round. All is zero until the peer has the roster.
       type: object
-      required: [seats, liars, quorum, grown_quorum, seated, liars_percent, possible_liars_percent,
-        at_risk, equivocators]
+      required: [seats, liars, quorum, grown_quorum, seated, liars_percent, equivocators]
       additionalProperties: false
       properties:
         seats: { type: integer }
@@ -790,12 +789,6 @@ components:
         grown_quorum: { type: integer, description: The same if some of them have just restarted. }
         seated: { type: boolean, description: Whether this peer has a seat. }
         liars_percent: { type: integer, description: The share of liars that the world is set to bear. }
-        possible_liars_percent:
-          description: What that share has become, if only honest members were evicted lately.
-          type: integer
-        at_risk:
-          description: Liars could now fill more seats than a council bears. Tell the world's owner.
-          type: boolean
         equivocators:
           description: The members that signed two conflicting proofs, if that is why it is `diverged`.
           type: array

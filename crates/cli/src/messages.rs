@@ -126,10 +126,6 @@ pub struct CouncilReport {
     pub seated: bool,
     /// The share of liars that the world is set to bear.
     pub liars_percent: u8,
-    /// What that share has become, if only honest members were evicted lately.
-    pub possible_liars_percent: u8,
-    /// Liars could now fill more seats than a council bears.
-    pub at_risk: bool,
     /// The members that signed two conflicting proofs.
     pub equivocators: Vec<String>,
 }
@@ -143,24 +139,8 @@ impl From<&CouncilStatus> for CouncilReport {
             grown_quorum: council.grown_quorum,
             seated: council.seated,
             liars_percent: council.liars_percent,
-            possible_liars_percent: council.possible_liars_percent,
-            at_risk: council.at_risk,
             equivocators: council.equivocators.iter().map(ToString::to_string).collect(),
         }
-    }
-}
-
-impl CouncilReport {
-    /// What to tell the world's owner, if evictions have put the council at risk.
-    pub fn warning(&self) -> Option<String> {
-        let Self { liars_percent, possible_liars_percent, .. } = self;
-        self.at_risk.then(|| {
-            format!(
-                "So many members were evicted that liars could now be {possible_liars_percent}% of \
-                 the rest, where the world bears {liars_percent}%. Tell its owner: this passes when \
-                 honest players return or join."
-            )
-        })
     }
 }
 

@@ -177,10 +177,10 @@ pub fn draw_chances(members: usize, marked: usize, seats: usize) -> Vec<f64> {
     weights.into_iter().map(|weight| weight / total).collect()
 }
 
-/// How many of its `seats` a council must bear as liars, if it is drawn from `members` of which this
-/// percentage lie: the fewest that none of [`SEEDS_TRIED`] draws exceeds, but for [`DRAW_RISK`].
-pub fn liars_borne(members: usize, seats: usize, liars_percent: u8) -> usize {
-    let chances = draw_chances(members, members * usize::from(liars_percent) / 100, seats);
+/// How many of its `seats` a council must bear as liars, if it is drawn from `members` of which so
+/// many lie: the fewest that none of [`SEEDS_TRIED`] draws exceeds, but for [`DRAW_RISK`].
+pub fn liars_borne(members: usize, seats: usize, liars: usize) -> usize {
+    let chances = draw_chances(members, liars, seats);
     let mut tail = 0.0;
     let is_too_likely = |chance: &f64| {
         tail += chance;
@@ -189,12 +189,10 @@ pub fn liars_borne(members: usize, seats: usize, liars_percent: u8) -> usize {
     chances.iter().rposition(is_too_likely).unwrap_or(0)
 }
 
-/// Whether to warn that a roster may have `possible_percent` of liars, rounded down. A fifth above
-/// the setting, grinding the draw comes within reach (`docs/math.md`). In a tiny world that share
-/// may still be no whole liar more than the council bears.
-pub(crate) fn is_at_risk(members: usize, liars_percent: u8, possible_percent: u8) -> bool {
-    let (borne, possible) = (usize::from(liars_percent), usize::from(possible_percent));
-    borne > 0 && 5 * possible >= 6 * borne && members * (possible + 1) / 100 > members * borne / 100
+/// The most liars that evictions make a world reckon with: under a third of its members. With more, the
+/// honest would be no quorum by themselves, and a world whose players keep crashing could not shrink.
+pub(crate) fn most_liars(members: usize) -> usize {
+    members.saturating_sub(1) / 3
 }
 
 /// How many of [`NEIGHBOURS`] members, drawn in private, must say a thing that has no proof. Either
@@ -211,18 +209,12 @@ mod tests {
     /// The expected figures are from an independent sum of log-gamma terms.
     #[test]
     fn a_council_bears_as_many_liars_as_the_draw_could_seat() {
-        assert_eq!(liars_borne(10_000, 2048, 10), 352);
-        assert_eq!(liars_borne(10_000, 1024, 10), 218);
-        assert_eq!(liars_borne(100_000, 2048, 10), 374);
+        assert_eq!(liars_borne(10_000, 2048, 1000), 352);
+        assert_eq!(liars_borne(10_000, 1024, 1000), 218);
+        assert_eq!(liars_borne(100_000, 2048, 10_000), 374);
         assert_eq!(liars_borne(10_000, 1024, 0), 0);
         for members in [1, 9, 10, 99, 2048] {
-            assert_eq!(liars_borne(members, members, 10), members / 10);
+            assert_eq!(liars_borne(members, members, members / 10), members / 10);
         }
-    }
-
-    #[test]
-    fn evictions_put_a_world_at_risk_only_if_they_could_seat_another_liar() {
-        assert!(is_at_risk(6500, 10, 15) && is_at_risk(7, 10, 14));
-        assert!(!is_at_risk(9000, 10, 11) && !is_at_risk(2, 10, 15) && !is_at_risk(6500, 0, 0));
     }
 }

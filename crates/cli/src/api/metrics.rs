@@ -62,16 +62,10 @@ impl Scrape {
             ("council_quorum", "Seats that seal a round.", council.quorum as f64),
             ("council_grown_quorum", "The same after restarts.", council.grown_quorum as f64),
             ("council_seated", "1 if this peer has a seat.", council.seated.into()),
-            ("council_at_risk", "1 if liars could fill too many seats.", council.at_risk.into()),
             (
                 "borne_liars_ratio",
                 "The share of liars that the world bears.",
                 share(council.liars_percent),
-            ),
-            (
-                "possible_liars_ratio",
-                "What evictions may have made of it.",
-                share(council.possible_liars_percent),
             ),
             (
                 "equivocators",

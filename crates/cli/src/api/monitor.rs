@@ -126,7 +126,7 @@ impl Monitor {
     pub async fn run(&self, node: &Node) -> Infallible {
         let mut ticks = interval(SAMPLE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut logged, mut was_at_risk) = (None, false);
+        let mut logged = None;
         loop {
             ticks.tick().await;
             let status = node.status();
@@ -135,12 +135,6 @@ impl Monitor {
                 || status.phase == Phase::CatchingUp
             {
                 log_state(&status);
-            }
-            if std::mem::replace(&mut was_at_risk, status.council.at_risk) != was_at_risk {
-                match CouncilReport::from(&status.council).warning() {
-                    Some(warning) => warn!(members = status.members, "{warning}"),
-                    None => info!(members = status.members, "the council is no longer at risk"),
-                }
             }
             self.sample(node, &status);
         }

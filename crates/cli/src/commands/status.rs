@@ -120,8 +120,7 @@ fn describe(report: &Report) -> String {
         ("snapshot", snapshot),
         ("uptime", uptime.to_string()),
     ];
-    let warning = report.council.warning().map(|warning| ("warning", warning));
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
-    let lines = lines.into_iter().chain(warning).chain(equivocators);
+    let lines = lines.into_iter().chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }

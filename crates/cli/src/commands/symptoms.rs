@@ -102,8 +102,7 @@ impl Watch<'_> {
         let size = format!(
             "A round takes {quorum} of its {seats} seats, or {grown_quorum} after restarts. This peer {part}."
         );
-        let warning = council.warning().map(|warning| Verdict::Warning.on("council", warning));
-        warning.or((*seats > 0).then(|| Verdict::Ok.on("council", size)))
+        (*seats > 0).then(|| Verdict::Ok.on("council", size))
     }
 
     fn address(&self) -> Option<Finding> {
@@ -222,10 +221,6 @@ mod tests {
             (json!({ "totals": { "log_syncs": 10, "log_sync_us": 1_900_000 } }), "takes 190.0 ms"),
             (json!({ "clock_error_us": -400_000 }), "clock: -400 ms"),
             (json!({ "totals": { "dropped_forged": 3 } }), "input: Dropped 3"),
-            (
-                json!({ "council": council(json!({ "at_risk": true, "possible_liars_percent": 15 })) }),
-                "Warning council: So many members were evicted that liars could now be 15%",
-            ),
             (
                 json!({ "council": council(json!({ "equivocators": ["ab", "cd"] })) }),
                 "owner: ab cd",

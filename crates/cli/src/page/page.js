@@ -116,8 +116,7 @@ function drawList(id, items, whenEmpty) {
 
 function councilWarning(council) {
   if (council.equivocators.length > 0) return `These members signed two conflicting proofs: ${council.equivocators.join(" ")}`;
-  if (!council.at_risk) return "";
-  return `So many members were evicted that liars could now be ${council.possible_liars_percent}% of the rest, where the world bears ${council.liars_percent}%. Tell its owner.`;
+  return "";
 }
 
 function drawStatus(status) {

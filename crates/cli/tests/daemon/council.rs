@@ -44,17 +44,14 @@ fn a_follower_joins_from_the_checkpoint_that_it_trusts_and_from_no_other() {
 }
 
 #[test]
-fn evictions_that_raise_the_share_of_liars_are_warned_of() {
+fn evictions_do_not_lower_the_liars_that_a_council_bears() {
     let world = World::with("--round-ms 50 --liars-percent 19");
     let a = world.found("a");
     let [b, c, _d, _e, _f, _g] = world.join_all(["b", "c", "d", "e", "f", "g"], &a);
     eventually("all sit", || (a.status()["council"]["seats"] == 7).then_some(()));
-    assert_eq!(a.status()["council"]["at_risk"], false);
     drop((b, c));
-    let log = || fs::read_to_string(&a.log).unwrap();
-    eventually("the log warns", || log().contains("liars could now be 26%").then_some(()));
+    eventually("two are evicted", || (a.status()["council"]["seats"] == 5).then_some(()));
     let metrics = String::from_utf8(a.get("/metrics").body).unwrap();
-    assert!(metrics.contains("\nmurmuration_council_at_risk 1\n"), "{metrics}");
-    let (Ok(advice) | Err(advice)) = world.run("doctor --data a", b"");
-    assert!(advice.contains("warning  council  So many members were evicted"), "{advice}");
+    assert!(metrics.contains("\nmurmuration_council_liars 1\n"), "{metrics}");
+    assert!(world.succeeds("status --data a").contains("seats 5, quorum 4, liars borne 1"));
 }

@@ -3,6 +3,7 @@
 //! Nothing here knows the time or a link.
 
 pub(crate) mod block;
+pub(crate) mod census;
 pub(crate) mod change;
 pub(crate) mod council;
 pub(crate) mod draw;

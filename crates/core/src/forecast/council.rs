@@ -1,7 +1,7 @@
 //! What to expect of the council: the risk of its draw, and the outage that it survives.
 
 use crate::chain::draw::{WARM_UP_ROUNDS, WORN_AT_ONE_IN};
-use crate::params::{draw_chances, liars_borne};
+use crate::params::{draw_chances, liars_borne, most_liars};
 use crate::types::CouncilSettings;
 use crate::vote::Thresholds;
 
@@ -15,15 +15,28 @@ pub const PLANNED_OUTAGE: f64 = 0.35;
 pub struct Draw {
     /// How many members can sit. At least one.
     pub members: usize,
+    /// How many more were lately evicted, and have not been replaced.
+    pub evicted: usize,
     /// The world's settings.
     pub settings: CouncilSettings,
 }
 
 impl Draw {
+    /// The same world after it has lost the [`PLANNED_OUTAGE`] of its members, all of them honest.
+    pub fn after_loss(self) -> Self {
+        let lost = (self.members as f64 * PLANNED_OUTAGE).round() as usize;
+        Self { members: self.members - lost, evicted: self.evicted + lost, ..self }
+    }
+
+    /// How many of the members may lie.
+    fn liars(self) -> usize {
+        (self.members + self.evicted) * usize::from(self.settings.liars_percent) / 100
+    }
+
     /// A council that has just been drawn.
     pub fn fresh(self) -> Thresholds {
         let seats = self.members.min(self.settings.seats.into());
-        let liars = liars_borne(self.members, seats, self.settings.liars_percent);
+        let liars = liars_borne(self.members, seats, self.liars().min(most_liars(self.members)));
         Thresholds { seats, liars, rollbacks: self.settings.rollbacks.into() }
     }
 
@@ -66,14 +79,10 @@ impl Draw {
         draws.find(|draw| draw.survival(PLANNED_OUTAGE) >= SURVIVAL).map(|draw| draw.fresh().seats)
     }
 
-    /// The chance that one draw seats more liars than its council bears, if the roster had its full
-    /// share of them and has since lost the [`PLANNED_OUTAGE`] of its honest members so many times.
-    pub fn risk_after(self, losses: i32) -> f64 {
-        let liars = self.members * usize::from(self.settings.liars_percent) / 100;
-        let honest = (self.members - liars) as f64 * (1.0 - PLANNED_OUTAGE).powi(losses);
-        let shrunk = Self { members: liars + honest.ceil() as usize, ..self };
-        let council = shrunk.fresh();
-        shrunk.excess(liars, council.seats, council.liars)
+    /// The chance that one draw seats more liars than its council bears.
+    pub fn risk(self) -> f64 {
+        let council = self.fresh();
+        self.excess(self.liars().min(self.members), council.seats, council.liars)
     }
 }
 
@@ -88,7 +97,8 @@ pub fn check_council(settings: CouncilSettings) -> Result<(), String> {
     }
     let CouncilSettings { seats, liars_percent, rollbacks, .. } = settings;
     let works = |&seats: &u16| {
-        let draw = Draw { members: 1 << 20, settings: CouncilSettings { seats, ..settings } };
+        let settings = CouncilSettings { seats, ..settings };
+        let draw = Draw { members: 1 << 20, evicted: 0, settings };
         let (council, silent) = (draw.fresh(), f64::from(liars_percent + 1) / 100.0);
         draw.shortfall(silent, council.seats, council.grown_quorum()) <= 1e-6
     };
@@ -106,27 +116,35 @@ pub fn check_council(settings: CouncilSettings) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::params::{DRAW_RISK, SEEDS_TRIED};
 
     fn draw(members: usize, liars_percent: u8) -> Draw {
-        Draw { members, settings: CouncilSettings::bearing(liars_percent) }
+        Draw { members, evicted: 0, settings: CouncilSettings::bearing(liars_percent) }
     }
 
     /// The expected figures are from an independent sum in exact fractions.
     #[test]
-    fn the_reference_council_outlives_a_continent_and_its_draw_suffers_for_it() {
+    fn the_reference_council_outlives_a_continent() {
         let reference = draw(10_000, 10);
         let is_near = |found: f64, exact: f64| (found / exact - 1.0).abs() < 0.01;
         assert!(is_near(1.0 - reference.survival(0.35), 3.953e-08));
-        assert!(is_near(reference.risk_after(0), 7.295e-31));
-        assert!(is_near(reference.risk_after(1), 1.051e-03));
-        assert!(reference.risk_after(2) > 0.999);
+        assert!(is_near(reference.risk(), 7.295e-31));
+    }
+
+    #[test]
+    fn two_losses_add_no_risk_and_the_second_stops_a_sample_one_time_in_fifty_at_most() {
+        for members in [10, 100, 2048, 2049, 3152, 3200, 5000, 10_000] {
+            let once = draw(members, 10).after_loss();
+            assert!(once.risk().max(once.after_loss().risk()) <= DRAW_RISK / SEEDS_TRIED);
+            assert!(once.survival(PLANNED_OUTAGE) >= 0.98, "{members} members");
+        }
     }
 
     #[test]
     fn where_everyone_sits_nothing_is_left_to_chance() {
         assert_eq!(draw(100, 10).outage_survived_percent(), 44);
         assert_eq!(draw(2, 10).outage_survived_percent(), 0);
-        assert_eq!([0, 1].map(|losses| draw(100, 10).risk_after(losses)), [0.0, 1.0]);
+        assert_eq!(draw(100, 10).after_loss().risk(), 0.0);
     }
 
     #[test]

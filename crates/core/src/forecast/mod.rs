@@ -64,7 +64,7 @@ impl Conditions {
 
     /// The draw of its councils.
     pub fn draw(&self) -> Draw {
-        Draw { members: self.peers, settings: self.council }
+        Draw { members: self.peers, evicted: 0, settings: self.council }
     }
 
     /// The one-way delay that four neighbours in five are within, on a globe like the reference one.

@@ -143,11 +143,6 @@ pub struct CouncilStatus {
     pub seated: bool,
     /// The share of liars that the world is set to bear.
     pub liars_percent: u8,
-    /// The share of liars that the roster would now have if it had as many as the world bears before
-    /// its recent evictions, and none was evicted.
-    pub possible_liars_percent: u8,
-    /// That share is so far above the setting that liars could fill more seats than a council bears.
-    pub at_risk: bool,
     /// The members that signed two conflicting proofs, if this peer has seen such.
     pub equivocators: Vec<PeerId>,
 }

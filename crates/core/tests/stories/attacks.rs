@@ -167,39 +167,3 @@ fn a_visitor_that_has_erased_its_vote_key_cannot_be_seated_again_with_its_old_ap
         assert_eq!(village.with(HOST, |peer, _| peer.members()), 3, "{tenths} tenths in");
     }
 }
-
-fn possible_liars_percent(village: &mut Village) -> u8 {
-    village.with(HOST, |peer, now| peer.status(now).council.possible_liars_percent)
-}
-
-#[test]
-fn liars_cannot_erase_the_warning_about_their_share_by_joining_again() {
-    let mut village = Village::of(20);
-    (13..20).for_each(|index| village.cut_power(index));
-    village.run(30.0);
-    assert_eq!(possible_liars_percent(&mut village), 15);
-    for _ in 0..3 {
-        (1..3).for_each(|it| village.with(it, |peer, now| peer.publish_change(now, Change::Leave)));
-        village.run(20.0);
-        assert_eq!(village.with(HOST, |peer, _| peer.members()), 13);
-    }
-    assert_eq!(possible_liars_percent(&mut village), 15);
-}
-
-#[test]
-fn followers_do_not_dilute_the_warning() {
-    let mut village = Village::with_settings(20, |it| it.followers.extend(10..24));
-    (6..10).for_each(|index| village.cut_power(index));
-    village.run(30.0);
-    (20..24).for_each(|_| _ = village.add(HOST));
-    village.settle();
-    assert_eq!(possible_liars_percent(&mut village), 16);
-}
-
-#[test]
-fn a_recovery_raises_the_warning_as_evictions_do() {
-    let mut village = Village::of(20);
-    (8..20).for_each(|index| village.cut_power(index));
-    recover(&mut village, HOST);
-    assert_eq!(possible_liars_percent(&mut village), 24);
-}

@@ -148,7 +148,7 @@ fn a_world_outlives_a_third_of_its_peers_twice() {
         village.run(40.0);
         let status = village.with(0, |peer, now| peer.status(now));
         assert_eq!((status.phase, status.members), (Phase::Live, gone.start));
-        assert!(status.council.possible_liars_percent >= 15, "the owner is warned");
+        assert_eq!(status.council.liars, 6, "it bears as many liars as at first");
     }
 }
 

@@ -14,6 +14,7 @@
 mod attacks;
 mod council;
 mod disks;
+mod evictions;
 mod gangs;
 mod keys;
 mod liars;

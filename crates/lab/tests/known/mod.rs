@@ -45,11 +45,17 @@ const KNOWN: &[(&str, Case, &str)] = &[
         FIXED,
     ),
     ("twins on a council that wears down", Trials("known/twins-across-cuts", 4), FIXED),
+    (
+        "evictions let two liars in twenty split a world",
+        Trials("known/knocked-out-then-split", 4),
+        FIXED,
+    ),
     ("slow disks lose power", Trials("known/slow-disks-lose-power", 10), FIXED),
     ("a disk is emptied between two cuts", Trials("known/emptied-between-cuts", 10), FIXED),
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
+    ("a third is lost twice", Sim("two-losses", 100), FIXED),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), FIXED),
     (
