@@ -79,7 +79,7 @@ fn a_recovery_forgets_the_evicted() {
 }
 
 #[test]
-fn polite_leaves_after_a_loss_never_raise_the_liars_that_a_sample_bears() {
+fn a_world_with_a_sampled_council_shrinks_politely_to_one_after_a_loss() {
     let settings = CouncilSettings { seats: 20, epoch_rounds: 64, ..Default::default() };
     let mut village = Village::with_settings(32, |it| it.world.council = settings);
     knock_out(&mut village, 28..32);

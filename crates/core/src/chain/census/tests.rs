@@ -1,7 +1,9 @@
 //! Hours of churn, losses and rejoining, at every size, with the members as mere numbers.
 
 use super::*;
-use crate::types::PeerId;
+use crate::chain::draw::Succession;
+use crate::chain::roster::Roster;
+use crate::types::{Contact, PeerId, Scheme, VoteSecret};
 use crate::vote::Thresholds;
 
 const TERMS_PER_HOUR: u64 = 1125;
@@ -141,5 +143,28 @@ fn a_world_whose_players_keep_crashing_keeps_a_quorum_down_to_two() {
         let council = Thresholds { seats: crowd.members, liars: crowd.liars(), rollbacks: 0 };
         crowd.term(0, 0, (crowd.members / 4).max(1));
         assert!(crowd.members >= council.quorum(), "{council:?}");
+    }
+}
+
+/// Where the council is a sample, the same liars would fill more of its seats as honest members left.
+#[test]
+fn polite_leaves_after_a_loss_never_raise_the_liars_that_a_council_bears() {
+    let founder = |index: u32| {
+        let key = *blake3::hash(&index.to_le_bytes()).as_bytes();
+        let contact = Contact { id: PeerId(key), addr: ([127, 0, 0, 1], 1).into(), relay: None };
+        (contact, Scheme::Insecure.key(&VoteSecret(key)))
+    };
+    let mut roster = Roster::founded(&Vec::from_iter((0..10_000).map(founder)), &[0; 32]);
+    let mut succession = Succession::new(&World::new(PeerId([0; 32])), 10_000);
+    let mut shrink_to = |members: u32, is_eviction: bool| {
+        let gone = roster.dismiss_all(Round(WINDOW), |slot, _| slot.0 >= members);
+        succession.count(&roster, Round(WINDOW), if is_eviction { gone } else { 0 });
+        succession.draw(&roster, [0; 32]).thresholds().liars
+    };
+    let mut borne = shrink_to(6500, true);
+    assert_eq!(borne, 474);
+    for members in [6499, 5000, 3000, 2049, 2048, 1000, 10, 2, 1] {
+        let now = shrink_to(members, false);
+        assert!(now <= std::mem::replace(&mut borne, now), "{members} members");
     }
 }
