@@ -29,6 +29,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
+| [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
 
 ## Gossip, load and cheaters
