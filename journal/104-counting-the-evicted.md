@@ -47,7 +47,7 @@ Calculated, by a sum of log-gamma terms that shares no code with the core. [math
 | After one loss | 474 | 61.6% | 34% |
 | After two | 643 | 65.7% | 30% |
 
-`murmuration-lab sim scenarios/two-losses.toml --peers 100` (simulated, seed 1) has a longest stall of 1,113 ms and a p99 of 2,481 ms. With E ignored they are 1,175 and 2,377 ms.
+`murmuration-lab sim scenarios/two-losses.toml --peers 100` (simulated, seed 1, before the scenario ended with newcomers) has a longest stall of 1,113 ms and a p99 of 2,481 ms. With E ignored they are 1,175 and 2,377 ms.
 
 **What is not met.** We wanted the second loss to stop a sampled council one time in 50 at most. The stalest council of 10,000 has 1.2%, but 6% if another 1% are dead, and
 that of 100,000 has 16%. Even a fresh one has 4% there, with the dead. Only more seats or a smaller f would help, and a proof of more seats does not fit a datagram. We keep the risk, and accept the stop.
