@@ -734,11 +734,13 @@ components:
 
     Roll:
       type: object
-      required: [summary, caller, is_member, round, position, chain, survivors, missing, shortfall]
+      required: [summary, caller, is_member, history, latest_history, round, position, chain, survivors, missing, shortfall]
       properties:
         summary: { type: string, description: "What a recovery would do and lose, for people." }
         caller: { $ref: "#/components/schemas/PeerId" }
         is_member: { type: boolean, description: Whether the caller is on the roster. }
+        history: { type: integer, description: The history that the caller is in. }
+        latest_history: { type: integer, description: "The latest that it has heard of. If that is another, a recovery gives it up." }
         round: { type: integer, description: The last of the caller's history. }
         position: { type: integer, description: "A recovery keeps every event up to here." }
         chain: { type: string, description: The hash of that history. }

@@ -1,6 +1,6 @@
 //! A roll call's result as JSON, and the recovery that a game can ask for with it.
 
-use murmuration::{Contact, Position, Roll, Round, Shortfall, Survivor};
+use murmuration::{Contact, HistoryId, Position, Roll, Round, Shortfall, Survivor};
 use serde::{Deserialize, Serialize};
 
 /// A [`Roll`]. A game shows it to the owner, and hands it back unchanged to recover the world.
@@ -9,6 +9,8 @@ pub struct RollReport {
     summary: String,
     caller: String,
     is_member: bool,
+    history: u64,
+    latest_history: u64,
     round: u64,
     position: u64,
     chain: String,
@@ -72,6 +74,8 @@ impl From<&Roll> for RollReport {
             summary: murmuration::describe_recovery(roll),
             caller: roll.caller.to_string(),
             is_member: roll.is_member,
+            history: roll.history.0,
+            latest_history: roll.latest_history.0,
             round: roll.head.0,
             position: roll.position.0,
             chain: hex::encode(roll.chain),
@@ -95,6 +99,8 @@ impl RollReport {
         Some(Roll {
             caller: self.caller.parse().ok()?,
             is_member: self.is_member,
+            history: HistoryId(self.history),
+            latest_history: HistoryId(self.latest_history),
             head: Round(self.round),
             position: Position(self.position),
             chain: hex::FromHex::from_hex(&self.chain).ok()?,

@@ -111,6 +111,7 @@
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
 //! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
+//! | history, branch | The rounds as one recovery left them; where one history leaves another | timeline, fork point |
 //! | owner, recovery | Who holds the world's key; its command to go on without a lost quorum | forced reconfiguration |
 //!
 //! # Reading order
@@ -177,6 +178,7 @@ mod wire;
 pub use chain::block::Block;
 pub use chain::change::Recovery;
 pub use chain::gate::{Barred, Gate};
+pub use chain::histories::{Histories, Lineage};
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
 pub use chain::recovery::{OwnerCommand, Rejected};
@@ -192,8 +194,8 @@ pub use sync::trust::Trust;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{
-    Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date, Event,
-    EventId, Gap, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE,
+    Branch, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
+    Event, EventId, Gap, HistoryId, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE,
     MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
     ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll, Round, Shortfall,
     Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity, VoteSecret, World,

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
-    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Phase, Recovery, Revocation, Roll,
-    Time, Validity, World,
+    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Recovery, Revocation, Roll, Time,
+    Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -58,6 +58,12 @@ pub fn describe_recovery(roll: &Roll) -> String {
         "- If they are running behind a network cut, it is also all that they go on to deliver."
             .into(),
     ];
+    if roll.latest_history != roll.history {
+        lines.push(
+            "- The world was already recovered from another peer. All that it has done since is lost too."
+                .into(),
+        );
+    }
     let ahead = survivors.iter().filter(|survivor| survivor.position > *position);
     lines.extend(ahead.max_by_key(|survivor| survivor.position).map(|it| {
         format!(
@@ -123,14 +129,13 @@ impl OwnerTasks {
     }
 
     /// Answers those that are done.
-    pub fn review(&mut self, peer: &Peer, now: Time) {
+    pub fn review(&mut self, peer: &Peer) {
         for (began, task) in std::mem::take(&mut self.0) {
             match (task, peer.roll()) {
                 (OwnerTask::CallRoll(reply), Some(roll)) => drop(reply.send(Ok(roll.clone()))),
                 (OwnerTask::Enact(command, reply), _) if peer.has_enacted(&command) => {
                     let _ = reply.send(Ok(()));
                 }
-                (OwnerTask::CallRoll(_), None) if peer.status(now).phase == Phase::Diverged => {}
                 (OwnerTask::Enact(..), _) if began.elapsed() >= COMMAND_TIMEOUT => {}
                 (task, _) => self.0.push((began, task)),
             }

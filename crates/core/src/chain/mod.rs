@@ -7,6 +7,7 @@ pub(crate) mod change;
 pub(crate) mod council;
 pub(crate) mod draw;
 pub(crate) mod gate;
+pub(crate) mod histories;
 pub(crate) mod keys;
 pub(crate) mod ledger;
 pub(crate) mod memo;

@@ -18,7 +18,7 @@ use crate::chain::change::{Application, Change, Recovery, Slot};
 use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
 use crate::chain::roster::dismissed_from;
 use crate::types::codec::text_form;
-use crate::types::{Hash, Identity, PeerId, Revocation, Round};
+use crate::types::{Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
 
 /// The slot of a recovery's parcel. No member ever has it.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
@@ -83,10 +83,23 @@ impl Countersigned {
             && self.parcel.is_authentic(world)
     }
 
+    /// Where it leaves the history that it goes on from.
+    pub fn branch(&self) -> Branch {
+        Branch { round: self.terms.after, position: self.terms.position }
+    }
+
     /// The last of the rounds that it declares empty.
     pub fn through(&self) -> Round {
         dismissed_from(self.terms.after + 1) - 1
     }
+}
+
+/// A recovery, as the ledger keeps it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Enacted {
+    pub recovery: Countersigned,
+    /// Some of those whom it left out. They may be running on behind a cut, and must be told.
+    pub dismissed: Vec<Contact>,
 }
 
 /// Checks its form, but not its signatures.

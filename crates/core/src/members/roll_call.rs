@@ -2,6 +2,7 @@
 //!
 //! It tells a peer that holds whom it is waiting for, and the owner what a recovery would do.
 
+use crate::chain::histories::Histories;
 use crate::chain::ledger::Ledger;
 use crate::net::poll::Poll;
 use crate::types::codec::prefix;
@@ -17,18 +18,27 @@ pub(crate) fn begin(ledger: &Ledger, me: PeerId) -> Poll<Presence> {
 }
 
 /// What the answers, and this peer's `own`, add up to.
-pub(crate) fn count(poll: &Poll<Presence>, ledger: &Ledger, me: PeerId, own: Presence) -> Roll {
+pub(crate) fn count(
+    poll: &Poll<Presence>,
+    (ledger, histories): (&Ledger, &Histories),
+    me: PeerId,
+    own: Presence,
+) -> Roll {
     let answer = |id| if id == me { Some(&own) } else { poll.answer(id) };
     let place = |id| ledger.roster.find(id).filter(|(_, member)| member.until.is_none());
     let survivor = |id, presence: &Presence| Survivor {
         id,
         position: presence.position,
-        slot: place(id).filter(|_| presence.can_stay).map(|(slot, _)| slot.0),
+        slot: place(id)
+            .filter(|_| presence.can_stay && ledger.leads_through(presence.history, presence.head))
+            .map(|(slot, _)| slot.0),
     };
     let members = ledger.roster.members().map(|(_, member)| member.contact);
     Roll {
         caller: me,
         is_member: place(me).is_some(),
+        history: ledger.history(),
+        latest_history: histories.latest(),
         head: ledger.head,
         position: ledger.position,
         chain: prefix(&ledger.chain),

@@ -12,7 +12,7 @@ use crate::chain::sum::Sum;
 use crate::net::Net;
 use crate::order::round::OpenRound;
 use crate::params::{QUIET_BATCH, WINDOW};
-use crate::types::{Hash, PeerId, Round, Time};
+use crate::types::{PeerId, Round, Time};
 use crate::vote::Digest;
 
 /// How many sealed rounds stay in memory for links that are a little behind.
@@ -118,11 +118,6 @@ impl Window {
             Some(recent) => recent.block.proof.as_ref(),
             None => self.open(round)?.proof.as_ref(),
         }
-    }
-
-    /// The chain after a recent round.
-    pub fn chain(&self, round: Round) -> Option<&Hash> {
-        self.recent(round).map(|recent| &recent.block.chain)
     }
 
     /// The parcels of this name.

@@ -90,6 +90,8 @@ pub(super) struct Rounds {
     round_bytes: u64,
     /// The last proof that held. A quiet batch has one for all its rounds.
     checked: Option<Arc<Sum>>,
+    /// Who sent the round that was checked last.
+    pub last_server: Option<PeerId>,
 }
 
 impl Default for Rounds {
@@ -99,6 +101,7 @@ impl Default for Rounds {
             held_bytes: 0,
             round_bytes: FIRST_ROUND_BYTES,
             checked: None,
+            last_server: None,
         }
     }
 }
@@ -163,6 +166,7 @@ impl Rounds {
             self.remove(old);
         }
         let (server, ServedRound { parcels, proof }) = self.remove(round)?;
+        self.last_server = Some(server);
         let parse = |ServedParcel(bytes)| ledger.parse(bytes);
         let Some(parcels) = parcels.into_iter().map(parse).collect::<Option<Vec<_>>>() else {
             return Some(Checked::False(server));

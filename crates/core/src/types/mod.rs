@@ -27,5 +27,5 @@ pub use self::status::{
     CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,
     Refused, Status, Ticket,
 };
-pub use self::units::{LogIndex, Position, Round, Time, Timestamp};
+pub use self::units::{Branch, HistoryId, LogIndex, Position, Round, Time, Timestamp};
 pub use self::world::{CouncilSettings, World};

@@ -5,7 +5,7 @@ use std::fmt;
 use crate::types::codec::ChainHash;
 use crate::types::contact::Contact;
 use crate::types::key::PeerId;
-use crate::types::units::{Position, Round};
+use crate::types::units::{HistoryId, Position, Round};
 
 /// How many absent seats a sentence names.
 const NAMED_SEATS: usize = 8;
@@ -17,6 +17,10 @@ pub struct Roll {
     pub caller: PeerId,
     /// Whether it is on the roster. If it has left, the world may have gone on long after.
     pub is_member: bool,
+    /// The history that it is in.
+    pub history: HistoryId,
+    /// The latest history that it has heard of. If that is another, a recovery gives it up.
+    pub latest_history: HistoryId,
     /// The last round of its history.
     pub head: Round,
     /// The last position there.

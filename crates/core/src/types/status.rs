@@ -9,7 +9,7 @@ use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
-use crate::types::units::{Position, Round};
+use crate::types::units::{HistoryId, Position, Round};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -112,6 +112,8 @@ pub struct Status {
     pub shortfall: Option<Shortfall>,
     /// Its latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
+    /// The history that it is in. That changes only when the owner recovers the world.
+    pub history: HistoryId,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.

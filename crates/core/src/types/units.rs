@@ -55,8 +55,22 @@ counter! {
     Position
 }
 counter! {
+    /// Names one of a world's histories: zero for the first, and else the date of the owner's recovery
+    /// that began it. Of two histories the one with the greater name stands.
+    HistoryId
+}
+counter! {
     /// How many records a peer has asked to append since it started.
     LogIndex
+}
+
+/// The last point that a history shares with the one that stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Branch {
+    /// The last round that stands.
+    pub round: Round,
+    /// The last position that stands.
+    pub position: Position,
 }
 
 /// Microseconds on the driver's monotonic timer, from any origin. Never the wall clock.

@@ -15,6 +15,7 @@ mod attacks;
 mod council;
 mod disks;
 mod gangs;
+mod histories;
 mod keys;
 mod liars;
 mod owner;

@@ -37,7 +37,7 @@ impl Cheater {
         if self.does(Cheat::FalseHistory) && !is_behind && (heartbeat.head.0 / 32).is_multiple_of(2)
         {
             // It claims a history that is longer than the listener's, or another.
-            heartbeat.chain_hash = [0xba, 0xd0];
+            heartbeat.history = heartbeat.history + 0xbad0;
             heartbeat.head = heartbeat.head + if heartbeat.head.0 % 32 < 16 { 0 } else { 1000 };
             self.count(Cheat::FalseHistory);
         }
