@@ -734,11 +734,13 @@ components:
 
     Roll:
       type: object
-      required: [summary, caller, is_member, round, position, chain, survivors, missing, shortfall]
+      required: [summary, caller, is_member, history, latest_history, round, position, chain, survivors, missing, shortfall]
       properties:
         summary: { type: string, description: "What a recovery would do and lose, for people." }
         caller: { $ref: "#/components/schemas/PeerId" }
         is_member: { type: boolean, description: Whether the caller is on the roster. }
+        history: { type: integer, description: The history that the caller is in. }
+        latest_history: { type: integer, description: "The latest that it has heard of. If that is another, a recovery gives it up." }
         round: { type: integer, description: The last of the caller's history. }
         position: { type: integer, description: "A recovery keeps every event up to here." }
         chain: { type: string, description: The hash of that history. }
@@ -780,8 +782,7 @@ components:
     Council:
       description: The members that vote on the next round. All is zero until the peer has the roster.
       type: object
-      required: [seats, liars, quorum, grown_quorum, seated, liars_percent, possible_liars_percent,
-        at_risk, equivocators]
+      required: [seats, liars, quorum, grown_quorum, seated, liars_percent, equivocators]
       additionalProperties: false
       properties:
         seats: { type: integer }
@@ -790,12 +791,6 @@ components:
         grown_quorum: { type: integer, description: The same if some of them have just restarted. }
         seated: { type: boolean, description: Whether this peer has a seat. }
         liars_percent: { type: integer, description: The share of liars that the world is set to bear. }
-        possible_liars_percent:
-          description: What that share has become, if only honest members were evicted lately.
-          type: integer
-        at_risk:
-          description: Liars could now fill more seats than a council bears. Tell the world's owner.
-          type: boolean
         equivocators:
           description: The members that signed two conflicting proofs, if that is why it is `diverged`.
           type: array

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use murmuration_core::wire::{Line, Frame, Header, Parcel, ParcelId, Slot};
+use murmuration_core::wire::{Frame, Header, Line, Parcel, ParcelId, Slot};
 use murmuration_core::*;
 
 use crate::cheat::{Cheat, can_sign};

@@ -51,7 +51,12 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Protocol for Chatter {
-    fn genesis(&self, _: &World, members: &[murmuration_core::Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
+    fn genesis(
+        &self,
+        _: &World,
+        members: &[murmuration_core::Founder],
+        _: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
         Vec::new()
     }
@@ -83,6 +88,7 @@ impl Node for Chatterer {
 
     fn status(&self, _: Time) -> Status {
         Status {
+            history: Default::default(),
             is_copy: false,
             council: Default::default(),
             checkpoint: None,

@@ -72,7 +72,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Sim(args) => {
             keep_freed_memory();
-            args.run()
+            let r = args.run();
+            murmuration_core::x::dump();
+            r
         }
         Command::Fuzz(args) => args.run(),
         Command::Misses(args) => args.run(),

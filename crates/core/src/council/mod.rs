@@ -10,7 +10,6 @@
 //! - [`exchange`] joins those two to the network.
 //! - [`fence`] says how well a restarted seat remembers each round.
 
-
 pub(crate) mod exchange;
 pub(crate) mod fence;
 pub(crate) mod seat;

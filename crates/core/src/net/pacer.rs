@@ -41,9 +41,13 @@ impl Class {
             Frame::ProbeAck(..) => Self::ProbeAck,
             Frame::Ball(0, _) | Frame::Message(Message::Chunk(_)) => Self::Answer,
             Frame::Ball(..) => Self::Push,
-            Frame::Message(Message::Vote { .. } | Message::Sum(_) | Message::Certificate(_)) => {
-                Self::Vote
-            }
+            Frame::Message(
+                Message::Vote { .. }
+                | Message::Sum(_)
+                | Message::Certificate(_)
+                | Message::Admitted(..)
+                | Message::Draft(_),
+            ) => Self::Vote,
             _ => Self::Control,
         }
     }

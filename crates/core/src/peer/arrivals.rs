@@ -57,7 +57,12 @@ impl Peer {
         for (from, arrival) in arrivals.frames.drain(..) {
             match arrival {
                 Arrival::Ball(at) => {
-                    self.on_ball(from, 0, &arrivals.parcels[at], &authentic);
+                    self.on_ball(
+                        (self.net[from].peer, Some(from)),
+                        0,
+                        &arrivals.parcels[at],
+                        &authentic,
+                    );
                 }
                 Arrival::Have(round, names) => self.on_have(from, round, &names),
             }

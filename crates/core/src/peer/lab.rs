@@ -224,11 +224,7 @@ impl Peer {
 
     /// One log for each member of a world that was founded with them all. They start as if after a
     /// power cut, and are live some 60 rounds later.
-    pub fn genesis(
-        world: &World,
-        members: &[Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    pub fn genesis(world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         let keys = Vec::from_iter(members.iter().map(|(contact, key, _)| (*contact, key.clone())));
         let lines = members.iter().map(|&(.., line)| line);
         let ledger = Arc::new(Ledger::founded(world, &keys, &seed).with_lines(lines));

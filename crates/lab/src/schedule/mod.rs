@@ -191,7 +191,6 @@ impl Schedule {
         Line::of(0.9 * class.up_mbit_s * 1e6 / 8.0)
     }
 
-
     /// Expands a valid scenario.
     pub fn new(scenario: &Scenario) -> Self {
         let mut schedule = expand::expand(scenario);
