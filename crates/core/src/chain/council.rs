@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::change::Slot;
+use crate::chain::change::{Line, Slot};
 use crate::chain::roster::Roster;
 use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::params::{self, MAX_SEATS};
@@ -29,7 +29,8 @@ pub(crate) struct Council {
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
-}
+ /// The weakest line among the hubs when the council was drawn.
+ hub_line: Line, }
 
 /// A member's place in a lot. The lowest come first.
 pub(crate) fn rank(seed: &Hash, member: PeerId) -> u128 {
@@ -55,8 +56,10 @@ impl Council {
             (Reverse(line), rank(&seed, member.contact.id))
         });
         hubs.truncate(2 * params::hubs(slots.len()));
-        let (members, hub_ids) = Default::default();
-        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids };
+        let lines = hubs.iter().take(params::hubs(slots.len())).filter_map(|&seat| roster.member(slots[usize::from(seat)]));
+let hub_line = lines.map(|member| member.line).min().unwrap_or(Line::Weak);
+let (members, hub_ids) = Default::default();
+        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, hub_line };
         council.index(roster).expect("a council has members, who have vote keys");
         council
     }
@@ -115,7 +118,9 @@ impl Council {
         self.hub_ids.iter().copied()
     }
 
-    pub fn is_hub(&self, member: PeerId) -> bool {
+    pub fn hub_line(&self) -> Line { self.hub_line }
+
+pub fn is_hub(&self, member: PeerId) -> bool {
         self.hub_ids.binary_search(&member).is_ok()
     }
 

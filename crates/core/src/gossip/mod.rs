@@ -6,3 +6,4 @@ pub(crate) mod pool;
 pub(crate) mod proximity;
 pub(crate) mod push;
 pub(crate) mod repair;
+pub(crate) mod tree;

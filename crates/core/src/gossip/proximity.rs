@@ -48,7 +48,7 @@ impl Proximity {
     /// Keeps the links that serve, and searches if that is due. Call this once a round.
     pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, behind: bool) {
         let (now, head) = (net.now, ledger.head);
-        for link in net.links_mut().filter(|link| link.source && link.is_needed(now)) {
+        for link in net.links_mut().filter(|link| (link.source || link.parent) && link.is_needed(now)) {
             link.kept_until = now + TRIAL;
         }
         // A peer that is replaying needs its uplink for other things.
@@ -59,7 +59,7 @@ impl Proximity {
         let Some(far) = quantile(distances, 0.8) else { return };
         let near: Vec<&Link> = neighbours(net).collect();
         let lacking =
-            params::SOURCES.saturating_sub(near.iter().filter(|link| link.source).count());
+            params::SOURCES.saturating_sub(near.iter().filter(|link| link.source || net.lag.is_some()).count());
         let fruitful = lacking < std::mem::replace(&mut self.lacked, lacking) || lacking == 0;
         self.pause = if fruitful { PAUSE.0 } else { (2 * self.pause).min(PAUSE.1) };
         self.due = now + self.pause;
