@@ -324,7 +324,9 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_delivered`: the peer has not reached that position."
+          description: |
+            `not_delivered`: the peer has not reached that position. `desync`: it was stored, but the
+            game's state has differed from the world's; get a snapshot and go on from there.
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "503":
@@ -336,10 +338,10 @@ paths:
   /v1/snapshot:
     get:
       operationId: getSnapshot
-      summary: Get the game's own newest snapshot, or else one that several other peers agree on
+      summary: Get the game's own newest snapshot, or else one whose hash the world has sealed
       description: |
         Call it when the game starts, and after a `lost` gap. Load the snapshot, then follow the
-        stream after its position.
+        stream after its position. After a desync it is always a sealed one.
       parameters:
         - name: at_least
           in: query
@@ -359,7 +361,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404":
-          description: "`no_snapshot`: peers agree on none just now. The game's next one may do."
+          description: "`no_snapshot`: none is sealed, or no peer within reach holds it. Ask again."
           content: *error
         "503":
           description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `stopped`."
@@ -683,7 +685,7 @@ components:
       type: object
       required: [state, reason, is_copy, contact, members, council, shortfall, checkpoint, position,
         retained_after, retained_bytes, round, rounds_behind, round_ms, clock_error_us,
-        uplink_bytes_per_s, links, gaps, snapshots, totals, uptime_s, version]
+        uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
         reason: { type: string, description: "Why, in a sentence for people." }
@@ -725,6 +727,19 @@ components:
           description: Those that it holds, oldest first.
           type: array
           items: { $ref: "#/components/schemas/Snapshot" }
+        sealed_snapshot:
+          description: The newest whose hash the world has sealed.
+          oneOf: [$ref: "#/components/schemas/Snapshot", type: "null"]
+        desync:
+          description: Set while the game's last snapshot that could be compared differs from the sealed one.
+          oneOf:
+            - type: "null"
+            - type: object
+              required: [own, sealed, message]
+              properties:
+                own: { $ref: "#/components/schemas/Snapshot" }
+                sealed: { $ref: "#/components/schemas/Snapshot" }
+                message: { type: string }
         totals:
           description: Counts since the start. `/metrics` explains each.
           type: object

@@ -88,6 +88,7 @@ impl From<SnapshotError> for Problem {
         match error {
             SnapshotError::TooLarge => Self::new("too_large", error),
             SnapshotError::NotDelivered(_) => Self::new("not_delivered", error),
+            SnapshotError::Desync(_) => Self::new("desync", error),
             SnapshotError::Disk(_) => Self::new("disk", error),
             SnapshotError::Stopped(stopped) => stopped.into(),
         }

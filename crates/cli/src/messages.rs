@@ -103,6 +103,10 @@ pub struct Report {
     pub gaps: Vec<GapItem>,
     /// The snapshots that it holds, oldest first.
     pub snapshots: Vec<SnapshotReport>,
+    /// The newest snapshot whose hash the world has sealed.
+    pub sealed_snapshot: Option<SnapshotReport>,
+    /// Set while the game's state differs from the world's.
+    pub desync: Option<DesyncReport>,
     /// Counts since it started, named as in `/metrics` without the prefix and `_total`.
     pub totals: BTreeMap<String, u64>,
     /// How long it has run.
@@ -189,5 +193,22 @@ pub struct SnapshotReport {
 impl From<Offer> for SnapshotReport {
     fn from(offer: Offer) -> Self {
         Self { position: offer.position.0, bytes: offer.bytes, hash: hex::encode(offer.hash) }
+    }
+}
+
+/// A snapshot of the game that differs from the sealed one at its position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DesyncReport {
+    /// The game's own.
+    pub own: SnapshotReport,
+    /// The world's.
+    pub sealed: SnapshotReport,
+    /// What to do, for people.
+    pub message: String,
+}
+
+impl From<murmuration::Desync> for DesyncReport {
+    fn from(desync: murmuration::Desync) -> Self {
+        Self { own: desync.own.into(), sealed: desync.sealed.into(), message: desync.to_string() }
     }
 }

@@ -86,6 +86,8 @@ impl Node for Chatterer {
             is_copy: false,
             council: Default::default(),
             checkpoint: None,
+            sealed_snapshot: None,
+            desync: None,
             phase: Phase::Live,
             reason: String::new(),
             contact: self.links[0],

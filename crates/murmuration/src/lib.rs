@@ -53,7 +53,7 @@ mod world_file;
 pub use bytes::Bytes;
 pub use murmuration_core::{
     Barred, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
-    Event, EventId, Gap, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES,
+    Desync, Event, EventId, Gap, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES,
     MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Receipt, Refused,
     Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor, Timestamp, Trust, Validity,
     World,

@@ -88,6 +88,7 @@ fn a_snapshot_of_a_history_that_a_recovery_gave_up_is_never_handed_out_again() {
 
     let guest = start(&world, &guest_dir, Some(&host));
     until(|| guest.status().phase == Phase::Diverged);
+    assert_eq!(answer(guest.snapshot(Position(3))).unwrap(), None);
     guest.stop().wait();
     fs::remove_dir_all(guest_dir.path().join("log")).unwrap();
     let guest = start(&world, &guest_dir, Some(&host));
@@ -116,4 +117,56 @@ fn a_snapshot_counts_only_beside_the_log_that_it_was_made_with() {
         fs::copy(file.path(), dir.path().join("snapshots").join(file.file_name())).unwrap();
     }
     assert_eq!(snapshot(&start(&world, &dir, None)), Some(own));
+}
+
+#[test]
+fn a_game_whose_state_differs_is_told_and_gets_the_worlds() {
+    let (world, dirs) = (new_world().0, [(); 3].map(|()| TempDir::new().unwrap()));
+    let host = live(start(&world, &dirs[0], None));
+    let [friend, wrong] = [1, 2].map(|it| start(&world, &dirs[it], Some(&host))).map(live);
+    until(|| host.status().council.seats == 3);
+    let (mut host_told, told) = (host.desynced(), wrong.desynced());
+    let first = play(&wrong, "wrong");
+    let second = play(&wrong, "wrong too");
+    for node in [&host, &friend] {
+        until(|| node.status().position >= second.position);
+        answer(node.put_snapshot(first.position, "true")).unwrap();
+    }
+    let desync = answer(told).unwrap();
+    assert_eq!((desync.own, desync.sealed), (wrong.snapshots()[0], host.snapshots()[0]));
+    assert_eq!(wrong.status().desync, Some(desync));
+    let again = answer(wrong.put_snapshot(second.position, second.bytes));
+    assert!(matches!(again, Err(SnapshotError::Desync(it)) if it == desync));
+
+    // It is still told after a restart, and neither of its own snapshots comes back.
+    wrong.stop().wait();
+    let wrong = start(&world, &dirs[2], Some(&host));
+    assert_eq!(answer(wrong.desynced()).unwrap(), desync);
+    assert_eq!(fetch(&wrong), Snapshot { position: first.position, bytes: "true".into() });
+    assert_eq!((wrong.status().desync, wrong.snapshots()), (None, host.snapshots()));
+    assert!(host_told.try_take().is_none());
+}
+
+#[test]
+fn the_only_copy_of_a_sealed_snapshot_outlives_its_log() {
+    let (world, [dir, other_dir]) = (new_world().0, [(); 2].map(|()| TempDir::new().unwrap()));
+    let host = live(start(&world, &dir, None));
+    let own = play(&host, "own");
+    until(|| host.status().sealed_snapshot.is_some());
+    let without_a_game = live(start(&world, &other_dir, Some(&host)));
+    answer(host.leave()).unwrap();
+    fs::remove_dir_all(dir.path().join("log")).unwrap();
+    assert_eq!(fetch(&start(&world, &dir, Some(&without_a_game))), own);
+}
+
+#[test]
+fn asking_for_a_snapshot_does_not_hang_while_the_world_holds() {
+    let (world, [dir, guest_dir]) = (new_world().0, [(); 2].map(|()| TempDir::new().unwrap()));
+    let host = live(start(&world, &dir, None));
+    play(&host, "sealed, and soon out of reach");
+    until(|| host.status().sealed_snapshot.is_some());
+    let guest = live(start(&world, &guest_dir, Some(&host)));
+    host.stop().wait();
+    until(|| guest.status().phase == Phase::Holding);
+    assert_eq!(snapshot(&guest), None);
 }

@@ -91,19 +91,18 @@ impl Args {
     }
 }
 
+fn describe_snapshot(
+    murmuration_cli::SnapshotReport { position, bytes, hash }: &murmuration_cli::SnapshotReport,
+) -> String {
+    format!("{} at position {position}, hash {hash:.16}", HumanBytes((*bytes).into()))
+}
+
 fn describe(report: &Report) -> String {
     let Report { state, reason, contact, members, position, round, rounds_behind, .. } = report;
     let alive = report.links.iter().filter(|link| link.alive).count();
     let (size, after) = (HumanBytes(report.retained_bytes), report.retained_after);
     let uptime = HumanDuration(Duration::from_secs(report.uptime_s));
-    let snapshot = report.snapshots.last().map_or("none".into(), |newest| {
-        format!(
-            "{} at position {}, hash {:.16}",
-            HumanBytes(newest.bytes.into()),
-            newest.position,
-            newest.hash
-        )
-    });
+    let snapshot = report.snapshots.last().map_or("none".into(), describe_snapshot);
     let CouncilReport { seats, liars, quorum, seated, equivocators, .. } = &report.council;
     let part = if *seated { "sits" } else { "follows" };
     let council = format!("seats {seats}, quorum {quorum}, liars borne {liars}; this peer {part}");
@@ -118,10 +117,12 @@ fn describe(report: &Report) -> String {
         ("checkpoint", report.checkpoint.clone().unwrap_or("none".into())),
         ("log", format!("{size}, with everything after position {after}")),
         ("snapshot", snapshot),
+        ("sealed", report.sealed_snapshot.as_ref().map_or("no snapshot".into(), describe_snapshot)),
         ("uptime", uptime.to_string()),
     ];
     let warning = report.council.warning().map(|warning| ("warning", warning));
+    let desync = report.desync.as_ref().map(|desync| ("desync", desync.message.clone()));
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
-    let lines = lines.into_iter().chain(warning).chain(equivocators);
+    let lines = lines.into_iter().chain(warning).chain(desync).chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }

@@ -102,7 +102,7 @@ impl News {
                 self.moves.push_front(Move { position: event.position, player, action, rejected });
                 self.moves.truncate(MOVES_SHOWN);
             }
-            Step::Behind => {
+            Step::Behind | Step::Desynced(_) => {
                 self.note = Some("needs a snapshot".to_owned());
                 return;
             }

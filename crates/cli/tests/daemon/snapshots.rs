@@ -74,10 +74,19 @@ fn a_newcomer_gets_the_agreed_snapshot_and_then_every_event_after_it() {
     // The snapshot is some checkpoints old by the time that the newcomer comes.
     let last = fill(&a, 2);
     let truth = state("true", 1_500_000);
-    [&a, &b, &c].into_iter().for_each(|peer| put(peer, position, &truth));
     put(&liar, position, &state("false", truth.len()));
     put(&liar, last, &state("newer and false", 1000));
-    // One of those who vouch for the truth serves something else.
+    [&a, &b, &c].into_iter().for_each(|peer| put(peer, position, &truth));
+    let desync = eventually("the liar is told", || {
+        Some(liar.status()["desync"].clone()).filter(|it| !it.is_null())
+    });
+    assert_eq!(desync["sealed"], a.status()["snapshots"][0]);
+    liar.call(&format!("PUT /v1/snapshots/{last}"), &[], &state("newer and false", 1000)).is_error(
+        409,
+        "desync",
+        "load a snapshot",
+    );
+    // One of those who reported the truth serves something else.
     let file =
         std::fs::read_dir(world.path("c/snapshots")).unwrap().next().unwrap().unwrap().path();
     let size = file.metadata().unwrap().len();

@@ -14,4 +14,5 @@ pub(crate) mod mutes;
 pub(crate) mod parcel;
 pub(crate) mod recovery;
 pub(crate) mod roster;
+pub(crate) mod snapshots;
 pub(crate) mod sum;

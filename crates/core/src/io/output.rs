@@ -37,7 +37,7 @@ pub enum Output {
     Unknown(Ticket),
     /// Read these bytes of an offered snapshot, then call `handle_snapshot_read` with this ticket.
     ReadSnapshot(Ticket, Offer, Range<usize>),
-    /// The answer to `fetch_snapshot`: one that other peers agree on, if there is any now.
+    /// The answer to `fetch_snapshot`: a sealed one, if there is any and a peer within reach holds it.
     Snapshot(Option<Snapshot>),
     /// The peer has left the world, and may be dropped.
     Left {

@@ -65,10 +65,6 @@ impl<T> Poll<T> {
         false
     }
 
-    pub fn asked(&self) -> usize {
-        self.asked.len()
-    }
-
     pub fn silent(&self) -> usize {
         self.asked.len() - self.answers().count()
     }

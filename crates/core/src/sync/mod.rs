@@ -5,7 +5,7 @@
 //!
 //! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
 //!   and [`bootstrap`] finds peers to ask.
-//! - [`snapshot`] fetches the game's own state, once a [`survey`] agrees on it.
+//! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
 pub(crate) mod bootstrap;
@@ -16,7 +16,6 @@ pub(crate) mod fetch;
 mod rounds;
 pub(crate) mod server;
 pub(crate) mod snapshot;
-mod survey;
 #[cfg(test)]
 mod tests;
 pub(crate) mod trust;

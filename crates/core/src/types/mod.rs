@@ -22,7 +22,7 @@ pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revo
 pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
 pub use self::roll::{Roll, Shortfall, Survivor};
-pub use self::snapshot::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Offers, Snapshot};
+pub use self::snapshot::{Desync, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Snapshot};
 pub use self::status::{
     CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,
     Refused, Status, Ticket,

@@ -1,7 +1,6 @@
 //! A game's own state at a position, and the hashes by which peers compare and check it.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,8 +12,14 @@ use crate::types::units::Position;
 pub const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 /// How many snapshots a peer offers at once.
 pub const MAX_SNAPSHOTS: usize = 4;
-/// What a false server can waste before it is found out. The largest manifest is then 32 KiB.
-const PIECE_BYTES: usize = 256 << 10;
+/// Checkpoints and snapshots are fetched in pieces of this size, so that many servers share the work.
+pub(crate) const PIECE_BYTES: usize = 64 << 10;
+
+/// The hashes of the pieces of a checkpoint or a snapshot. The whole is named by the hash of this, so
+/// that each piece can be checked by itself.
+pub(crate) fn outline(whole: &[u8]) -> Vec<u8> {
+    whole.chunks(PIECE_BYTES).flat_map(|piece| *blake3::hash(piece).as_bytes()).collect()
+}
 
 /// A game's state after the event at `position`.
 #[derive(Clone, PartialEq, Eq)]
@@ -31,7 +36,7 @@ impl std::fmt::Debug for Snapshot {
     }
 }
 
-/// What a peer says of a snapshot that it holds.
+/// Names a snapshot by its position, its size and its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Offer {
     /// The last event that it includes.
@@ -42,20 +47,25 @@ pub struct Offer {
     pub hash: Hash,
 }
 
-/// A peer's answer to the question of which snapshots it holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Offers {
-    /// At most [`MAX_SNAPSHOTS`].
-    pub held: Vec<Offer>,
-    /// Its own game is waiting for a snapshot, and so cannot make any.
-    pub seeking: bool,
+/// A game's state differs from the world's. Load the sealed snapshot, and go on from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this game's state at position {} differs from the world's; load a snapshot and go on from there, \
+     and check that every copy of the game computes and encodes the same state",
+    own.position
+)]
+pub struct Desync {
+    /// The snapshot that this game handed over.
+    pub own: Offer,
+    /// The one that the world has sealed at the same position.
+    pub sealed: Offer,
 }
 
-/// A snapshot's hashes, by which each piece can be checked alone. Cheap to clone.
+/// A snapshot's name and the hashes of its pieces. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub(crate) offer: Offer,
-    pub(crate) pieces: Arc<[Hash]>,
+    offer: Offer,
+    pub(crate) outline: Bytes,
 }
 
 impl Manifest {
@@ -64,27 +74,15 @@ impl Manifest {
     pub fn of(snapshot: &Snapshot) -> Option<Self> {
         let Snapshot { position, ref bytes } = *snapshot;
         (bytes.len() <= MAX_SNAPSHOT_BYTES).then(|| {
-            let pieces: Arc<[Hash]> = bytes.chunks(PIECE_BYTES).map(hash).collect();
-            let hash = hash(pieces.as_flattened());
-            Self { offer: Offer { position, bytes: bytes.len() as u32, hash }, pieces }
+            let outline = Bytes::from(outline(bytes));
+            let hash = blake3::hash(&outline).into();
+            Self { offer: Offer { position, bytes: bytes.len() as u32, hash }, outline }
         })
     }
 
     /// What peers compare.
     pub fn offer(&self) -> Offer {
         self.offer
-    }
-
-    /// The manifest of `offer`, if these bytes are it.
-    pub(crate) fn checked(offer: Offer, bytes: &[u8]) -> Option<Self> {
-        let (pieces, []) = bytes.as_chunks() else { return None };
-        let fits = pieces.len() == offer.pieces() && hash(bytes) == offer.hash;
-        fits.then(|| Self { offer, pieces: pieces.into() })
-    }
-
-    /// What a server sends for [`Object::Manifest`](crate::wire::Object::Manifest).
-    pub(crate) fn bytes(&self) -> &[u8] {
-        self.pieces.as_flattened()
     }
 }
 
@@ -94,18 +92,10 @@ impl Offer {
         prefix(&self.hash)
     }
 
-    pub(crate) fn pieces(&self) -> usize {
-        (self.bytes as usize).div_ceil(PIECE_BYTES)
-    }
-
     /// Where a piece lies, if there is such a piece.
     pub(crate) fn piece(&self, index: u16) -> Option<Range<usize>> {
         let start = usize::from(index).checked_mul(PIECE_BYTES)?;
         Some(start..(self.bytes as usize).min(start.saturating_add(PIECE_BYTES)))
             .filter(|range| !range.is_empty())
     }
-}
-
-pub(crate) fn hash(bytes: &[u8]) -> Hash {
-    blake3::derive_key("murmuration snapshot", bytes)
 }

@@ -9,6 +9,7 @@ use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
+use crate::types::snapshot::{Desync, Offer};
 use crate::types::units::{Position, Round};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
@@ -112,6 +113,10 @@ pub struct Status {
     pub shortfall: Option<Shortfall>,
     /// Its latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
+    /// The newest snapshot whose hash the world has sealed.
+    pub sealed_snapshot: Option<Offer>,
+    /// Set while the game's last snapshot that could be compared differs from the sealed one.
+    pub desync: Option<Desync>,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.
@@ -208,4 +213,6 @@ pub struct Counters {
     pub muted_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
+    /// Snapshot hashes that it reported for sealing.
+    pub snapshot_reports: u64,
 }

@@ -1,6 +1,9 @@
 //! Snapshots, among honest peers and liars.
 
-use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Manifest, Position, Record, Snapshot};
+use murmuration_core::wire::Change;
+use murmuration_core::{
+    Desync, Gap, MAX_PAYLOAD_BYTES, Manifest, Phase, Position, Record, Snapshot,
+};
 
 use crate::village::Village;
 
@@ -11,7 +14,22 @@ fn snapshot(position: u64, seed: &str, bytes: usize) -> Snapshot {
 }
 
 impl Village {
+    /// Publishes events until the order has reached a position.
+    fn reach(&mut self, position: Position) {
+        for _ in self.houses[0].events.len() as u64..position.0 {
+            self.publish(0, "an event").unwrap();
+        }
+        self.run(1.0);
+    }
+
+    /// These peers' games take a snapshot, and there is time to seal its hash.
     fn hand_over(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
+        self.reach(snapshot.position);
+        self.offer(peers, snapshot);
+        self.run(15.0);
+    }
+
+    fn offer(&mut self, peers: impl IntoIterator<Item = usize>, snapshot: &Snapshot) {
         let manifest = Manifest::of(snapshot).unwrap();
         for index in peers {
             self.houses[index].snapshot = snapshot.bytes.clone();
@@ -81,14 +99,103 @@ fn liars_can_neither_pass_off_a_snapshot_nor_spoil_a_true_one() {
     assert_eq!(village.fetch(0, 0), None);
     let state = snapshot(10, "true", 3_000_000);
     village.hand_over(5..40, &state);
-    // Most of those who vouch for it send other bytes.
+    // Most of those who reported it send other bytes.
     (5..30).for_each(|index| village.houses[index].snapshot = vec![0; state.bytes.len()].into());
     assert_eq!(village.fetch(0, 0), Some(state));
     assert!(village.with(0, |peer, now| peer.status(now).counters.dropped_forged) > 0);
 }
 
 #[test]
-fn a_download_that_is_cut_off_waits_and_then_goes_on_from_where_it_was() {
+fn three_liars_in_thirty_cannot_give_a_game_a_false_snapshot_even_as_they_leave() {
+    for liars_leave in [false, true] {
+        let (mut village, liars) = (Village::of(30), 1..4);
+        let (truth, lie) = (snapshot(1, "true", 100), snapshot(2, "false", 100));
+        village.reach(lie.position);
+        village.offer(liars.clone(), &lie);
+        let report = Change::Snapshot(Some(Manifest::of(&lie).unwrap().offer()));
+        for liar in liars.clone().filter(|_| liars_leave) {
+            village.with(liar, |peer, now| peer.publish_change(now, Change::Leave));
+        }
+        // They go on reporting while the council shrinks from bearing three liars to two.
+        for _ in 0..15 {
+            for liar in liars.clone() {
+                village.with(liar, |peer, now| peer.publish_change(now, report.clone()));
+            }
+            village.run(1.0);
+            assert_eq!(village.fetch(29, 0), None);
+        }
+        village.hand_over((0..29).filter(|it| !liars.contains(it)), &truth);
+        assert_eq!(village.fetch(29, 0), Some(truth));
+    }
+}
+
+#[test]
+fn a_lone_host_gives_a_snapshot_to_a_seated_guest_that_waits_for_one() {
+    let mut village = Village::of(2);
+    let state = snapshot(5, "true", 100);
+    village.hand_over([0], &state);
+    // The guest's game could still compute another state.
+    assert_eq!(village.fetch(1, 0), None);
+    village.run(15.0);
+    assert_eq!(village.fetch(1, 3), None);
+    village.run(15.0);
+    assert_eq!(village.fetch(1, 3), Some(state.clone()));
+
+    // Once the guest plays, the host's word alone no longer does.
+    village.hand_over([1], &state);
+    village.hand_over([0], &snapshot(10, "true", 100));
+    assert_eq!(village.with(1, |peer, _| peer.sealed_snapshots().len()), 1);
+}
+
+#[test]
+fn in_a_world_of_three_the_one_wrong_game_is_told_though_it_reports_first() {
+    let mut village = Village::of(3);
+    let (truth, wrong) = (snapshot(5, "true", 100), snapshot(5, "wrong", 100));
+    (0..3).for_each(|index| assert_eq!(village.fetch(index, 0), None));
+    village.hand_over([0], &wrong);
+    village.hand_over(1..3, &truth);
+    let [own, sealed] = [&wrong, &truth].map(|it| Manifest::of(it).unwrap().offer());
+    let desyncs = |village: &mut Village| {
+        [0, 1, 2].map(|index| village.with(index, |peer, now| peer.status(now).desync))
+    };
+    assert_eq!(desyncs(&mut village), [Some(Desync { own, sealed }), None, None]);
+    assert_eq!(village.fetch(0, 5), Some(truth.clone()));
+    village.offer([0], &truth);
+    assert_eq!(desyncs(&mut village), [None; 3]);
+}
+
+#[test]
+fn a_request_for_a_snapshot_is_answered_while_the_world_holds() {
+    let mut village = Village::of(5);
+    let state = snapshot(1, "true", 100_000);
+    village.hand_over(1..5, &state);
+    (2..5).for_each(|index| village.cut_power(index));
+    village.run(10.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    assert_eq!(village.fetch(0, 2), None);
+    assert_eq!(village.fetch(0, 0), Some(state));
+    village.cut_power(1);
+    assert_eq!(village.fetch(0, 0), None);
+    let newcomer = village.add(1);
+    assert_eq!(village.fetch(newcomer, 0), None);
+}
+
+#[test]
+fn reports_stop_once_a_hash_leads() {
+    let (mut village, state) = (Village::of(12), snapshot(1, "true", 100));
+    village.reach(state.position);
+    village.offer(0..4, &state);
+    village.run(2.0);
+    assert_eq!(village.fetch(11, 0), None);
+    village.hand_over(4..11, &state);
+    assert_eq!(village.fetch(11, 0), Some(state));
+    let reports =
+        |index| village.with(index, |peer, now| peer.status(now).counters.snapshot_reports);
+    assert_eq!((0..12).map(reports).sum::<u64>(), 4);
+}
+
+#[test]
+fn a_download_that_is_cut_off_says_so_and_then_goes_on_from_where_it_was() {
     let mut village = Village::of(5);
     let state = snapshot(1, "true", 12_000_000);
     village.hand_over(1..5, &state);
@@ -99,12 +206,12 @@ fn a_download_that_is_cut_off_waits_and_then_goes_on_from_where_it_was() {
     (0..600).find(|_| (village.run(0.1), received(&mut village)).1 > 9_000_000).unwrap();
     village.isolate(&[0]);
     village.run(8.0);
-    assert!(village.houses[0].fetched.is_empty());
+    assert_eq!(village.houses[0].fetched.pop(), Some(None));
     let sent =
         |village: &Village| village.houses.iter().map(|house| house.bytes_sent).sum::<usize>();
     let before = sent(&village);
     village.cut.clear();
-    assert_eq!(village.await_snapshot(0), Some(state));
+    assert_eq!(village.fetch(0, 0), Some(state));
     assert!(sent(&village) - before < 6_000_000);
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_core::wire::Message;
+use murmuration_core::wire::{Change, Chunk, Message, Object};
 use murmuration_core::{
     Bearings, Block, CheckpointId, Manifest, Peer, PeerId, Position, Record, Snapshot, Time,
 };
@@ -66,7 +66,21 @@ impl Cheater {
                 testimony.is_known = true;
                 self.count(if self.forked { Cheat::LyingContact } else { Cheat::FalseHistory });
             }
-            Message::Chunk(_) | Message::Snapshots(_) if self.does(Cheat::FalseHistory) => {
+            // It claims to have every piece of the sealed snapshot.
+            &mut Message::Missing(object @ Object::Snapshot(..))
+                if self.does(Cheat::FalseHistory) =>
+            {
+                let version = blake3::hash(&FALSE_STATE).as_bytes().as_chunks().0[0];
+                *message = Message::Chunk(Chunk {
+                    object,
+                    version,
+                    index: 0,
+                    count: 1,
+                    bytes: FALSE_STATE,
+                });
+                self.count(Cheat::FalseHistory);
+            }
+            Message::Chunk(_) if self.does(Cheat::FalseHistory) => {
                 self.count(Cheat::FalseHistory);
             }
             Message::List(list) if self.does(Cheat::LieVotes) => {
@@ -77,13 +91,16 @@ impl Cheater {
         }
     }
 
-    /// Offers a state for the position of the honest games' last snapshot, and for their next.
-    pub(super) fn offer_false_snapshot(&mut self, bearings: Bearings) {
-        let every = self.plot.snapshot_every;
+    /// Reports a false state in every round, seated or not. For 64 rounds it is at the position of the
+    /// honest games' last snapshot, and for the next 64 at a later one that no honest game contradicts.
+    pub(super) fn report_false_snapshot(&mut self, bearings: Bearings) {
+        let (every, now) = (self.plot.snapshot_every, bearings.position.0);
         if self.does(Cheat::FalseHistory) && every > 0 {
-            let last = bearings.position.0 - bearings.position.0 % every;
-            let offer = |at| Manifest::of(&Snapshot { position: Position(at), bytes: FALSE_STATE });
-            self.peer.offer_snapshots([last, last + every].into_iter().filter_map(offer).collect());
+            let at = now - now % every + bearings.round.0 / 64 % 2;
+            let state = Snapshot { position: Position(at), bytes: FALSE_STATE };
+            let report = Change::Snapshot(Manifest::of(&state).map(|it| it.offer()));
+            self.peer.publish_change(self.now, report);
+            self.count(Cheat::FalseHistory);
         }
     }
 }

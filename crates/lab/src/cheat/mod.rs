@@ -240,7 +240,7 @@ impl Cheater {
         let victims = self.victims();
         self.write(bearings, &victims);
         self.pester(bearings, &victims);
-        self.offer_false_snapshot(bearings);
+        self.report_false_snapshot(bearings);
         self.shop_for_seat(bearings);
     }
 }

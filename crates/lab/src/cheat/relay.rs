@@ -137,7 +137,6 @@ impl Cheater {
             Message::AskProofs(bearings.head - 16, u16::MAX),
             Message::AskCheckpoint(checkpoint, checkpoint),
             Message::AskBootstrap(Round(0)),
-            Message::AskSnapshots,
         ];
         lists.chain(others).map(Frame::Message).chain([Frame::Want(round, names)]).collect()
     }

@@ -15,8 +15,11 @@ fn scenario(ways: &[Cheat]) -> Scenario {
 }
 
 fn simulate(scenario: &Scenario, cheating: bool) -> Report {
-    let (schedule, options) =
-        (Schedule::new(scenario), Options { threads: 1, ..Options::default() });
+    simulate_with(scenario, cheating, Options { threads: 1, ..Options::default() })
+}
+
+fn simulate_with(scenario: &Scenario, cheating: bool, options: Options) -> Report {
+    let schedule = Schedule::new(scenario);
     let gang = Gang::new(&schedule, &options);
     let mut recorder = recorder(&schedule);
     let protocol: &dyn Protocol = if cheating { &gang } else { &Shipped };
@@ -51,6 +54,26 @@ fn neighbours_that_falsely_claim_to_be_ahead_hold_nobody_up() {
     (scenario.load.rate, scenario.cheaters.share) = (10.0, 0.25);
     let report = simulate(&scenario, true);
     assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
+}
+
+#[test]
+fn newcomers_get_true_snapshots_from_a_sampled_council_while_a_tenth_report_and_serve_false_ones() {
+    // The games snapshot five times a second, which is faster than a hash can be sealed.
+    let text = r#"
+        peers = 60
+        seconds = 40
+        world.council = { seats = 40, epoch_rounds = 128 }
+        load = { rate = 50, payloads = [{ share = 1, bytes = [4000, 4000] }] }
+        churn.per_minute = 0
+        cheaters = { share = 0.1, behaviours = ["false_history"] }
+        fault = [{ name = "wave", at_s = 25, for_s = 1, do.join = 0.1 }]
+    "#;
+    let options =
+        Options { threads: 1, snapshot_every: 10, snapshot_kib: 200, ..Options::default() };
+    let report = simulate_with(&Scenario::parse(text).unwrap(), true, options);
+    assert_eq!(report.failures, [""; 0]);
+    assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
+    assert!(report.counters["snapshots_fetched"] >= 5, "{:?}", report.counters);
 }
 
 #[test]

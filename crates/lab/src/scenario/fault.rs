@@ -277,7 +277,7 @@ pub enum Cheat {
     Desert,
     /// Leave whenever seated, which wears the council out and forces a new draw.
     Resign,
-    /// Serve false history and snapshots.
+    /// Serve false history and snapshots, and report false snapshot hashes.
     FalseHistory,
     /// Be the only contact of peers that restart, and lead them onto a fork.
     LyingContact,

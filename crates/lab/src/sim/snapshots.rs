@@ -70,7 +70,11 @@ impl SnapshotStore {
     fn keep(&mut self, manifest: Manifest, peer: &mut Peer) {
         self.held.retain(|held| *held != manifest);
         self.held.push(manifest);
-        self.held.drain(..self.held.len().saturating_sub(MAX_SNAPSHOTS));
+        if self.held.len() > MAX_SNAPSHOTS {
+            let needed = peer.needed_snapshots();
+            let spare = self.held.iter().position(|held| !needed.contains(&held.offer()));
+            self.held.remove(spare.expect("a peer needs two at most"));
+        }
         peer.offer_snapshots(self.held.clone());
     }
 

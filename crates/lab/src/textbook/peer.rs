@@ -216,6 +216,8 @@ impl Node for Peer {
             shortfall: None,
             council: Default::default(),
             checkpoint: None,
+            sealed_snapshot: None,
+            desync: None,
             position: self.delivered.1,
             round: self.delivered.0,
             rounds_behind: 0,

@@ -161,6 +161,7 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
                 claims.lock().unwrap().event(event.position, event.id)
             }
             Ok(Step::Restored) => {}
+            Ok(Step::Desynced(desync)) => panic!("{desync}"),
             Ok(Step::Behind) => {
                 progress.used_a_snapshot.store(true, SeqCst);
                 continue;
