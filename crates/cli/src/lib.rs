@@ -22,7 +22,8 @@ pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::Addresses;
 pub use messages::{
-    Accepted, Answer, CouncilReport, Cursor, Fate, GapItem, Item, LinkReport, MAX_BATCH_EVENTS,
-    Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport, SnapshotReport,
+    Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GapItem, Item, LinkReport,
+    MAX_BATCH_EVENTS, Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport,
+    SnapshotReport,
 };
 pub use settings::{LogFormat, RunArgs};

@@ -108,6 +108,8 @@
 //! | fence | The first round that no earlier run of a peer can have voted in | |
 //! | note | A log record for the peer's own use, such as its votes | write-ahead record |
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
+//! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
+//! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
 //! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use murmuration::Phase;
-use murmuration_cli::{ClientError, CouncilReport, Report};
+use murmuration_cli::{ClientError, CouncilReport, Report, SnapshotReport};
 use tokio::time::{sleep, timeout};
 
 use super::{Output, Peer};
@@ -91,9 +91,7 @@ impl Args {
     }
 }
 
-fn describe_snapshot(
-    murmuration_cli::SnapshotReport { position, bytes, hash }: &murmuration_cli::SnapshotReport,
-) -> String {
+fn describe_snapshot(SnapshotReport { position, bytes, hash }: &SnapshotReport) -> String {
     format!("{} at position {position}, hash {hash:.16}", HumanBytes((*bytes).into()))
 }
 

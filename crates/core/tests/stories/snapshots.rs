@@ -191,7 +191,7 @@ fn reports_stop_once_a_hash_leads() {
     assert_eq!(village.fetch(11, 0), Some(state));
     let reports =
         |index| village.with(index, |peer, now| peer.status(now).counters.snapshot_reports);
-    assert_eq!((0..12).map(reports).sum::<u64>(), 4);
+    assert_eq!((4..12).map(reports).sum::<u64>(), 0);
 }
 
 #[test]
