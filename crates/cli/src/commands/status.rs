@@ -118,9 +118,8 @@ fn describe(report: &Report) -> String {
         ("sealed", report.sealed_snapshot.as_ref().map_or("no snapshot".into(), describe_snapshot)),
         ("uptime", uptime.to_string()),
     ];
-    let warning = report.council.warning().map(|warning| ("warning", warning));
     let desync = report.desync.as_ref().map(|desync| ("desync", desync.message.clone()));
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
-    let lines = lines.into_iter().chain(warning).chain(desync).chain(equivocators);
+    let lines = lines.into_iter().chain(desync).chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }
