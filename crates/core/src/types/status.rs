@@ -10,7 +10,7 @@ use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
 use crate::types::snapshot::{Desync, Offer};
-use crate::types::units::{Position, Round};
+use crate::types::units::{HistoryId, Position, Round};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -117,6 +117,8 @@ pub struct Status {
     pub sealed_snapshot: Option<Offer>,
     /// Set while the game's last snapshot that could be compared differs from the sealed one.
     pub desync: Option<Desync>,
+    /// The history that it is in. That changes only when the owner recovers the world.
+    pub history: HistoryId,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.
