@@ -54,7 +54,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
 | [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
 | [40](40-log.md) | Our own log, or an embedded store | Yes |
-| [46](46-snapshots.md) | The game's snapshots | Yes |
+| [46](46-snapshots.md) | The game's snapshots | **In part.** 103 replaced the survey |
 | [48](48-parcels-once.md) | Writing each parcel once | Yes. Now only seats write parcels before the block |
 | [51](51-owner.md) | The owner's recovery, and certificates without a wall clock | **In part.** Certificates do. 97 replaced the recovery |
 | [94](94-keys.md) | Idempotency keys that outlast the disk | Yes |
@@ -62,6 +62,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [96](96-retention.md) | What a log may drop | Yes |
 | [97](97-recovery.md) | A recovery from any former member's folder | Yes |
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
+| [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 
 ## Transport, API and code
 

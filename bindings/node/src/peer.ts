@@ -129,7 +129,7 @@ export class Peer {
     await this.#call({ call: "put_snapshot", position }, data);
   }
 
-  /** This game's newest snapshot from `atLeast` on, or else one that other peers agree on. */
+  /** This game's newest snapshot from `atLeast` on, or else one that the world has sealed. */
   async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
     return ok === null ? undefined : { position: ok, data };
