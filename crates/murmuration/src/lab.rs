@@ -9,9 +9,9 @@ use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir};
 use crate::disk_thread::{DiskHandle, Done};
 use crate::driver::Order;
 use crate::log::Log;
-#[doc(hidden)]
-pub use crate::net::Router;
 use crate::net::Socket;
+#[doc(hidden)]
+pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
 use crate::seam::Transport;
 use crate::secret_file::write_key;
 use crate::stamp::Stamps;

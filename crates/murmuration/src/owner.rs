@@ -10,11 +10,11 @@ use murmuration_core::{
 use tokio::sync::oneshot::Sender;
 
 use crate::driver::Order;
-use crate::{CommandError, Node, OwnerKey, Pending, Stopped, lock};
+use crate::{CommandError, Node, Options, OwnerKey, Pending, Stopped, lock};
 
 /// A command that has not taken effect in this time is answered as unknown.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
-/// A peer takes others' word that it is barred once nobody else has spoken to it for this long.
+/// A peer takes its contacts' word that it is barred once nobody else has spoken to it for this long.
 const SHUNNED: Duration = Duration::from_secs(10);
 
 /// Signing needs no peer and no network. It reads this machine's clock, which must be right: the
@@ -145,16 +145,22 @@ pub(crate) type SharedGate = Arc<Mutex<Gate>>;
 pub(crate) struct Standing {
     gate: SharedGate,
     me: (PeerId, Option<Validity>),
-    /// Since when others have said that it is barred, with no other word from anyone.
+    /// The keys whose word it takes on that: its player's contacts, in a world with certificates.
+    believed: Vec<PeerId>,
+    /// Whether the log has said that somebody turned it away.
+    has_warned: bool,
+    /// Since when they have said that it is barred, with no other word from anyone.
     shunned_since: Option<Instant>,
     /// Set once its own history says so.
     pub barred: Option<Barred>,
 }
 
 impl Standing {
-    pub fn new(gate: SharedGate, me: PeerId, certificate: Option<Certificate>) -> Self {
-        let me = (me, certificate.map(|certificate| certificate.validity));
-        Self { gate, me, shunned_since: None, barred: None }
+    pub fn new(gate: SharedGate, me: PeerId, options: &Options) -> Self {
+        let me = (me, options.certificate.map(|certificate| certificate.validity));
+        let contacts = options.join.iter().filter(|_| options.world.world.certified);
+        let believed = contacts.map(|contact| contact.id).collect();
+        Self { gate, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
     /// Passes the core's gate on to the transport. Returns whether it has just shut on this peer.
@@ -171,10 +177,13 @@ impl Standing {
 
     /// Another peer closed a link because of this one's certificate. It may be lying.
     pub fn turned_away(&mut self, by: PeerId, why: Barred) -> Result<(), Stopped> {
-        let since = self.shunned_since.get_or_insert_with(|| {
-            tracing::warn!(%by, "turned away: {why}");
-            Instant::now()
-        });
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");
+        }
+        if !self.believed.contains(&by) {
+            return Ok(());
+        }
+        let since = self.shunned_since.get_or_insert_with(Instant::now);
         if since.elapsed() < SHUNNED { Ok(()) } else { Err(Stopped::Barred(why)) }
     }
 }

@@ -349,7 +349,8 @@ impl Host {
         match order {
             Order::Start { disk, port, contacts, trust } => {
                 self.stop(now, Exit::Crash, outside);
-                self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
+                let empty_disk = disk == schedule::Disk::Empty;
+                self.transport.start(now, (port, empty_disk), &contacts, outside);
                 self.start(now, disk, (contacts, trust), outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {

@@ -14,7 +14,11 @@ const PAGE_BYTES: usize = 16 << 10;
 /// What a packet is for. See [`super::transport`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
-    /// Dials whoever listens on the port.
+    /// Asks whoever listens on the port for a pass.
+    Knock,
+    /// Answers a `Knock`, and holds the port that it came from.
+    Answer,
+    /// Starts a handshake.
     Hello,
     /// Answers a `Hello`.
     Welcome,

@@ -9,19 +9,24 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-/// A relay that answered, and where it saw us.
+/// How a peer behind NAT is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
+    /// The home that its contact names.
     pub relay: SocketAddr,
+    /// Its public address.
     pub addr: SocketAddr,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressHints {
     /// The port that the socket was bound to.
     pub port: u16,
     /// The address that it had on its own network.
     pub own: SocketAddr,
+    /// The addresses in the contacts that its player last gave, since a restart needs none.
+    #[serde(default)]
+    pub given: Vec<SocketAddr>,
     pub home: Option<Sighting>,
 }
 

@@ -6,17 +6,19 @@
 //! ride on, or when the far end has been left without an answer for long.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
 use super::certificate_check::Guest;
+use super::witnesses::Witness;
 use super::{Far, Packet, Path};
 
 /// How long after opening QUIC keeps its own timing, to repair the handshake's last packets.
 const SETTLING: Duration = Duration::from_secs(2);
 /// Dials start afresh this often, so that QUIC's back-off never delays a healed link.
-const UNANSWERED_DIAL: Duration = Duration::from_secs(2);
+pub const UNANSWERED_DIAL: Duration = Duration::from_secs(2);
 const HANDSHAKE: Duration = Duration::from_secs(5);
 const UNUSED: Duration = Duration::from_secs(10);
 
@@ -39,11 +41,13 @@ pub struct Connection {
     pub is_client: bool,
     /// Who passed the certificate check, once the connection is open.
     pub guest: Option<Guest>,
+    /// Where the far end said that our knock came from, if we dialled.
+    pub sees_us_at: Option<SocketAddr>,
     created: Instant,
     pub opened: Option<Instant>,
     /// When a datagram last went either way.
     pub used: Instant,
-    heard: bool,
+    heard: Option<Instant>,
     /// Since when, and how many, packets have come in that we have not answered.
     owed: Option<(Instant, u32)>,
     /// The same for the datagrams that the far end has not answered.
@@ -63,10 +67,11 @@ impl Connection {
             far,
             is_client: false,
             guest: None,
+            sees_us_at: None,
             created: now,
             opened: None,
             used: now,
-            heard: far.is_none(),
+            heard: far.is_none().then_some(now),
             owed: None,
             unanswered: None,
         }
@@ -86,10 +91,19 @@ impl Connection {
         })
     }
 
+    /// Its word on our address, if it is open and direct, and has lately been heard from.
+    pub fn witness(&self, now: Instant) -> Option<Witness> {
+        let (Path::Direct(at), Some((key, _))) = (self.path, self.guest) else { return None };
+        let is_fresh = now - self.heard? < QUIET_SILENCE && !self.is_silent(now);
+        is_fresh.then_some(Witness { key, at, sees_us_at: self.sees_us_at })
+    }
+
     pub fn is_expired(&self, now: Instant) -> bool {
         match self.opened {
             Some(_) => now - self.used >= UNUSED,
-            None => now - self.created >= if self.heard { HANDSHAKE } else { UNANSWERED_DIAL },
+            None => {
+                now - self.created >= if self.heard.is_some() { HANDSHAKE } else { UNANSWERED_DIAL }
+            }
         }
     }
 
@@ -105,7 +119,7 @@ impl Connection {
 
     pub fn receive(&mut self, now: Instant, event: quinn_proto::ConnectionEvent) {
         self.quic.handle_event(event);
-        (self.heard, self.unanswered) = (true, None);
+        (self.heard, self.unanswered) = (Some(now), None);
         tally(&mut self.owed, now);
     }
 

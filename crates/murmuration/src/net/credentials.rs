@@ -1,8 +1,8 @@
 //! Proof of the world's invite, given twice.
 //!
-//! The *pass* is the connection ID of a dial's first packet: a nonce, and a code over it and the
-//! key being dialled. Checking it takes one hash, so a stranger is turned away with no handshake
-//! and no state. An eavesdropper can copy a pass, and gets as far as the badge.
+//! A knock and its answer each carry a *code* over the knock's nonce and the key being dialled.
+//! Checking one takes one hash, so a stranger is turned away with no handshake and no state. An
+//! eavesdropper can copy a knock, and gets as far as the badge.
 //!
 //! The *badge* takes the place of a certificate on both sides of TLS 1.3: a public key, and a code
 //! over that key. TLS proves that the sender holds the key, so a copied badge is useless.
@@ -10,7 +10,6 @@
 use std::sync::Arc;
 
 use murmuration_core::{Identity, PeerId, Signature};
-use quinn_proto::ConnectionId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -20,16 +19,17 @@ use rustls::{
     SignatureScheme,
 };
 
-use crate::random;
-
 /// The name and version of all that is sent on a link. It is part of every code, so that another
 /// version is refused as promptly as another world.
-const PROTOCOL: &[u8] = b"murmuration/5";
-pub const PASS_BYTES: usize = 20;
-const NONCE_BYTES: usize = 8;
+const PROTOCOL: &[u8] = b"murmuration/6";
 
-/// What a pass asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What tells one knock from another.
+pub type Nonce = [u8; 8];
+/// The first bytes of a hash that is keyed by the invite.
+pub type Code = [u8; 8];
+
+/// What a knock asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
     Reach(PeerId),
     UseRelay,
@@ -45,25 +45,14 @@ impl Invite {
         parts.iter().fold(hasher.update(PROTOCOL), |hasher, part| hasher.update(part)).finalize()
     }
 
-    /// A fresh pass.
-    pub fn pass(&self, purpose: Purpose) -> ConnectionId {
-        ConnectionId::new(&self.pass_with(&random::<NONCE_BYTES>(), purpose))
-    }
-
-    pub fn admits(&self, pass: &[u8], purpose: Purpose) -> bool {
-        pass.len() == PASS_BYTES
-            && constant_time_eq::constant_time_eq(
-                pass,
-                &self.pass_with(&pass[..NONCE_BYTES], purpose),
-            )
-    }
-
-    fn pass_with(&self, nonce: &[u8], purpose: Purpose) -> Vec<u8> {
-        let code = match purpose {
-            Purpose::Reach(id) => self.code(&[b"reach", nonce, &id.0]),
-            Purpose::UseRelay => self.code(&[b"relay", nonce]),
+    /// The codes for a knock and for its answer.
+    pub fn codes(&self, nonce: Nonce, purpose: Purpose) -> (Code, Code) {
+        let hash = match purpose {
+            Purpose::Reach(id) => self.code(&[b"reach", &nonce, &id.0]),
+            Purpose::UseRelay => self.code(&[b"relay", &nonce]),
         };
-        [nonce, &code.as_bytes()[..PASS_BYTES - NONCE_BYTES]].concat()
+        let (codes, _) = hash.as_bytes().as_chunks();
+        (codes[0], codes[1])
     }
 
     fn badge(&self, id: PeerId) -> CertificateDer<'static> {

@@ -1,131 +1,230 @@
-//! A peer's *homes*: the relays through which it can be reached when it is behind NAT.
+//! What a peer gives out as its contact, and its *homes*: the relays that reach it behind NAT.
 //!
-//! Relays are learnt from the contacts that the core sends to, which come from the roster. A relay
-//! names itself in its own contact, and its clients name it in theirs.
+//! Whether a peer is behind NAT, and at what address, is for its witnesses to say. A relay has no
+//! more say in that than any other member. Relays are learnt from the contacts that the core sends
+//! to, as *offers*. An offer only ever fills a vacancy at a peer that is known to be behind NAT,
+//! and is named in the peer's contact only after the relay has answered.
+//!
+//! The simulator uses this too, so it has no clock and takes a seed.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use super::address_hints::Sighting;
-use crate::random;
+use murmuration_core::PeerId;
 
+use super::address_hints::Sighting;
+use super::scope::Scope;
+use super::witnesses::{Witness, agreed_address};
+
+/// The relay in the contact of a peer that cannot be dialled directly and has no relay either.
+pub const NO_RELAY: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 /// One to name in our contact, and one ready for when that dies.
 const HOMES: usize = 2;
-const KNOWN_RELAYS: usize = 64;
+const OFFERS: usize = 64;
 /// Far more often than any router forgets a mapping, so that a dead home is noticed soon.
 pub const ASK_EVERY: Duration = Duration::from_secs(1);
 /// Long enough for a silent link to be dialled again, as after our own address has changed.
 const PATIENCE: Duration = Duration::from_millis(4500);
-
 /// How long a first answer is waited for, in case the first relay tried is dead.
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
+/// A relay is forgotten when it has been silent, and no member has named it, for this long.
+const FORGET: Duration = Duration::from_secs(30);
 
-struct Known {
+struct Offer {
     relay: SocketAddr,
+    /// The member whose contact named it. Each member has one offer at most.
+    by: PeerId,
+    named: Instant,
     failed: Option<Instant>,
 }
 
 struct Home {
     relay: SocketAddr,
+    /// When it last answered, or else when it was first asked.
     heard: Instant,
-    sees_us_at: Option<SocketAddr>,
+    has_answered: bool,
 }
 
+/// One peer's view of where it is.
 pub struct Homes {
     /// The address that we have on our own network, or were told to give out.
     pub own: SocketAddr,
-    /// Whether the owner, or a relay, says that `own` can be dialled.
-    reachable: bool,
-    known: Vec<Known>,
+    /// Whether the player says that `own` can be dialled.
+    is_fixed: bool,
+    /// The addresses and relays in the contacts that the player gave.
+    pub given: Vec<SocketAddr>,
+    /// Where the witnesses last agreed that we are.
+    seen_at: Option<SocketAddr>,
+    /// The kinds of network from which members have reached us.
+    met_on: Vec<Scope>,
+    offers: Vec<Offer>,
     homes: Vec<Home>,
-    /// The last home that answered and where it saw us, kept through an outage.
-    pub last: Option<Sighting>,
-    /// When a relay was first asked.
+    /// The home that our contact names, and when it last answered. It outlasts a short outage.
+    named: Option<(SocketAddr, Instant)>,
     first_asked: Option<Instant>,
+    random: blake3::OutputReader,
 }
 
 impl Homes {
-    /// `last` is the home from before a restart.
-    pub fn new(now: Instant, own: SocketAddr, reachable: bool, last: Option<Sighting>) -> Self {
-        let last = last.filter(|_| !reachable);
-        let homes =
-            last.map(|last| Home { relay: last.relay, heard: now, sees_us_at: Some(last.addr) });
+    /// `last` is where the peer was before a restart.
+    pub fn new(
+        now: Instant,
+        (own, is_fixed): (SocketAddr, bool),
+        given: Vec<SocketAddr>,
+        last: Option<Sighting>,
+        seed: [u8; 32],
+    ) -> Self {
+        let last = last.filter(|_| !is_fixed);
+        let relay = last.map(|last| last.relay).filter(|&relay| relay != NO_RELAY);
         Self {
             own,
-            reachable,
-            known: Vec::new(),
-            homes: Vec::from_iter(homes),
-            last,
+            is_fixed,
+            given,
+            seen_at: last.map(|last| last.addr),
+            met_on: Vec::new(),
+            offers: Vec::new(),
+            homes: Vec::from_iter(relay.map(|relay| Home {
+                relay,
+                heard: now,
+                has_answered: true,
+            })),
+            named: relay.map(|relay| (relay, now)),
             first_asked: None,
+            random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
         }
+    }
+
+    /// The public address and the home, if this peer is known to be behind NAT.
+    pub fn sighting(&self) -> Option<Sighting> {
+        let addr = self.seen_at.filter(|&seen| seen != self.own)?;
+        Some(Sighting { addr, relay: self.named.map_or(NO_RELAY, |(relay, _)| relay) })
+    }
+
+    /// The address and the relay for our contact. There is no relay only if the peer can be dialled
+    /// directly, as far as it can tell.
+    pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
+        self.sighting().map_or((self.own, None), |it| (it.addr, Some(it.relay)))
+    }
+
+    /// Whether the player or the witnesses have said where this peer is.
+    pub fn knows_its_address(&self) -> bool {
+        self.is_fixed || self.seen_at.is_some()
     }
 
     /// Whether a relay is about to tell us if our contact is any good.
     pub fn is_unsure(&self, now: Instant) -> bool {
         let waiting = self.first_asked.is_some_and(|asked| now - asked < FIRST_ANSWER);
-        waiting && !self.reachable && self.last.is_none()
+        waiting && !self.homes.is_empty() && self.named.is_none()
     }
 
-    /// The address and the relay for our contact.
-    pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
-        self.last.map_or((self.own, None), |last| (last.addr, Some(last.relay)))
+    /// Whether a member that names `addr` can mean a machine that this peer would reach there.
+    ///
+    /// An address that is not public is meant only on a kind of network that the player has named,
+    /// that a member has reached us from, or that the whole world seems to be on.
+    pub fn may_dial(&self, addr: SocketAddr) -> bool {
+        let Some(scope) = Scope::of(addr) else { return false };
+        let is_given = |scope| self.given.iter().any(|&given| Scope::of(given) == Some(scope));
+        let is_world_local = || {
+            let own = Scope::of(self.contact().0);
+            !is_given(Scope::Public) && (own == Some(scope) || own == Some(Scope::Loopback))
+        };
+        scope == Scope::Public
+            || self.met_on.contains(&scope)
+            || is_given(scope)
+            || is_world_local()
     }
 
+    /// The homes, whether or not they have answered yet.
     pub fn relays(&self) -> impl Iterator<Item = SocketAddr> {
         self.homes.iter().map(|home| home.relay)
     }
 
     /// Notes the address that we now have on our own network.
     pub fn move_to(&mut self, own: SocketAddr) {
-        self.reachable &= own == self.own;
-        self.own = own;
-    }
-
-    /// Notes a relay, and says whether it may make a home that we lack.
-    pub fn learn(&mut self, relay: SocketAddr) -> bool {
-        if self.known.iter().any(|known| known.relay == relay) {
-            return false;
-        } else if self.known.len() == KNOWN_RELAYS {
-            self.known.swap_remove(usize::from(random::<1>()[0]) % KNOWN_RELAYS);
+        if own != self.own {
+            self.seen_at.take_if(|seen| *seen == self.own);
+            self.met_on.clear();
+            self.own = own;
         }
-        self.known.push(Known { relay, failed: None });
-        !self.reachable && self.homes.len() < HOMES
     }
 
-    /// Replaces the homes that have stopped answering, at random among those that never failed.
-    pub fn renew(&mut self, now: Instant) {
-        for dead in self.homes.extract_if(.., |home| now - home.heard >= PATIENCE) {
-            let known = self.known.iter_mut().find(|known| known.relay == dead.relay);
-            if let Some(known) = known {
-                known.failed = Some(now);
+    /// Takes the word of all the direct connections that work now.
+    pub fn observe(&mut self, witnesses: Vec<Witness>) {
+        for scope in witnesses.iter().filter_map(|it| Scope::of(it.at)) {
+            if !self.met_on.contains(&scope) {
+                self.met_on.push(scope);
             }
         }
-        while !self.reachable && self.homes.len() < HOMES {
-            let unused = self.known.iter().filter(|k| self.relays().all(|home| home != k.relay));
-            let Some(next) = unused.min_by_key(|known| (known.failed, random::<4>())) else {
-                break;
-            };
-            self.homes.push(Home { relay: next.relay, heard: now, sees_us_at: None });
+        if !self.is_fixed {
+            let agreed = agreed_address(self.own, self.seen_at, &self.given, witnesses);
+            self.seen_at = agreed.or(self.seen_at);
+        }
+    }
+
+    /// Notes that a member's contact names a relay, and says whether that can fill a vacancy.
+    pub fn learn(&mut self, now: Instant, by: PeerId, relay: SocketAddr) -> bool {
+        if let Some(offer) = self.offers.iter_mut().find(|offer| offer.relay == relay) {
+            offer.named = now;
+            return false;
+        }
+        // An offer keeps its failure when its member changes it, or it would always look the best.
+        let earlier = self.offers.iter().position(|offer| offer.by == by);
+        let failed = earlier.and_then(|at| self.offers.swap_remove(at).failed);
+        if self.offers.len() == OFFERS {
+            let at = self.draw() as usize % OFFERS;
+            self.offers.swap_remove(at);
+        }
+        self.offers.push(Offer { relay, by, named: now, failed });
+        self.homes.len() < HOMES && self.wants(relay)
+    }
+
+    /// Until a peer knows that it is behind NAT, it asks only the relays that its player gave.
+    fn wants(&self, relay: SocketAddr) -> bool {
+        match self.seen_at {
+            _ if self.is_fixed => false,
+            Some(_) => self.contact().1.is_some(),
+            None => self.given.contains(&relay),
+        }
+    }
+
+    fn draw(&mut self) -> u32 {
+        let mut bytes = [0; 4];
+        self.random.fill(&mut bytes);
+        u32::from_le_bytes(bytes)
+    }
+
+    /// Drops the homes that are silent or not needed, and fills the vacancies. Among the offers
+    /// that never failed, the player's come first and the rest are drawn at random.
+    pub fn renew(&mut self, now: Instant) {
+        for dead in self.homes.extract_if(.., |home| now - home.heard >= PATIENCE) {
+            let offers = self.offers.iter_mut().filter(|offer| offer.relay == dead.relay);
+            offers.for_each(|offer| offer.failed = Some(now));
+        }
+        let keeps = |relay, heard| now - heard < FORGET || self.given.contains(&relay);
+        self.offers.retain(|offer| keeps(offer.relay, offer.named));
+        self.named.take_if(|&mut (relay, heard)| !keeps(relay, heard));
+        if self.seen_at.is_some() && self.contact().1.is_none() {
+            self.named = None;
+            self.homes.clear();
+        }
+        while self.homes.len() < HOMES {
+            let is_unused = |relay| self.relays().all(|home| home != relay);
+            let rank = |offer: &Offer| (offer.failed, !self.given.contains(&offer.relay));
+            let open = self.offers.iter().filter(|it| self.wants(it.relay) && is_unused(it.relay));
+            let Some(best) = open.clone().map(rank).min() else { break };
+            let best = Vec::from_iter(open.filter(|it| rank(it) == best).map(|it| it.relay));
+            let relay = best[self.draw() as usize % best.len()];
+            self.homes.push(Home { relay, heard: now, has_answered: false });
             self.first_asked.get_or_insert(now);
         }
     }
 
-    pub fn answered(&mut self, now: Instant, relay: SocketAddr, sees_us_at: SocketAddr) {
+    /// Notes that a relay has answered. Our contact goes on naming its home until that one fails.
+    pub fn answered(&mut self, now: Instant, relay: SocketAddr) {
         let Some(home) = self.homes.iter_mut().find(|home| home.relay == relay) else { return };
-        (home.heard, home.sees_us_at) = (now, Some(sees_us_at));
-        // A relay on our own network sees no NAT, so every home has to agree that there is none.
-        if self.homes.iter().all(|home| home.sees_us_at == Some(self.own)) {
-            (self.reachable, self.last) = (true, None);
-            return self.homes.clear();
-        }
-        let outside = |home: &Home| {
-            let addr = home.sees_us_at.filter(|&addr| addr != self.own)?;
-            Some(Sighting { relay: home.relay, addr })
-        };
-        // The first that qualifies stays first, so our contact changes only when it has to.
-        if let Some(at) = self.homes.iter().position(|home| outside(home).is_some()) {
-            self.homes.swap(0, at);
-            self.last = outside(&self.homes[0]);
-        }
+        (home.heard, home.has_answered) = (now, true);
+        let answering = || self.homes.iter().filter(|home| home.has_answered);
+        let named = answering().find(|home| self.named.is_some_and(|it| it.0 == home.relay));
+        self.named = named.or_else(|| answering().next()).map(|home| (home.relay, home.heard));
     }
 }

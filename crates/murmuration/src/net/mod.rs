@@ -2,41 +2,54 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `credentials` | Who gets a connection: a pass in the first packet, a badge in the handshake |
+//! | `knock`, `backoff`, `scope` | The small exchange before a dial, how often, and at which addresses |
+//! | `credentials` | Proof of the invite: a code in the knock, a badge in the handshake |
 //! | `certificate_check` | The owner's certificates, where a world requires them |
 //! | `quic`, `connection` | One QUIC connection, driven so that acknowledgements ride on data |
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
+//! | `witnesses` | This peer's public address, by the word of most of its connections |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
 //!
-//! A peer behind NAT stays connected to two relays, learns its public address from them, and names
-//! one in its contact. Whoever dials it tries that address and the relay at once. Since both ends
-//! of a link dial, their first packets open both routers, and the direct connection takes over.
+//! A peer behind NAT stays connected to two relays, and names one in its contact. Whoever dials it
+//! knocks at its public address and through the relay at once. Since both ends of a link knock,
+//! their knocks open both routers, and the direct connection takes over.
 //! Where they cannot, the link stays on the relay, which sees only encrypted QUIC packets.
 
 mod address_hints;
+mod backoff;
 mod certificate_check;
 mod connection;
 mod credentials;
 mod homes;
 mod inbox;
+mod knock;
 mod links;
 mod quic;
 mod relay;
 mod router;
+mod scope;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use murmuration_core::PeerId;
 
-#[cfg(feature = "lab")]
-pub use self::router::Router;
 pub(crate) use self::socket::Socket;
+#[cfg(feature = "lab")]
+pub use self::{
+    address_hints::Sighting,
+    backoff::{Backoff, Target},
+    homes::Homes,
+    knock::KNOCK_BYTES,
+    router::Router,
+    witnesses::Witness,
+};
 
 /// The first bytes of a key: how relays name their clients. A false match only misroutes packets,
 /// and forging one takes 2⁶⁴ keys.
@@ -61,13 +74,29 @@ enum Far {
 }
 
 /// The way that a connection's packets go. It never changes: a new way is a new connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Path {
     Direct(SocketAddr),
     Relayed { relay: SocketAddr, peer: Tag },
 }
 
-/// A QUIC packet to send.
+/// The machine at the end of a path: a subscriber's address, or one client of the relay there.
+type Host = (IpAddr, Option<Tag>);
+
+impl Path {
+    /// Where its packets go first.
+    fn first_hop(self) -> SocketAddr {
+        let (Self::Direct(addr) | Self::Relayed { relay: addr, .. }) = self;
+        addr
+    }
+
+    fn host(self) -> Host {
+        let client = if let Self::Relayed { peer, .. } = self { Some(peer) } else { None };
+        (scope::host(self.first_hop()), client)
+    }
+}
+
+/// A packet to send.
 struct Packet {
     path: Path,
     /// Which of this machine's addresses the far end expects it from.

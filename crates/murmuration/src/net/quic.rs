@@ -9,13 +9,14 @@ use murmuration_core::Identity;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Endpoint, EndpointConfig, NoneTokenStore, RandomConnectionIdGenerator,
-    ServerConfig, TransportConfig, VarInt,
+    ClientConfig, ConnectionId, Endpoint, EndpointConfig, NoneTokenStore,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
 };
 use ring::hmac;
 
 use super::Path;
 use super::credentials::{Invite, Purpose};
+use super::knock::Pass;
 
 /// Between peers, the size that every path carries.
 const PEER_PACKET_BYTES: u16 = 1200;
@@ -24,6 +25,10 @@ pub const RELAY_PACKET_BYTES: u16 = 1252;
 /// Every packet carries one, and four bytes tell a few thousand connections apart.
 /// On 32 bits, quinn-proto 0.11 overflows when it counts IDs of four bytes, and never connects.
 const CONNECTION_ID_BYTES: usize = if usize::BITS > 32 { 4 } else { 3 };
+/// QUIC keeps a record of every packet until it or a later one is acknowledged. A far end that is
+/// this many packets behind has this long to catch up with them, which bounds those records.
+const BACKLOG_PACKETS: u64 = 256;
+const BACKLOG_TIME: Duration = Duration::from_secs(3);
 
 impl Path {
     /// What QUIC takes for the far end's address. It tells connections apart by their IDs, so all
@@ -58,12 +63,14 @@ impl Settings {
             EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
         config
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+            // The fixed bit is what tells QUIC packets from knocks.
+            .grease_quic_bit(false)
             .min_reset_interval(Duration::from_millis(1));
         Endpoint::new(Arc::new(config), Some(self.answering(Purpose::UseRelay)), false, None)
     }
 
-    pub fn dialling(&self, purpose: Purpose) -> ClientConfig {
-        let pass = self.invite.pass(purpose);
+    pub fn dialling(&self, purpose: Purpose, pass: Pass) -> ClientConfig {
+        let pass = ConnectionId::new(&pass);
         let mut config = ClientConfig::new(self.client.clone());
         config
             .transport_config(transport(purpose))
@@ -86,7 +93,7 @@ fn transport(purpose: Purpose) -> Arc<TransportConfig> {
     };
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(Arc::new(Unthrottled))
+        .congestion_controller_factory(Arc::new(Unthrottled::default()))
         .mtu_discovery_config(None)
         .initial_mtu(packet_bytes)
         .min_mtu(packet_bytes)
@@ -100,10 +107,33 @@ fn transport(purpose: Purpose) -> Arc<TransportConfig> {
 }
 
 /// No congestion control: the core paces the whole uplink, and random loss must not slow a link.
-#[derive(Clone)]
-struct Unthrottled;
+/// It only watches whether the far end keeps up with its acknowledgements.
+#[derive(Clone, Default)]
+struct Unthrottled {
+    acknowledged: u64,
+    /// When the backlog grew too long, and the packet that made it so.
+    overdue: Option<(Instant, u64)>,
+}
+
+/// Whether the far end has left too many packets unacknowledged for too long.
+pub fn is_backlogged(now: Instant, quic: &quinn_proto::Connection) -> bool {
+    let state = quic.congestion_state().clone_box().into_any();
+    let state: &Unthrottled = state.downcast_ref().expect("every connection has this controller");
+    state.overdue.is_some_and(|(since, _)| now - since >= BACKLOG_TIME)
+}
 
 impl Controller for Unthrottled {
+    fn on_sent(&mut self, now: Instant, _: u64, packet: u64) {
+        if packet > self.acknowledged + BACKLOG_PACKETS {
+            self.overdue.get_or_insert((now, packet));
+        }
+    }
+
+    fn on_end_acks(&mut self, _: Instant, _: u64, _: bool, largest: Option<u64>) {
+        self.acknowledged = self.acknowledged.max(largest.unwrap_or(0));
+        self.overdue.take_if(|&mut (_, packet)| packet <= self.acknowledged);
+    }
+
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
 
     fn on_mtu_update(&mut self, _: u16) {}
@@ -118,7 +148,7 @@ impl Controller for Unthrottled {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self)
+        Box::new(self.clone())
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
@@ -128,6 +158,6 @@ impl Controller for Unthrottled {
 
 impl ControllerFactory for Unthrottled {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Self)
+        Box::new(Self::default())
     }
 }

@@ -7,16 +7,17 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use murmuration_core::{Contact, PeerId};
 
-use super::address_hints::Sighting;
+use super::address_hints::AddressHints;
 use super::certificate_check::CertificateCheck;
 use super::credentials::Invite;
 use super::homes::{ASK_EVERY, Homes};
 use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
+use super::scope::Scope;
 use super::{Far, Packet, Path, Tag};
 use crate::owner::SharedGate;
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
-use crate::{Options, WireStats};
+use crate::{Options, WireStats, random};
 
 /// For this long after its first answer a peer may still be joining. Later, news of a relay must
 /// not silence it, or the first relay in a world would stop everyone.
@@ -37,18 +38,24 @@ pub struct Router {
 }
 
 impl Router {
-    /// `own` is the address to give out unless a relay sees another, as `home` did before a restart.
+    /// `own` is the address to give out unless others see another. `last` is from before a restart.
     pub fn new(
         now: Instant,
         options: &Options,
         secret: [u8; 32],
         own: SocketAddr,
-        home: Option<Sighting>,
+        last: Option<&AddressHints>,
     ) -> Self {
         let budget = options.relay_bytes_per_s.map(|rate| Budget::new(now, rate));
         let is_relay = budget.is_some();
         let certificate_check = CertificateCheck::new(&options.world.world, options.certificate);
-        let homes = Homes::new(now, own, is_relay || options.advertise.is_some(), home);
+        let home = last.filter(|last| last.own == own).and_then(|last| last.home);
+        let given = match last {
+            Some(last) if options.join.is_empty() => last.given.clone(),
+            _ => options.join.iter().flat_map(|it| [Some(it.addr), it.relay]).flatten().collect(),
+        };
+        let is_fixed = is_relay || options.advertise.is_some();
+        let homes = Homes::new(now, (own, is_fixed), given, home, random());
         Self {
             links: Links::new(
                 now,
@@ -62,7 +69,6 @@ impl Router {
             budget,
             next_ask: now,
             first_heard: None,
-
             incoming: VecDeque::new(),
         }
     }
@@ -73,8 +79,15 @@ impl Router {
     }
 
     /// What to give `new` after a restart.
-    pub fn own_and_home(&self) -> (SocketAddr, Option<Sighting>) {
-        (self.homes.own, self.homes.last)
+    pub fn address_hints(&self, port: u16) -> AddressHints {
+        let Homes { own, ref given, .. } = self.homes;
+        AddressHints { port, own, given: given.clone(), home: self.homes.sighting() }
+    }
+
+    /// The address of a connected member, on the widest network that any is on.
+    pub fn farthest_member(&self, now: Instant) -> Option<SocketAddr> {
+        let members = self.links.connections().filter_map(|it| Some(it.witness(now)?.at));
+        members.max_by_key(|&at| (Scope::of(at), at))
     }
 
     /// Whom the links let in.
@@ -109,7 +122,8 @@ impl Router {
 
     /// Queues a datagram, and dials `route` if need be.
     pub fn send(&mut self, now: Instant, to: PeerId, route: Option<Contact>, datagram: Bytes) {
-        if route.and_then(|route| route.relay).is_some_and(|relay| self.homes.learn(relay)) {
+        let relay = route.and_then(|route| route.relay).filter(|&it| self.homes.may_dial(it));
+        if relay.is_some_and(|relay| self.homes.learn(now, to, relay)) {
             self.ask_homes(now);
         }
         // Were the core to join now, it would be a voter that most cannot reach. It will retry.
@@ -118,35 +132,52 @@ impl Router {
             return;
         }
         let lack = self.links.send(now, Far::Peer(to), datagram, route.is_some());
-        let Some(Contact { addr, relay, .. }) = route else { return };
-
-        let Some(lack) = lack else { return };
-        self.links.dial(now, Far::Peer(to), Path::Direct(addr));
+        let (Some(Contact { addr, .. }), Some(lack)) = (route, lack) else { return };
+        self.dial(now, Far::Peer(to), Path::Direct(addr));
         if lack == Lack::DirectPath || relay == Some(addr) {
             return;
         }
         // If its home has died or its contact is out of date, it may still share a home with us.
         let in_doubt = self.links.has_failed(Far::Peer(to))
+            || !self.homes.may_dial(addr)
             || relay.is_some_and(|relay| self.links.is_down(now, Far::Relay(relay)));
         let spares = self.homes.relays().filter(|&home| in_doubt && Some(home) != relay);
-        for relay in spares.chain(relay) {
-            self.links.dial(now, Far::Peer(to), Path::Relayed { relay, peer: to.into() });
+        for relay in Vec::from_iter(spares.chain(relay)) {
+            self.dial(now, Far::Peer(to), Path::Relayed { relay, peer: to.into() });
         }
+    }
+
+    fn dial(&mut self, now: Instant, far: Far, path: Path) {
+        if self.homes.may_dial(path.first_hop()) {
+            self.links.dial(now, far, path, self.homes.given.contains(&path.first_hop()));
+        }
+    }
+
+    fn consult_witnesses(&mut self, now: Instant) {
+        self.homes.observe(self.links.connections().filter_map(|it| it.witness(now)).collect());
     }
 
     fn ask_homes(&mut self, now: Instant) {
         self.next_ask = now + ASK_EVERY;
+        self.consult_witnesses(now);
         self.homes.renew(now);
+        self.report_contact();
         for home in self.homes.relays().collect::<Vec<_>>() {
-            self.send_to_relay(now, home, Message::WhereAmI.encode());
+            self.send_to_relay(now, home, Message::KeepAlive.encode());
         }
     }
 
     /// Queues an encoded message for a relay.
     pub fn send_to_relay(&mut self, now: Instant, relay: SocketAddr, message: Bytes) {
         if self.links.send(now, Far::Relay(relay), message, true).is_some() {
-            self.links.dial(now, Far::Relay(relay), Path::Direct(relay));
+            self.dial(now, Far::Relay(relay), Path::Direct(relay));
         }
+    }
+
+    /// Hangs up on everyone and blames their certificates, as an attacker would.
+    #[cfg(feature = "lab")]
+    pub fn turn_away_all(&mut self, now: Instant, why: murmuration_core::Barred) {
+        self.links.turn_away_all(now, why);
     }
 
     /// Takes a UDP packet that `arrived` at our address `local`.
@@ -161,21 +192,23 @@ impl Router {
         self.links.receive(now, Path::Direct(from), local, packet.into());
         while let Some(news) = self.links.news.pop_front() {
             match news {
-                News::Datagram { from: Far::Peer(from), bytes, .. } => {
+                News::Datagram { from: Far::Peer(from), bytes } => {
                     self.first_heard.get_or_insert(now);
                     self.incoming.push_back(Incoming::Datagram { from, bytes, arrived });
                 }
-                News::Datagram { from: Far::Relay(relay), bytes, .. } => {
+                News::Datagram { from: Far::Relay(relay), bytes } => {
                     self.on_relay(now, relay, &bytes);
                 }
-                News::Datagram { from: Far::Client(client), path, bytes } => {
-                    self.serve_client(now, client, path.remote(), &bytes);
+                News::Datagram { from: Far::Client(client), bytes } => {
+                    self.serve_client(now, client, &bytes);
                 }
+                // A newcomer cannot wait for the next round of questions.
+                News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
                 News::Barred(Far::Peer(by), why) => {
                     self.incoming.push_back(Incoming::Barred(by, why))
                 }
-                News::Refused(_) | News::Barred(..) => {}
+                News::Witness | News::Refused(_) | News::Barred(..) => {}
             }
         }
     }
@@ -186,20 +219,22 @@ impl Router {
                 let path = Path::Relayed { relay, peer: Tag(peer) };
                 self.links.receive(now, path, None, BytesMut::from(packet));
             }
-            Some(Message::YouAreAt(addr)) => {
-                self.homes.answered(now, relay, addr);
+            Some(Message::KeepAlive) => {
+                self.homes.answered(now, relay);
                 self.report_contact();
             }
-            Some(Message::WhereAmI) | None => self.links.stats.datagrams_dropped += 1,
+            None => self.links.stats.datagrams_dropped += 1,
         }
     }
 
-    fn serve_client(&mut self, now: Instant, client: Tag, seen_at: SocketAddr, bytes: &[u8]) {
+    fn serve_client(&mut self, now: Instant, client: Tag, bytes: &[u8]) {
         let cost = (bytes.len() + DATAGRAM_OVERHEAD_BYTES) as u64;
-        let mut affords = || self.budget.as_mut().is_some_and(|b| b.spend(now, client, cost));
+        let Some(budget) = &mut self.budget else { return };
         let (to, message) = match Message::decode(bytes) {
-            Some(Message::WhereAmI) => (client, Message::YouAreAt(seen_at)),
-            Some(Message::Envelope(to, packet)) if affords() => {
+            Some(Message::KeepAlive) if budget.answer(now, client, cost) => {
+                (client, Message::KeepAlive)
+            }
+            Some(Message::Envelope(to, packet)) if budget.spend(now, client, cost) => {
                 self.links.stats.relayed_bytes += cost;
                 (Tag(to), Message::Envelope(client.0, packet))
             }

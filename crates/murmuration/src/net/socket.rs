@@ -70,7 +70,8 @@ impl Socket {
 
     fn open(options: &Options, secret: [u8; 32], memory: Option<PathBuf>) -> io::Result<Self> {
         let remembered = memory.as_deref().and_then(AddressHints::load);
-        let old_port = remembered.filter(|_| options.listen.port() == 0).map(|last| last.port);
+        let old_port =
+            remembered.as_ref().filter(|_| options.listen.port() == 0).map(|last| last.port);
         let choices = old_port.map(|port| (options.listen.ip(), port).into()).into_iter();
         let socket = UdpSocket::bind(&choices.chain([options.listen]).collect::<Vec<_>>()[..])?;
         let udp = UdpSocketState::new((&socket).into())?;
@@ -84,16 +85,15 @@ impl Socket {
             SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::LOCALHOST, bound.port())),
             SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::LOCALHOST, bound.port())),
         };
-        let found = roaming.as_ref().map(|roaming| roaming.address().unwrap_or(loopback));
+        let found = roaming.as_ref().map(|roaming| roaming.address(None).unwrap_or(loopback));
         let own = options.advertise.or(found).unwrap_or(bound);
-        let home = remembered.filter(|last| last.own == own).and_then(|last| last.home);
         let mut socket = Self {
             inbox: Inbox::new(now, &socket)?,
             is_relay: options.relay_bytes_per_s.is_some(),
             socket,
             udp,
             bound,
-            router: Router::new(now, options, secret, own, home),
+            router: Router::new(now, options, secret, own, remembered.as_ref()),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             roaming,
             memory,
@@ -120,9 +120,8 @@ impl Socket {
     }
 
     fn remember(&mut self) {
-        let (own, home) = self.router.own_and_home();
-        let here = AddressHints { port: self.bound.port(), own, home };
-        if self.remembered.replace(here) != Some(here)
+        let here = self.router.address_hints(self.bound.port());
+        if self.remembered.replace(here.clone()).as_ref() != Some(&here)
             && let Some(path) = self.memory.clone()
         {
             tokio::task::spawn_blocking(move || {
@@ -169,7 +168,7 @@ impl Socket {
         self.remember();
         if let Some(roaming) = self.roaming.as_mut().filter(|roaming| roaming.next_check <= now) {
             roaming.next_check = now + CHECK_ADDRESS_EVERY;
-            if let Some(own) = roaming.address() {
+            if let Some(own) = roaming.address(self.router.farthest_member(now)) {
                 self.router.move_to(own);
             }
         }
@@ -178,9 +177,6 @@ impl Socket {
 
 impl Transport for Socket {
     fn send(&mut self, to: PeerId, route: Option<Contact>, datagram: Bytes) {
-        if let (Some(roaming), Some(route)) = (&mut self.roaming, route) {
-            roaming.member = Some(route.addr);
-        }
         self.router.send(Instant::now(), to, route, datagram);
     }
 
@@ -246,24 +242,23 @@ impl Drop for Socket {
 struct Roaming {
     bound: SocketAddr,
     contact: Option<SocketAddr>,
-    /// The last member sent to, for a network with no way to the internet.
-    member: Option<SocketAddr>,
     next_check: Instant,
 }
 
 impl Roaming {
     fn new(now: Instant, bound: SocketAddr, join: &[Contact]) -> Self {
         let contact = join.iter().map(|contact| contact.addr).find(|addr| !addr.ip().is_loopback());
-        Self { bound, contact, member: None, next_check: now }
+        Self { bound, contact, next_check: now }
     }
 
-    /// Connecting a UDP socket picks a route, and sends nothing.
-    fn address(&self) -> Option<SocketAddr> {
+    /// Connecting a UDP socket picks a route, and sends nothing. The way to a connected `member`
+    /// serves on a network with no way to the internet.
+    fn address(&self, member: Option<SocketAddr>) -> Option<SocketAddr> {
         // Addresses set aside for documentation stand for the internet.
         let internet: [IpAddr; 2] =
             [[0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into(), [192, 0, 2, 1].into()];
         let internet = internet.map(|ip| SocketAddr::new(ip, 9));
-        self.contact.into_iter().chain(internet).chain(self.member).find_map(|toward| {
+        self.contact.into_iter().chain(internet).chain(member).find_map(|toward| {
             let probe = UdpSocket::bind((self.bound.ip(), 0)).ok()?;
             probe.connect(toward).ok()?;
             Some((probe.local_addr().ok()?.ip().to_canonical(), self.bound.port()).into())

@@ -7,10 +7,12 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
+use murmuration::lab::{Backoff, Target, Witness};
 use murmuration_core::PeerId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::wire::{DATAGRAM_FRAME_BYTES, LEAST_MTU, Way, Wire};
+use super::{address, instant};
 use crate::schedule::Micros;
 use crate::sim::mail::{Endpoint, Kind};
 use crate::sim::stage::Outside;
@@ -21,6 +23,8 @@ const ACK_SOON_US: Micros = 125_000;
 const ACK_DELAY_US: Micros = 1_100_000;
 /// RFC 9002, 6.2.2: the first probe timeout, with no round trip measured yet.
 const RETRY_US: Micros = 1_000_000;
+/// The library repeats a knock at its sweeps, if the back-off allows.
+const KNOCK_US: Micros = 250_000;
 const DIAL_US: Micros = 2_000_000;
 /// How long a dial that went unanswered is remembered.
 const LINGER_US: Micros = 5_000_000;
@@ -45,6 +49,9 @@ pub struct Links {
     dials: FxHashMap<Far, Dial>,
     /// When each link's dial went unanswered, unless a connection has opened since.
     failed: FxHashMap<Far, Micros>,
+    backoff: Backoff<FxBuildHasher>,
+    /// The addresses and relays in the contacts that its player gave.
+    pub given: Vec<Endpoint>,
 }
 
 struct Connection {
@@ -57,12 +64,17 @@ struct Connection {
     ack_due: Micros,
     unacked: u8,
     confirmed: bool,
+    /// The port that the far end saw our knock come from, if we dialled.
+    sees_port: Option<u16>,
 }
 
 struct Dial {
     remote: (Endpoint, Way),
     began: Micros,
     retry: Micros,
+    target: Target,
+    /// The same as a connection's, once the knock is answered.
+    sees_port: Option<u16>,
     waiting: Vec<Bytes>,
 }
 
@@ -82,8 +94,28 @@ impl Far {
 
 impl Links {
     pub fn new(wire: Wire) -> Self {
-        let (open, dials, failed) = Default::default();
-        Self { wire, open, dials, failed }
+        let (open, dials, failed, backoff, given) = Default::default();
+        Self { wire, open, dials, failed, backoff, given }
+    }
+
+    fn target(&self, far: Far, at: Endpoint) -> Target {
+        let (hop, client) =
+            if let Way::Via(relay) = far.1 { (relay, Some(far.0)) } else { (at, None) };
+        let key = (far.0, std::mem::discriminant(&far.1));
+        let is_given = self.given.contains(&Endpoint { run: 0, ..hop });
+        self.backoff.target((hop.peer, client), hop.port, key, is_given)
+    }
+
+    /// What the direct connections that work say of this machine's address.
+    pub fn witnesses(&self, now: Micros) -> Vec<Witness> {
+        let works = |open: &Connection| now < open.heard + QUIET_SILENCE_US && !open.is_silent(now);
+        let open = self.open.iter().filter(|(far, it)| !matches!(far.1, Way::Via(_)) && works(it));
+        let witness = |(far, open): (&Far, &Connection)| Witness {
+            key: far.0,
+            at: address(open.remote.0.peer, open.remote.0.port),
+            sees_us_at: open.sees_port.map(|port| address(self.wire.me.peer, port)),
+        };
+        open.map(witness).collect()
     }
 
     /// Forgets every connection. Only a graceful end tells the other sides, and never by a relay.
@@ -93,6 +125,7 @@ impl Links {
         }
         self.dials.clear();
         self.failed.clear();
+        self.backoff = Backoff::default();
         self.wire.envelopes.clear();
         self.wire.me.run = self.wire.me.run.wrapping_add(1);
     }
@@ -123,9 +156,9 @@ impl Links {
             }
             self.failed.extend(dial.failure(far, now));
         }
-        let mut dial = Dial { remote: (at, far.1), began: now, retry: now, waiting: Vec::new() };
-        dial.knock(now, &mut self.wire, outside);
-        self.wire.traffic.dials += 1;
+        let (remote, target, waiting) = ((at, far.1), self.target(far, at), Vec::new());
+        let mut dial = Dial { remote, began: now, retry: now, target, sees_port: None, waiting };
+        dial.repeat(now, &mut self.backoff, &mut self.wire, outside);
         self.dials.insert(far, dial);
         true
     }
@@ -136,7 +169,7 @@ impl Links {
             self.wire.traffic.datagrams_unconnected += 1;
             return;
         };
-        dial.knock(now, &mut self.wire, outside);
+        dial.repeat(now, &mut self.backoff, &mut self.wire, outside);
         if dial.waiting.len() == WAITING_DATAGRAMS {
             self.wire.traffic.datagrams_unconnected += 1;
             dial.waiting.remove(0);
@@ -149,13 +182,13 @@ impl Links {
         &mut self,
         now: Micros,
         remote: (Endpoint, Way),
-        (kind, run): (Kind, u16),
+        (kind, run, datagram): (Kind, u16, &[u8]),
         outside: &mut Outside,
     ) -> bool {
-        if run != self.wire.me.run && kind != Kind::Hello {
+        if run != self.wire.me.run && !matches!(kind, Kind::Knock | Kind::Hello) {
             // A stateless reset, which speaks for the run that is over.
             let present = std::mem::replace(&mut self.wire.me.run, run);
-            if kind != Kind::Close {
+            if !matches!(kind, Kind::Answer | Kind::Close) {
                 self.wire.signal(now, remote, Kind::Close, outside);
             }
             self.wire.me.run = present;
@@ -163,9 +196,14 @@ impl Links {
         }
         let far = Far(outside.stage.ids[remote.0.peer as usize], remote.1);
         match kind {
+            Kind::Knock => {
+                let (answer, port) = ((Kind::Answer, far.1.knock_bytes()), remote.0.port);
+                self.wire.transmit(now, remote, answer, &port.to_le_bytes(), outside);
+            }
+            Kind::Answer => self.on_answer(now, far, datagram, outside),
             Kind::Hello if far.1 == Way::Client && self.open.len() >= RELAY_CONNECTIONS => {}
             Kind::Hello => self.wire.signal(now, remote, Kind::Welcome, outside),
-            Kind::Welcome if self.dials.contains_key(&far) => {
+            Kind::Welcome if self.dials.get(&far).is_some_and(|it| it.sees_port.is_some()) => {
                 self.wire.signal(now, remote, Kind::Finish, outside);
                 self.connect(now, far, remote, false, outside);
             }
@@ -175,7 +213,7 @@ impl Links {
             }
             _ => {}
         }
-        if matches!(kind, Kind::Hello | Kind::Welcome | Kind::Close) {
+        if matches!(kind, Kind::Knock | Kind::Answer | Kind::Hello | Kind::Welcome | Kind::Close) {
             return false;
         }
         let known = self.open.get_mut(&far);
@@ -192,6 +230,18 @@ impl Links {
         matches!(kind, Kind::FirstDatagram | Kind::Datagram)
     }
 
+    /// Starts the handshake that a knock was for.
+    fn on_answer(&mut self, now: Micros, far: Far, port: &[u8], outside: &mut Outside) {
+        let Some(dial) = self.dials.get_mut(&far).filter(|it| it.sees_port.is_none()) else {
+            return;
+        };
+        (dial.began, dial.retry) = (now, now);
+        dial.sees_port = port.first_chunk().map(|&port| u16::from_le_bytes(port));
+        self.backoff.answered(dial.target);
+        self.wire.traffic.dials += 1;
+        dial.repeat(now, &mut self.backoff, &mut self.wire, outside);
+    }
+
     /// Runs the timers of connections that are not in use.
     pub fn sweep(&mut self, now: Micros, outside: &mut Outside) {
         self.open.retain(|_, connection| connection.alive(now));
@@ -204,7 +254,7 @@ impl Links {
             connection.ack_if_due(now, &mut self.wire, outside);
         }
         for dial in self.dials.values_mut() {
-            dial.knock(now, &mut self.wire, outside);
+            dial.repeat(now, &mut self.backoff, &mut self.wire, outside);
         }
     }
 
@@ -216,7 +266,12 @@ impl Links {
         confirmed: bool,
         outside: &mut Outside,
     ) {
-        let fresh = || Connection::new(now, remote, confirmed);
+        self.backoff.answered(self.target(far, remote.0));
+        let sees_port = self.dials.get(&far).and_then(|dial| dial.sees_port);
+        let sees_port = sees_port.or_else(|| {
+            self.open.get(&far).filter(|it| it.remote == remote && !it.is_silent(now))?.sees_port
+        });
+        let fresh = || Connection { sees_port, ..Connection::new(now, remote, confirmed) };
         let connection = self.open.entry(far).or_insert_with(fresh);
         if connection.remote.0.run <= remote.0.run || !connection.alive(now) {
             *connection = fresh();
@@ -232,10 +287,22 @@ impl Links {
 }
 
 impl Dial {
-    fn knock(&mut self, now: Micros, wire: &mut Wire, outside: &mut Outside) {
-        if now >= self.retry {
-            self.retry = now + RETRY_US;
+    /// Sends its knock or the first packet of its handshake, if that is due.
+    fn repeat(
+        &mut self,
+        now: Micros,
+        backoff: &mut Backoff<FxBuildHasher>,
+        wire: &mut Wire,
+        outside: &mut Outside,
+    ) {
+        if now < self.retry {
+            return;
+        }
+        self.retry = now + if self.sees_port.is_some() { RETRY_US } else { KNOCK_US };
+        if self.sees_port.is_some() {
             wire.signal(now, self.remote, Kind::Hello, outside);
+        } else if backoff.allows(instant(now), self.target) {
+            wire.signal(now, self.remote, Kind::Knock, outside);
         }
     }
 
@@ -255,6 +322,7 @@ impl Connection {
             ack_due: 0,
             unacked: 0,
             confirmed,
+            sees_port: None,
         }
     }
 

@@ -1,6 +1,7 @@
 //! A model of the library's transport: which way a datagram goes, and what is dialled for it.
 //!
-//! It follows `net/router.rs` there. A peer is dialled at its address and through its relay at
+//! It follows `net/router.rs` there, and uses the library's own back-off and choice of homes.
+//! A peer is dialled at its address and through its relay at
 //! once. A link that opens on the relay keeps trying for a direct way, and since both ends do, their
 //! packets open both routers if those keep ports. Nothing here knows what kind of router the other
 //! end has: that shows only in which packets get through.
@@ -13,14 +14,17 @@ mod tests;
 mod wire;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use murmuration::lab::{Homes, Sighting};
 use murmuration_core::{Contact, PeerId};
 use rustc_hash::FxHashMap;
 
 use self::links::{Far, Links};
 use self::nat::{FIRST_RANDOM_PORT, Nat, PRIVATE_PORT};
-use self::relay::{Budget, Enclosed, Homes, Message, Sighting};
+use self::relay::{Budget, Enclosed, Message};
 pub use self::wire::LEAST_MTU;
 use self::wire::{DATAGRAM_FRAME_BYTES, PACKET_BYTES, Way, Wire};
 use super::mail::{Endpoint, Kind, Lane, Packet};
@@ -29,26 +33,26 @@ use crate::history::Meter;
 use crate::link::Link;
 use crate::schedule::{Micros, PeerIx, Reach, SECOND, micros};
 
-/// A relayed link tries for a direct way at once, and then at doubling intervals in this range.
-const PUNCH_PAUSES_US: (Micros, Micros) = (3 * SECOND, 120 * SECOND);
+/// For this long after its first answer a peer may still be joining.
+const JOINING_US: Micros = 4 * SECOND;
+/// The address that every machine behind NAT has on its own network.
+const INSIDE: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 168, 0, 2)), PRIVATE_PORT);
 
 /// One machine's links, relays and relaying.
 pub struct Transport {
     links: Links,
-    /// The peers that it has a relayed connection to.
-    detours: FxHashMap<PeerId, Detour>,
+    /// The relay that each link uses while it has no direct connection.
+    detours: FxHashMap<PeerId, Endpoint>,
     /// Present behind NAT. The other peers know that they can be dialled.
     homes: Option<Box<Homes>>,
+    /// What the core was last told of its address and relay.
+    reported: Option<Sighting>,
+    /// When the first datagram came from any member.
+    first_heard: Option<Micros>,
     /// Present if it relays for others.
     budget: Option<Budget>,
     meter: Meter,
-}
-
-/// The relayed connection that a link uses while it has no direct one.
-struct Detour {
-    relay: Endpoint,
-    punch_at: Micros,
-    punch_pause_us: Micros,
 }
 
 /// What a packet brings for the core.
@@ -71,19 +75,28 @@ fn first_sighting(stage: &Stage, peer: PeerIx) -> Option<Sighting> {
     };
     let relays = &stage.schedule.groups[Reach::Relay.name()];
     let relays = &relays[..relays.partition_point(|&relay| relay < stage.schedule.initial)];
-    let relay = Endpoint { peer: relays[peer as usize % relays.len()], port: 1, run: 0 };
-    (peer < stage.schedule.initial).then_some(Sighting { relay, port })
+    let relay = address(relays[peer as usize % relays.len()], 1);
+    (peer < stage.schedule.initial).then_some(Sighting { relay, addr: address(peer, port) })
 }
 
 fn contact(stage: &Stage, peer: PeerIx, port: u16, seen: Option<Sighting>) -> Contact {
-    let address = |peer, port| SocketAddr::from((Ipv4Addr::from_bits(10 << 24 | peer), port));
-    let (port, relay) = match (stage.schedule.peers[peer as usize].reach, seen) {
-        (Reach::Open, _) => (port, None),
-        (Reach::Relay, _) => (port, Some(address(peer, port))),
-        (_, Some(Sighting { relay, port })) => (port, Some(address(relay.peer, relay.port))),
-        (_, None) => (PRIVATE_PORT, None),
+    let (addr, relay) = match (stage.schedule.peers[peer as usize].reach, seen) {
+        (Reach::Open, _) => (address(peer, port), None),
+        (Reach::Relay, _) => (address(peer, port), Some(address(peer, port))),
+        (_, Some(Sighting { relay, addr })) => (addr, Some(relay)),
+        (_, None) => (address(peer, PRIVATE_PORT), None),
     };
-    Contact { id: stage.ids[peer as usize], addr: address(peer, port), relay }
+    Contact { id: stage.ids[peer as usize], addr, relay }
+}
+
+fn address(peer: PeerIx, port: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(10 << 24 | peer), port).into()
+}
+
+/// Virtual time as the library counts it. Only differences matter, so any origin gives the same run.
+fn instant(now: Micros) -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *ORIGIN + Duration::from_micros(now)
 }
 
 /// The machine and port behind an address, if there is one.
@@ -103,9 +116,12 @@ impl Transport {
         let routers = stage.schedule.scenario.network.nat;
         let nat = routers.filter(|_| matches!(reach, Reach::PortKeeping | Reach::RandomPort));
         let nat = nat.map(|it| Nat::new(reach == Reach::RandomPort, micros(it.mapping_s)));
-        let seed = || entropy(stage.schedule, "homes", peer.into());
+        let reported = first_sighting(stage, peer);
+        let homes = || Box::new(Homes::new(instant(0), (INSIDE, false), vec![], reported, [0; 32]));
         Self {
-            homes: nat.is_some().then(|| Box::new(Homes::new(first_sighting(stage, peer), seed()))),
+            homes: nat.is_some().then(homes),
+            reported,
+            first_heard: None,
             links: Links::new(Wire::new(Endpoint { peer, port: 1, run: 0 }, link, nat)),
             detours: FxHashMap::default(),
             budget: routers
@@ -125,7 +141,7 @@ impl Transport {
 
     /// What the peer tells others, once it listens on `port`.
     pub fn contact(&self, stage: &Stage, port: u16) -> Contact {
-        contact(stage, self.wire().me.peer, port, self.homes.as_ref().and_then(|homes| homes.last))
+        contact(stage, self.wire().me.peer, port, self.reported)
     }
 
     /// What its line has done for others since this was last asked.
@@ -134,16 +150,31 @@ impl Transport {
         Meter { other, ..std::mem::take(&mut self.meter) }
     }
 
-    /// Listens on `port`, and goes back to its last relay if its disk still names that.
-    pub fn start(&mut self, now: Micros, port: u16, empty_disk: bool, outside: &mut Outside) {
+    /// Listens on `port`, and goes back to its last relay and contacts if its disk still names them.
+    pub fn start(
+        &mut self,
+        now: Micros,
+        (port, empty_disk): (u16, bool),
+        contacts: &[Contact],
+        outside: &mut Outside,
+    ) {
+        let stage = outside.stage;
+        if empty_disk || !contacts.is_empty() {
+            let given = contacts.iter().flat_map(|it| [Some(it.addr), it.relay]);
+            self.links.given = given.filter_map(|addr| locate(addr?, stage)).collect();
+        }
+        let given = self.links.given.iter().map(|at| address(at.peer, at.port)).collect();
         let wire = &mut self.links.wire;
         if std::mem::replace(&mut wire.me.port, port) != port {
             wire.nat.iter_mut().for_each(|nat| nat.expire(Micros::MAX));
         }
         if let Some(homes) = &mut self.homes {
-            homes.last.take_if(|_| empty_disk);
-            homes.restart(now);
+            self.reported = homes.sighting().filter(|_| !empty_disk);
+            let draw = u64::from(wire.me.run) << 32 | u64::from(wire.me.peer);
+            let seed = entropy(stage.schedule, "homes", draw);
+            **homes = Homes::new(instant(now), (INSIDE, false), given, self.reported, seed);
         }
+        self.first_heard = None;
         self.ask_homes(now, outside);
     }
 
@@ -163,10 +194,14 @@ impl Transport {
     ) {
         let stage = outside.stage;
         let relay = route.and_then(|route| locate(route.relay?, stage));
-        if self.homes.as_mut().zip(relay).is_some_and(|(homes, relay)| homes.learn(relay)) {
+        if let (Some(homes), Some(relay)) = (&mut self.homes, relay)
+            && homes.learn(instant(now), to, address(relay.peer, relay.port))
+        {
             self.ask_homes(now, outside);
         }
-        if self.homes.as_ref().is_some_and(|homes| homes.keeps_quiet(now)) {
+        if self.homes.as_ref().is_some_and(|homes| homes.is_unsure(instant(now)))
+            && self.first_heard.is_none_or(|heard| now < heard + JOINING_US)
+        {
             self.links.wire.traffic.datagrams_unconnected += 1;
             return;
         }
@@ -186,13 +221,8 @@ impl Transport {
                 self.dial_through_relays(now, at.peer, relay, outside);
             }
             self.links.hold(now, direct, datagram, outside);
-        } else if let Some((at, detour)) = at.zip(self.detours.get_mut(&to))
-            && now >= detour.punch_at
-            && self.links.dial(now, direct, at, outside)
-        {
-            let (least_us, most_us) = PUNCH_PAUSES_US;
-            detour.punch_pause_us = (2 * detour.punch_pause_us).clamp(least_us, most_us);
-            detour.punch_at = now + detour.punch_pause_us;
+        } else if let Some(at) = at {
+            self.links.dial(now, direct, at, outside);
         }
         self.post_envelopes(now, outside);
     }
@@ -200,7 +230,7 @@ impl Transport {
     /// A connection that is answered, and of those the direct one.
     fn best_way(&self, now: Micros, to: PeerId) -> Way {
         let works = |way| self.links.works(now, Far(to, way));
-        let via = self.detours.get(&to).map(|detour| Way::Via(detour.relay));
+        let via = self.detours.get(&to).map(|&relay| Way::Via(relay));
         via.filter(|&via| works(via) > works(Way::Direct)).unwrap_or(Way::Direct)
     }
 
@@ -219,6 +249,7 @@ impl Transport {
         let in_doubt = links.has_failed(now, Far(id, Way::Direct))
             || home.is_some_and(|home| is_down(far_relay(home, stage)));
         let spares = self.homes.iter().flat_map(|homes| homes.relays());
+        let spares = spares.filter_map(|spare| locate(spare, stage));
         for relay in spares.filter(|&spare| in_doubt && Some(spare) != home).chain(home) {
             links.dial(now, Far(id, Way::Via(relay)), Endpoint { peer, port: 0, run: 0 }, outside);
         }
@@ -238,7 +269,14 @@ impl Transport {
             Lane::ToRelay => Way::Client,
             Lane::FromRelay => Way::Relay(from.port),
         };
-        if !self.links.receive(now, (from, way), (kind, to.run), outside) {
+        if !self.links.receive(now, (from, way), (kind, to.run, datagram), outside) {
+            // A newcomer cannot wait for the next round of questions.
+            if kind == Kind::Welcome
+                && self.homes.as_ref().is_some_and(|it| !it.knows_its_address())
+            {
+                self.ask_homes(now, outside);
+                return self.news(outside.stage).map(Incoming::Moved);
+            }
             return None;
         }
         match lane {
@@ -252,10 +290,15 @@ impl Transport {
     }
 
     fn deliver<'a>(&mut self, now: Micros, from: PeerIx, datagram: &'a [u8]) -> Incoming<'a> {
-        if let Some(homes) = &mut self.homes {
-            homes.first_heard.get_or_insert(now);
-        }
+        self.first_heard.get_or_insert(now);
         Incoming::Datagram(from, datagram)
+    }
+
+    /// The peer's contact, if that has changed since the core was last told.
+    fn news(&mut self, stage: &Stage) -> Option<Contact> {
+        let sighting = self.homes.as_ref()?.sighting();
+        let has_changed = std::mem::replace(&mut self.reported, sighting) != sighting;
+        has_changed.then(|| self.contact(stage, self.wire().me.port))
     }
 
     fn on_relay<'a>(
@@ -269,24 +312,22 @@ impl Transport {
         let (peer, Enclosed { kind, from_run, to_run, datagram }) =
             match postcard::from_bytes(message).ok()? {
                 Message::Envelope(peer, enclosed) => (peer, enclosed),
-                Message::YouAreAt(port) => {
-                    let moved = self.homes.as_mut()?.answered(now, Sighting { relay, port });
-                    return moved.then(|| Incoming::Moved(self.contact(stage, me.port)));
+                Message::KeepAlive => {
+                    self.homes.as_mut()?.answered(instant(now), address(relay.peer, relay.port));
+                    return self.news(stage).map(Incoming::Moved);
                 }
-                Message::WhereAmI => return None,
             };
         let (id, way) = (stage.ids[peer as usize], Way::Via(relay));
         let from = Endpoint { peer, port: 0, run: from_run };
-        let is_datagram = self.links.receive(now, (from, way), (kind, to_run), outside);
+        let is_datagram = self.links.receive(now, (from, way), (kind, to_run, datagram), outside);
         self.post_envelopes(now, outside);
         // A link takes its newest connection, and the side with the higher key follows the other's.
         let works = |relay| self.links.works(now, Far(id, Way::Via(relay))) == Some(true);
         if works(relay) {
-            let detour = Detour { relay, punch_at: now, punch_pause_us: 0 };
-            let detour = self.detours.entry(id).or_insert(detour);
+            let detour = self.detours.entry(id).or_insert(relay);
             let follows = is_datagram && stage.ids[me.peer as usize] > id;
-            if matches!(kind, Kind::Welcome | Kind::Finish) || follows || !works(detour.relay) {
-                detour.relay = relay;
+            if matches!(kind, Kind::Welcome | Kind::Finish) || follows || !works(*detour) {
+                *detour = relay;
             }
         }
         is_datagram.then(|| self.deliver(now, peer, datagram))
@@ -304,7 +345,7 @@ impl Transport {
                 self.meter.relayed_bytes += cost;
                 (to, Message::Envelope(from.peer, enclosed))
             }
-            _ => (from.peer, Message::YouAreAt(from.port)),
+            _ => (from.peer, Message::KeepAlive),
         };
         let client = Far(outside.stage.ids[to as usize], Way::Client);
         self.links.send(now, client, &answer.encode(message.len()), outside);
@@ -314,16 +355,17 @@ impl Transport {
     pub fn sweep(&mut self, now: Micros, outside: &mut Outside) {
         self.links.sweep(now, outside);
         self.links.wire.nat.iter_mut().for_each(|nat| nat.expire(now));
-        self.detours.retain(|&id, it| self.links.works(now, Far(id, Way::Via(it.relay))).is_some());
+        self.detours.retain(|&id, it| self.links.works(now, Far(id, Way::Via(*it))).is_some());
         self.ask_homes(now, outside);
         self.post_envelopes(now, outside);
     }
 
     fn ask_homes(&mut self, now: Micros, outside: &mut Outside) {
         let Some(homes) = &mut self.homes else { return };
-        homes.renew(now);
-        let question = |relay| (relay, Message::WhereAmI.encode(0));
-        self.links.wire.envelopes.extend(homes.relays().map(question));
+        homes.observe(self.links.witnesses(now));
+        homes.renew(instant(now));
+        let question = |relay| Some((locate(relay, outside.stage)?, Message::KeepAlive.encode(0)));
+        self.links.wire.envelopes.extend(homes.relays().filter_map(question));
         self.post_envelopes(now, outside);
     }
 

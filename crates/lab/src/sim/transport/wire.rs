@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use murmuration::lab::KNOCK_BYTES;
 
 use super::nat::Nat;
 use super::relay::{Enclosed, Message};
@@ -76,6 +77,11 @@ impl Way {
     pub fn packet_bytes(self) -> usize {
         if let Self::Via(_) = self { ENCLOSED_PACKET_BYTES } else { PACKET_BYTES }
     }
+
+    /// What a knock or its answer weighs, with an envelope's header or with IP's and UDP's.
+    pub fn knock_bytes(self) -> usize {
+        KNOCK_BYTES + if let Self::Via(_) = self { 10 } else { 28 }
+    }
 }
 
 impl Wire {
@@ -94,6 +100,7 @@ impl Wire {
     /// Sends a packet with no datagram in it.
     pub fn signal(&mut self, now: Micros, to: (Endpoint, Way), kind: Kind, outside: &mut Outside) {
         let wire_bytes = match kind {
+            Kind::Knock => to.1.knock_bytes(),
             Kind::Hello => HELLO_BYTES,
             Kind::Welcome => WELCOME_BYTES,
             Kind::Finish => FINISH_BYTES,

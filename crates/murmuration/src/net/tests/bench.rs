@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use murmuration_core::{Barred, Contact, Identity, PeerId};
 
-use crate::net::address_hints::Sighting;
+use crate::net::address_hints::AddressHints;
+use crate::net::knock::Greeting;
 use crate::net::router::Router;
 use crate::seam::Incoming;
 use crate::{Options, WorldFile};
@@ -39,6 +40,12 @@ pub struct Host {
     pub barred: Option<Barred>,
     /// What it has put on the wire.
     pub sent: Vec<Bytes>,
+    /// How often its contact has changed.
+    pub moves: usize,
+    /// If set, it tells whoever knocks that this is their address.
+    pub lie: Option<SocketAddr>,
+    /// If set, it hears nothing and its time stands still, so it sends and never acknowledges.
+    pub frozen: Option<Instant>,
 }
 
 pub struct Internet {
@@ -46,6 +53,8 @@ pub struct Internet {
     pub hosts: Vec<Host>,
     /// One packet in this many is lost, at evenly mixed places.
     pub lose_one_in: u64,
+    /// The sender, destination and size of each packet for an address where there is no host.
+    pub strays: Vec<(usize, SocketAddr, usize)>,
     start: Instant,
     now_ms: u64,
     packets: u64,
@@ -60,8 +69,8 @@ pub fn id(host: usize) -> PeerId {
     Identity::from_secret(secret(host)).id()
 }
 
-fn boot(now: Instant, options: &Options, host: usize, home: Option<Sighting>) -> Router {
-    Router::new(now, options, secret(host), options.listen, home)
+fn boot(now: Instant, options: &Options, host: usize, last: Option<&AddressHints>) -> Router {
+    Router::new(now, options, secret(host), options.listen, last)
 }
 
 impl Internet {
@@ -84,11 +93,14 @@ impl Internet {
                 refused_by: HashSet::new(),
                 barred: None,
                 sent: Vec::new(),
+                moves: 0,
+                lie: None,
+                frozen: None,
             }
         };
         let hosts = sites.iter().enumerate().map(host).collect();
-        let flying = BTreeMap::new();
-        Self { world, hosts, lose_one_in: u64::MAX, start, now_ms: 0, packets: 0, flying }
+        let (flying, strays) = Default::default();
+        Self { world, hosts, lose_one_in: u64::MAX, strays, start, now_ms: 0, packets: 0, flying }
     }
 
     pub fn now(&self) -> Instant {
@@ -102,12 +114,18 @@ impl Internet {
 
     /// Kills a host's process and starts another, from its `options`.
     pub fn restart(&mut self, host: usize) {
-        let (_, home) = self.hosts[host].router.own_and_home();
-        self.hosts[host].router = boot(self.now(), &self.hosts[host].options, host, home);
+        let last = self.hosts[host].router.address_hints(7000);
+        self.hosts[host].router = boot(self.now(), &self.hosts[host].options, host, Some(&last));
+    }
+
+    /// Starts a host again, with another's contact as the one that its player gave.
+    pub fn give_contact(&mut self, host: usize, of: usize) {
+        self.hosts[host].options.join = vec![self.contact(of)];
+        self.restart(host);
     }
 
     pub fn send(&mut self, from: usize, to: Contact, bytes: usize) {
-        let now = self.now();
+        let now = self.hosts[from].frozen.unwrap_or(self.now());
         self.hosts[from].router.send(now, to.id, Some(to), vec![from as u8; bytes].into());
     }
 
@@ -147,7 +165,7 @@ impl Internet {
     pub fn arrive(&mut self, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
         let now = self.now();
         let reached = |host: &&mut Host| match host.site {
-            _ if host.is_cut_off || host.outside.ip() != to.ip() => false,
+            _ if host.is_cut_off || host.frozen.is_some() || host.outside.ip() != to.ip() => false,
             Site::Public | Site::Relay => host.outside == to,
             Site::Nat | Site::RandomNat => host.mappings.get(&from) == Some(&to.port()),
         };
@@ -157,7 +175,8 @@ impl Internet {
     }
 
     fn drive(&mut self, index: usize) {
-        let now = self.now();
+        let now = self.hosts[index].frozen.unwrap_or(self.now());
+        let inhabited = Vec::from_iter(self.hosts.iter().map(|host| host.outside.ip()));
         let host = &mut self.hosts[index];
         if host.router.poll_timeout() <= now {
             host.router.handle_timeout(now);
@@ -167,10 +186,18 @@ impl Internet {
                 Incoming::Datagram { from, bytes, .. } => host.received.push((from, bytes)),
                 Incoming::Refused(by) => drop(host.refused_by.insert(by)),
                 Incoming::Barred(_, why) => host.barred = Some(why),
-                Incoming::Moved { .. } => {}
+                Incoming::Moved { .. } => host.moves += 1,
             }
         }
-        while let Some((to, _, packet)) = host.router.poll_packet(now) {
+        while let Some((to, _, mut packet)) = host.router.poll_packet(now) {
+            if let Some(you_are_at) = host.lie
+                && let Some(Greeting::Answer { nonce, code, pass, .. }) = Greeting::decode(&packet)
+            {
+                packet = Greeting::Answer { nonce, code, pass, you_are_at }.encode();
+            }
+            if !inhabited.contains(&to.ip()) {
+                self.strays.push((index, to, packet.len()));
+            }
             let fresh = 20_000 + host.mappings.len() as u16;
             let port = if host.site == Site::RandomNat { fresh } else { host.outside.port() };
             let from = (host.outside.ip(), *host.mappings.entry(to).or_insert(port)).into();

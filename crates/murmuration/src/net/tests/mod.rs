@@ -1,6 +1,7 @@
 //! The transport's promises. Times are virtual.
 
 mod bench;
+mod hostile;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,15 +9,16 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use murmuration_core::{Barred, Contact, Identity, MAX_DATAGRAM_BYTES};
 use quinn_proto::crypto::rustls::QuicClientConfig;
-use quinn_proto::{ClientConfig, Event};
+use quinn_proto::{ClientConfig, ConnectionId, Event};
 
 use self::bench::Site::{Nat, Public, RandomNat, Relay};
 use self::bench::{Internet, Site, id, secret};
+use super::Path;
 use super::certificate_check::CertificateCheck;
 use super::credentials::{Invite, Purpose};
+use super::knock::{Greeting, Pass};
 use super::links::Links;
 use super::quic::Settings;
-use super::{Far, Path};
 use crate::WorldFile;
 use crate::seam::DATAGRAM_OVERHEAD_BYTES;
 
@@ -27,6 +29,35 @@ fn linked_pair() -> Internet {
     let mut net = Internet::new(&[Public, Public]);
     net.chat(PAIR, 100, 50, 15_000);
     net
+}
+
+/// A host's links alone, with no router around them.
+fn links_of(net: &Internet, host: usize) -> Links {
+    let (invite, check) =
+        (Invite(net.world.link_key()), CertificateCheck::new(&net.world.world, None));
+    Links::new(net.now(), invite, check, secret(host), false)
+}
+
+/// Knocks at host 0 from `path`, and returns the pass in its answer.
+fn get_pass(now: Instant, links: &mut Links, invite: Invite, path: Path) -> Pass {
+    let nonce = crate::random();
+    let (code, _) = invite.codes(nonce, Purpose::Reach(id(0)));
+    links.receive(now, path, None, Greeting::Knock(nonce, code).encode().into());
+    match Greeting::decode(&links.packets.pop_back().unwrap().bytes) {
+        Some(Greeting::Answer { pass, .. }) => pass,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The first packet of a handshake with host 0.
+fn first_packet(now: Instant, invite: Invite, pass: Pass) -> BytesMut {
+    let settings = Settings::new(invite, Identity::from_secret(secret(1)));
+    let config = settings.dialling(Purpose::Reach(id(0)), pass);
+    let to = ([203, 0, 113, 0], 7000).into();
+    let (_, mut dialler) = settings.endpoint(&secret(1)).connect(now, config, to, "peer").unwrap();
+    let mut packet = Vec::new();
+    assert!(dialler.poll_transmit(now, 1, &mut packet).is_some());
+    packet[..].into()
 }
 
 #[test]
@@ -115,8 +146,10 @@ fn a_stranger_is_refused_and_leaves_no_state() {
     net.run(100);
     assert!(net.hosts[1].refused_by.contains(&id(0)));
 
-    // Its first packet again, whole and with each byte changed, and junk of every length.
-    let first = net.hosts[1].sent[0].to_vec();
+    // Its knock again and a handshake with a made-up pass, whole and with each byte changed, and
+    // junk of every length.
+    let knock = net.hosts[1].sent[0].to_vec();
+    let handshake = first_packet(net.now(), Invite([2; 32]), [0; 16]).to_vec();
     let mut links = Links::new(
         net.now(),
         Invite(net.world.link_key()),
@@ -124,12 +157,14 @@ fn a_stranger_is_refused_and_leaves_no_state() {
         secret(0),
         true,
     );
-    for at in 0..first.len() {
+    for (first, at) in
+        [&knock, &handshake].into_iter().flat_map(|it| (0..it.len()).map(move |at| (it, at)))
+    {
         let mut changed = first.clone();
         changed[at] ^= 1 << (at % 8);
         let mut junk = vec![0; at];
         blake3::Hasher::new().update(&changed).finalize_xof().fill(&mut junk);
-        for packet in [&first, &changed, &junk] {
+        for packet in [first, &changed, &junk] {
             links.receive(net.now(), Path::Direct(net.hosts[1].outside), None, packet[..].into());
             let answer: usize = links.packets.drain(..).map(|answer| answer.bytes.len()).sum();
             assert!(answer <= packet.len(), "a stranger cannot amplify traffic");
@@ -178,7 +213,8 @@ fn badge_opens_a_connection(badge_key: [u8; 32]) -> bool {
     let settings = Settings::new(invite, identity);
     let (mut endpoint, addr) = (settings.endpoint(&secret(1)), ([203, 0, 113, 1], 1).into());
     let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-    config.initial_dst_cid_provider(Arc::new(move || invite.pass(Purpose::Reach(id(0)))));
+    let pass = get_pass(now, &mut member, invite, Path::Direct(addr));
+    config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&pass)));
     let (_, mut dialler) = endpoint.connect(now, config, addr, "peer").unwrap();
     let mut buffer = Vec::new();
     for _ in 0..4 {
@@ -280,7 +316,8 @@ fn a_relay_carries_no_more_than_its_owner_offered_and_a_plain_peer_nothing() {
 #[test]
 fn a_newcomer_behind_nat_says_nothing_to_members_until_it_knows_its_contact() {
     let mut net = Internet::new(&[Nat, Relay]);
-    while net.contact(0).relay.is_none() {
+    net.give_contact(0, 1);
+    while net.contact(0).relay != net.contact(1).relay {
         assert!(net.hosts[1].received.is_empty());
         net.send(0, net.contact(1), 100);
         net.run(10);
@@ -319,17 +356,13 @@ fn news_of_a_dead_relay_does_not_silence_a_peer_that_has_joined() {
 #[test]
 fn unfinished_handshakes_are_bounded_and_keep_no_member_out() {
     let net = Internet::new(&[Public]);
-    let links = |host| {
-        let (invite, certificate_check) =
-            (Invite(net.world.link_key()), CertificateCheck::new(&net.world.world, None));
-        Links::new(net.now(), invite, certificate_check, secret(host), false)
-    };
-    let (mut victim, mut dialler, path) = (links(0), links(1), Path::Direct(net.hosts[0].outside));
+    let (mut victim, invite) = (links_of(&net, 0), Invite(net.world.link_key()));
     for n in 0..300 {
-        let now = net.now() + Duration::from_millis(n);
-        dialler.dial(now, Far::Peer(id(0)), path);
+        let now = net.now() + Duration::from_millis(n.into());
+        let path = Path::Direct((std::net::Ipv4Addr::from_bits(0xc633_0000 + n), 1).into());
+        let pass = get_pass(now, &mut victim, invite, path);
         victim.packets.clear();
-        victim.receive(now, path, None, dialler.packets.pop_back().unwrap().bytes.into());
+        victim.receive(now, path, None, first_packet(now, invite, pass));
         assert!(!victim.packets.is_empty(), "every dial is answered");
     }
     assert_eq!(victim.connections().count(), 256);

@@ -5,7 +5,10 @@
 //! silent, then one that is direct, then the newest. The side with the higher key also follows the
 //! other's choice, so after simultaneous dials one connection falls idle, and closes.
 
+mod dials;
+
 use std::collections::{HashMap, VecDeque};
+use std::hash::RandomState;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
@@ -13,22 +16,20 @@ use bytes::{Bytes, BytesMut};
 use murmuration_core::{Barred, Identity, PeerId};
 use quinn_proto::{
     ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming,
-    TransportErrorCode,
 };
 use rustls::pki_types::CertificateDer;
 
+use self::dials::Attempt;
+use super::backoff::Backoff;
 use super::certificate_check::{self, CertificateCheck};
 use super::connection::Connection;
-use super::credentials::{Invite, PASS_BYTES, Purpose};
-use super::quic::Settings;
+use super::credentials::{Invite, Nonce, Purpose};
+use super::knock::{Greeting, Passes};
+use super::quic::{Settings, is_backlogged};
 use super::{Far, Packet, Path};
 use crate::WireStats;
 
 const SWEEP: Duration = Duration::from_millis(250);
-/// The least time between a link's dials, which matters when they are refused at once.
-const REDIAL_PAUSE: Duration = Duration::from_secs(1);
-/// A relayed link tries for a direct path at once, and then at doubling intervals in this range.
-const PUNCH_PAUSES: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(120));
 /// How long a link with no connection is remembered, along with its failure.
 const LINGER: Duration = Duration::from_secs(5);
 /// While a link is dialled it keeps this many of the newest datagrams: two of the largest events.
@@ -42,12 +43,17 @@ const ROOM_FOR_DIALS: usize = 512;
 
 /// Something that the links have to tell.
 pub enum News {
-    Datagram { from: Far, path: Path, bytes: Bytes },
+    Datagram {
+        from: Far,
+        bytes: Bytes,
+    },
+    /// A direct connection has opened, which may have word of our address.
+    Witness,
     Refused(Far),
     Barred(Far, Barred),
 }
 
-/// What a link lacks, and may be dialled for now.
+/// What a link lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
     Connection,
@@ -58,11 +64,13 @@ pub enum Lack {
 struct Link {
     /// The newest, or the one that the far end chose, is last.
     open: Vec<ConnectionHandle>,
+    /// Handshakes that we have started.
     dials: Vec<ConnectionHandle>,
+    attempts: Vec<Attempt>,
+    /// When the last attempt began.
     dialled: Option<Instant>,
     /// Whether a dial has failed since a connection last opened.
     failed: bool,
-    punch_pause: Duration,
     held: VecDeque<Bytes>,
 }
 
@@ -76,8 +84,14 @@ impl Link {
         })
     }
 
-    fn rested(&self, now: Instant, pause: Duration) -> bool {
-        self.dials.is_empty() && self.dialled.is_none_or(|dialled| now - dialled >= pause)
+    /// Notes that a knock or a handshake came to nothing, and returns how many datagrams that drops.
+    fn give_up(&mut self, now: Instant, connections: &Connections) -> u64 {
+        let is_silent = |open| connections[open].is_silent(now);
+        if !self.dials.is_empty() || !self.open.iter().all(is_silent) {
+            return 0;
+        }
+        self.failed = true;
+        std::mem::take(&mut self.held).len() as u64
     }
 }
 
@@ -86,6 +100,10 @@ pub struct Links {
     settings: Settings,
     pub certificate_check: CertificateCheck,
     endpoint: Endpoint,
+    passes: Passes,
+    backoff: Backoff<RandomState>,
+    /// The link that each unanswered knock is for.
+    knocks: HashMap<Nonce, Far>,
     is_relay: bool,
     connections: Connections,
     links: HashMap<Far, Link>,
@@ -117,6 +135,9 @@ impl Links {
             endpoint: settings.endpoint(&secret),
             settings,
             certificate_check,
+            passes: Passes::new(now),
+            backoff: Backoff::default(),
+            knocks: HashMap::new(),
             is_relay,
             connections: HashMap::new(),
             links: HashMap::new(),
@@ -161,7 +182,7 @@ impl Links {
                 self.stats.datagrams_dropped += 1;
             }
             link.held.push_back(datagram);
-            return link.rested(now, REDIAL_PAUSE).then_some(Lack::Connection);
+            return Some(Lack::Connection);
         };
         let connection = self.connections.get_mut(&handle).expect("links list live connections");
         self.stats.datagrams_dropped += u64::from(!connection.send(now, datagram));
@@ -169,15 +190,9 @@ impl Links {
             self.unflushed.push(handle);
         }
         if connection.is_silent(now) {
-            link.rested(now, REDIAL_PAUSE).then_some(Lack::Connection)
-        } else if connection.is_direct() {
-            link.punch_pause = Duration::ZERO;
-            None
-        } else if link.rested(now, link.punch_pause) {
-            link.punch_pause = (2 * link.punch_pause).clamp(PUNCH_PAUSES.0, PUNCH_PAUSES.1);
-            Some(Lack::DirectPath)
+            Some(Lack::Connection)
         } else {
-            None
+            (!connection.is_direct()).then_some(Lack::DirectPath)
         }
     }
 
@@ -192,28 +207,11 @@ impl Links {
         }
     }
 
-    pub fn dial(&mut self, now: Instant, far: Far, path: Path) {
-        let purpose = match far {
-            Far::Peer(id) => Purpose::Reach(id),
-            Far::Relay(_) | Far::Client(_) => Purpose::UseRelay,
-        };
-        let link = self.links.entry(far).or_default();
-        link.dialled = Some(now);
-        if self.connections.len() >= MAX_CONNECTIONS + ROOM_FOR_DIALS {
-            return;
-        }
-        let config = self.settings.dialling(purpose);
-        let Ok((handle, quic)) = self.endpoint.connect(now, config, path.remote(), "peer") else {
-            return;
-        };
-        self.stats.dials += 1;
-        link.dials.push(handle);
-        self.connections.insert(handle, Box::new(Connection::new(now, quic, path, Some(far))));
-        self.follow_up(now, handle);
-    }
-
     /// Takes a packet that came by `path`, to our address `local`.
     pub fn receive(&mut self, now: Instant, path: Path, local: Option<IpAddr>, packet: BytesMut) {
+        if let Some(greeting) = Greeting::decode(&packet) {
+            return self.on_greeting(now, path, local, greeting);
+        }
         self.buffer.clear();
         match self.endpoint.handle(now, path.remote(), local, None, packet, &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -232,28 +230,24 @@ impl Links {
         }
     }
 
+    /// What a dialler on `path` may ask for.
+    fn purposes(&self, path: Path) -> impl Iterator<Item = Purpose> + use<> {
+        let offers_relay = self.is_relay && matches!(path, Path::Direct(_));
+        [Purpose::Reach(self.id)].into_iter().chain(offers_relay.then_some(Purpose::UseRelay))
+    }
+
     fn answer(&mut self, now: Instant, path: Path, incoming: Incoming) {
         let pass = *incoming.orig_dst_cid();
-        let offers_relay = self.is_relay && matches!(path, Path::Direct(_));
-        let mut purposes =
-            [Purpose::Reach(self.id)].into_iter().chain(offers_relay.then_some(Purpose::UseRelay));
-        let Some(purpose) = purposes.find(|&purpose| self.settings.invite.admits(&pass, purpose))
+        let purpose = self.purposes(path).find(|&it| self.passes.is_good(now, &pass, path, it));
+        // A relay keeps half of its room for its own links.
+        let is_client = purpose == Some(Purpose::UseRelay);
+        let room = if is_client { MAX_CONNECTIONS / 2 } else { MAX_CONNECTIONS };
+        let Some(purpose) = purpose
+            .filter(|_| self.connections.len() < room && self.passes.has_time_for(now, path))
         else {
             self.stats.refused += 1;
-            // Without a pass at all, it may be the rest of a handshake from before we restarted.
-            if pass.len() != PASS_BYTES {
-                return self.endpoint.ignore(incoming);
-            }
-            let refusal = self.endpoint.refuse(incoming, &mut self.buffer);
-            return self.packets.push_back(Packet::new(path, &refusal, &self.buffer));
-        };
-
-        // A relay keeps half of its room for its own links.
-        let room = if purpose == Purpose::UseRelay { MAX_CONNECTIONS / 2 } else { MAX_CONNECTIONS };
-        if self.connections.len() >= room {
-            self.stats.refused += 1;
             return self.endpoint.ignore(incoming);
-        }
+        };
         let handshakes = self.connections.iter().filter(|(_, connection)| connection.far.is_none());
         if handshakes.clone().count() >= MAX_HANDSHAKES
             && let Some((&oldest, _)) = handshakes.min_by_key(|(_, connection)| connection.used)
@@ -263,7 +257,7 @@ impl Links {
         let config = Some(self.settings.answering(purpose));
         if let Ok((handle, quic)) = self.endpoint.accept(incoming, now, &mut self.buffer, config) {
             let mut connection = Box::new(Connection::new(now, quic, path, None));
-            connection.is_client = purpose == Purpose::UseRelay;
+            connection.is_client = is_client;
             self.connections.insert(handle, connection);
             self.follow_up(now, handle);
         }
@@ -284,13 +278,6 @@ impl Links {
                 Some(Event::Connected) => self.open(now, handle),
                 Some(Event::DatagramReceived) => self.read(now, handle),
                 Some(Event::ConnectionLost { reason }) => {
-                    if let (Some(far), ConnectionError::ConnectionClosed(close)) =
-                        (connection.far, &reason)
-                        && close.error_code == TransportErrorCode::CONNECTION_REFUSED
-                        && connection.opened.is_none()
-                    {
-                        self.news.push_back(News::Refused(far));
-                    }
                     if let (Some(far), ConnectionError::ApplicationClosed(close)) =
                         (connection.far, &reason)
                     {
@@ -336,6 +323,7 @@ impl Links {
         link.dials.retain(|&dial| dial != handle);
         link.open.push(handle);
         link.failed = false;
+        let path = connection.path;
         for datagram in std::mem::take(&mut link.held) {
             connection.send(now, datagram);
         }
@@ -343,13 +331,15 @@ impl Links {
             let stalest = link.open.iter().copied().min_by_key(|open| self.connections[open].used);
             self.close(now, stalest.expect("there are several"));
         }
+        self.backoff.answered(self.target(far, path, false));
+        self.news.extend(matches!(path, Path::Direct(_)).then_some(News::Witness));
     }
 
     fn read(&mut self, now: Instant, handle: ConnectionHandle) {
         let connection = self.connections.get_mut(&handle).expect("it has just reported");
-        let (path, far) = (connection.path, connection.far.filter(|_| connection.opened.is_some()));
+        let far = connection.far.filter(|_| connection.opened.is_some());
         while let Some(bytes) = connection.quic.datagrams().recv() {
-            self.news.extend(far.map(|from| News::Datagram { from, path, bytes }));
+            self.news.extend(far.map(|from| News::Datagram { from, bytes }));
         }
         connection.used = now;
         if let Some(far @ Far::Peer(id)) = far
@@ -369,12 +359,27 @@ impl Links {
         self.close(now, handle);
     }
 
+    /// Hangs up on everyone and blames their certificates, as an attacker would.
+    #[cfg(feature = "lab")]
+    pub fn turn_away_all(&mut self, now: Instant, why: Barred) {
+        for handle in Vec::from_iter(self.connections.keys().copied()) {
+            self.turn_away(now, handle, why);
+        }
+    }
+
     fn turn_away_barred(&mut self, now: Instant) {
         let barred = self.connections.iter().filter_map(|(&handle, connection)| {
             Some((handle, self.certificate_check.may_stay(connection.guest?).err()?))
         });
         for (handle, why) in barred.collect::<Vec<_>>() {
             self.turn_away(now, handle, why);
+        }
+    }
+
+    fn close_backlogged(&mut self, now: Instant) {
+        let backlogged = self.connections.iter().filter(|(_, it)| is_backlogged(now, &it.quic));
+        for handle in Vec::from_iter(backlogged.map(|(&handle, _)| handle)) {
+            self.close(now, handle);
         }
     }
 
@@ -389,10 +394,8 @@ impl Links {
         let Some(link) = connection.far.and_then(|far| self.links.get_mut(&far)) else { return };
         link.open.retain(|&open| open != handle);
         link.dials.retain(|&dial| dial != handle);
-        let is_silent = |open| self.connections[open].is_silent(now);
-        if connection.opened.is_none() && link.dials.is_empty() && link.open.iter().all(is_silent) {
-            link.failed = true;
-            self.stats.datagrams_dropped += std::mem::take(&mut link.held).len() as u64;
+        if connection.opened.is_none() {
+            self.stats.datagrams_dropped += link.give_up(now, &self.connections);
         }
     }
 
@@ -411,7 +414,12 @@ impl Links {
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP;
             self.turn_away_barred(now);
-            self.links.retain(|_, link| !link.open.is_empty() || !link.rested(now, LINGER));
+            self.close_backlogged(now);
+            self.review_attempts(now);
+            self.links.retain(|_, link| {
+                let lingers = link.dialled.is_some_and(|dialled| now - dialled < LINGER);
+                lingers || !link.open.is_empty() || !link.dials.is_empty()
+            });
         }
         self.wake = self.next_sweep;
         let wanting = self.connections.iter().filter(|(_, c)| c.is_expired(now) || c.is_due(now));

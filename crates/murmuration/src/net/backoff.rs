@@ -1,0 +1,124 @@
+//! How often a peer may knock at an address that does not answer.
+//!
+//! Any member can name any address, so this is what keeps a world from being aimed at a third
+//! party. Unanswered knocks are counted for each pair of a host and a key, so that changing the
+//! port gains nothing, and for each host, so that changing the key gains nothing either.
+//!
+//! The simulator uses this too, so it has no clock and its behaviour depends on no hash order.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash};
+use std::time::{Duration, Instant};
+
+/// The pause after a first unanswered knock, which is about the longest round trip.
+const FIRST_PAUSE_S: f64 = 0.3;
+/// Each pause is this much longer than the last: 12 knocks in the first minute, and 22 in an hour.
+const GROWTH: f64 = 1.5;
+/// A contact that the player gave may simply not have started yet, so its pauses grow this many
+/// times more slowly.
+const GIVEN_PATIENCE: u32 = 8;
+/// A host that has never answered gets this many knocks at once, and then as many as
+/// [`HOST_PATIENCE`] keys would. So one member that names a host cannot use up its allowance.
+const HOST_BURST: u32 = 8;
+const HOST_PATIENCE: u32 = 3;
+/// The pause at an address where the same key has answered before. It sets how soon a cut link heals.
+const STEADY_PAUSE: Duration = Duration::from_millis(500);
+/// At least this many of the most recently used records are kept, and at most twice as many.
+const RECORDS: usize = 8192;
+
+/// Where a knock goes and whom it is for, at the three grains that are counted.
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    host: u64,
+    key_at_host: u64,
+    key_at_port: u64,
+    is_given: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    next_knock: Option<Instant>,
+    unanswered: u32,
+    has_answered: bool,
+}
+
+impl Record {
+    fn is_due(self, now: Instant) -> bool {
+        self.next_knock.is_none_or(|next| next <= now)
+    }
+
+    fn after_knock(self, now: Instant, burst: u32, patience: u32) -> Self {
+        let pause_s = self.unanswered.checked_sub(burst).map_or(0.0, |beyond_burst| {
+            // Repeated multiplication gives the same result on every platform, and 48 steps are years.
+            (0..(beyond_burst / patience).min(48)).fold(FIRST_PAUSE_S, |pause, _| pause * GROWTH)
+        });
+        let next_knock = Some(now + Duration::from_secs_f64(pause_s));
+        Self { next_knock, unanswered: self.unanswered.saturating_add(1), ..self }
+    }
+}
+
+/// One peer's record of where it has knocked.
+#[derive(Default)]
+pub struct Backoff<Hasher> {
+    hasher: Hasher,
+    recent: HashMap<u64, Record>,
+    older: HashMap<u64, Record>,
+}
+
+impl<Hasher: BuildHasher> Backoff<Hasher> {
+    /// Names a `key` at a `port` of a `host`. `is_given` says that the player named that address.
+    pub fn target(&self, host: impl Hash, port: u16, key: impl Hash, is_given: bool) -> Target {
+        let host = self.hasher.hash_one(host);
+        let key_at_host = self.hasher.hash_one((host, key));
+        let key_at_port = self.hasher.hash_one((key_at_host, port));
+        Target { host, key_at_host, key_at_port, is_given }
+    }
+
+    /// Whether a knock may be sent now. If so, it is counted.
+    pub fn allows(&mut self, now: Instant, target: Target) -> bool {
+        let exact = self.get(target.key_at_port);
+        if exact.has_answered {
+            let is_due = exact.is_due(now);
+            if is_due {
+                let next_knock = Some(now + STEADY_PAUSE);
+                self.put(target.key_at_port, Record { next_knock, ..exact });
+            }
+            return is_due;
+        }
+        let (key, host) = (self.get(target.key_at_host), self.get(target.host));
+        let host_counts = !host.has_answered && !target.is_given;
+        if !key.is_due(now) || (host_counts && !host.is_due(now)) {
+            return false;
+        }
+        let patience = if target.is_given { GIVEN_PATIENCE } else { 1 };
+        self.put(target.key_at_host, key.after_knock(now, 0, patience));
+        if host_counts {
+            self.put(target.host, host.after_knock(now, HOST_BURST, HOST_PATIENCE));
+        }
+        true
+    }
+
+    /// Notes that the holder of the key has proved to be there.
+    pub fn answered(&mut self, target: Target) {
+        let answered = Record { has_answered: true, ..Record::default() };
+        self.put(target.host, answered);
+        self.put(target.key_at_port, answered);
+        self.recent.remove(&target.key_at_host);
+        self.older.remove(&target.key_at_host);
+    }
+
+    fn get(&mut self, name: u64) -> Record {
+        if let Some(record) = self.older.remove(&name) {
+            self.put(name, record);
+        }
+        self.recent.get(&name).copied().unwrap_or_default()
+    }
+
+    fn put(&mut self, name: u64, record: Record) {
+        self.older.remove(&name);
+        if self.recent.len() >= RECORDS {
+            self.older = std::mem::take(&mut self.recent);
+        }
+        self.recent.insert(name, record);
+    }
+}

@@ -1,0 +1,148 @@
+//! The start of a dial: knocking along a path, and answering others' knocks.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use constant_time_eq::constant_time_eq;
+
+use super::{Links, MAX_CONNECTIONS, News, ROOM_FOR_DIALS};
+use crate::net::backoff::Target;
+use crate::net::connection::{Connection, UNANSWERED_DIAL};
+use crate::net::credentials::{Nonce, Purpose};
+use crate::net::knock::Greeting;
+use crate::net::{Far, Packet, Path};
+use crate::random;
+
+/// The least time between two dials of a link along one path, which matters when they fail at once.
+const REDIAL_PAUSE: Duration = Duration::from_secs(1);
+/// Two addresses with a relay each, and our own two homes.
+const ATTEMPTS_PER_LINK: usize = 6;
+
+/// A link's wish to connect along one path. It knocks as often as the back-off allows.
+pub(super) struct Attempt {
+    path: Path,
+    target: Target,
+    began: Instant,
+    nonce: Nonce,
+    is_answered: bool,
+}
+
+impl Far {
+    fn purpose(self) -> Purpose {
+        match self {
+            Self::Peer(id) => Purpose::Reach(id),
+            Self::Relay(_) | Self::Client(_) => Purpose::UseRelay,
+        }
+    }
+}
+
+impl Links {
+    pub(super) fn target(&self, far: Far, path: Path, is_given: bool) -> Target {
+        // A client's key is not the key of a relay at the client's address.
+        let key = (far.purpose(), matches!(far, Far::Client(_)));
+        self.backoff.target(path.host(), path.first_hop().port(), key, is_given)
+    }
+
+    /// Starts to knock along `path`, unless the link is being dialled that way already.
+    pub fn dial(&mut self, now: Instant, far: Far, path: Path, is_given: bool) {
+        if let Some(link) = self.links.get(&far)
+            && (link.attempts.len() == ATTEMPTS_PER_LINK
+                || link.attempts.iter().any(|attempt| attempt.path == path)
+                || link.dials.iter().any(|dial| self.connections[dial].path == path))
+        {
+            return;
+        }
+        let (target, nonce) = (self.target(far, path, is_given), random());
+        let link = self.links.entry(far).or_default();
+        link.dialled = Some(now);
+        link.attempts.push(Attempt { path, target, began: now, nonce, is_answered: false });
+        self.knocks.insert(nonce, far);
+        self.knock(now, far, (path, target, nonce));
+    }
+
+    fn knock(&mut self, now: Instant, far: Far, (path, target, nonce): (Path, Target, Nonce)) {
+        if self.backoff.allows(now, target) {
+            let (code, _) = self.settings.invite.codes(nonce, far.purpose());
+            let bytes = Greeting::Knock(nonce, code).encode();
+            self.packets.push_back(Packet { path, source: None, bytes });
+        }
+    }
+
+    /// Ends the attempts whose time is up, and repeats the knocks of the others.
+    pub(super) fn review_attempts(&mut self, now: Instant) {
+        let mut unanswered = Vec::new();
+        for (&far, link) in &mut self.links {
+            let is_over = |it: &mut Attempt| {
+                now - it.began >= if it.is_answered { REDIAL_PAUSE } else { UNANSWERED_DIAL }
+            };
+            let over = link.attempts.extract_if(.., is_over);
+            if over.filter(|attempt| self.knocks.remove(&attempt.nonce).is_some()).count() > 0 {
+                self.stats.datagrams_dropped += link.give_up(now, &self.connections);
+            }
+            let waiting = link.attempts.iter().filter(|attempt| !attempt.is_answered);
+            unanswered.extend(waiting.map(|it| (far, (it.path, it.target, it.nonce))));
+        }
+        unanswered.into_iter().for_each(|(far, knock)| self.knock(now, far, knock));
+    }
+
+    pub(super) fn on_greeting(
+        &mut self,
+        now: Instant,
+        path: Path,
+        local: Option<IpAddr>,
+        greeting: Greeting,
+    ) {
+        let invite = self.settings.invite;
+        match greeting {
+            Greeting::Knock(nonce, code) => {
+                let answer = self.purposes(path).find_map(|purpose| {
+                    let (expected, answer) = invite.codes(nonce, purpose);
+                    constant_time_eq(&code, &expected).then(|| Greeting::Answer {
+                        nonce,
+                        code: answer,
+                        pass: self.passes.issue(now, nonce, path, purpose),
+                        you_are_at: path.remote(),
+                    })
+                });
+                self.stats.refused += u64::from(answer.is_none());
+                let bytes = answer.unwrap_or(Greeting::Refusal(nonce)).encode();
+                self.packets.push_back(Packet { path, source: local, bytes });
+            }
+            Greeting::Answer { nonce, code, pass, you_are_at } => {
+                let is_genuine = |far: &Far| code == invite.codes(nonce, far.purpose()).1;
+                if self.knocks.get(&nonce).is_some_and(is_genuine)
+                    && let Some((far, target)) = self.end_knock(nonce, path)
+                    && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
+                    && let config = self.settings.dialling(far.purpose(), pass)
+                    && let Ok((handle, quic)) =
+                        self.endpoint.connect(now, config, path.remote(), "peer")
+                {
+                    self.backoff.answered(target);
+                    self.stats.dials += 1;
+                    self.links.entry(far).or_default().dials.push(handle);
+                    let mut connection = Box::new(Connection::new(now, quic, path, Some(far)));
+                    connection.sees_us_at = Some(you_are_at);
+                    self.connections.insert(handle, connection);
+                    self.follow_up(now, handle);
+                }
+            }
+            Greeting::Refusal(nonce) => {
+                if let Some((far, _)) = self.end_knock(nonce, path) {
+                    self.news.push_back(News::Refused(far));
+                    // Another path may still lead to the right peer, so the datagrams stay held.
+                    self.links.entry(far).or_default().failed = true;
+                }
+            }
+        }
+    }
+
+    /// Finds the unanswered knock that a reply along `path` is for, and marks it answered.
+    fn end_knock(&mut self, nonce: Nonce, path: Path) -> Option<(Far, Target)> {
+        let far = *self.knocks.get(&nonce)?;
+        let attempts = &mut self.links.get_mut(&far)?.attempts;
+        let attempt = attempts.iter_mut().find(|it| it.nonce == nonce && it.path == path)?;
+        attempt.is_answered = true;
+        self.knocks.remove(&nonce);
+        Some((far, attempt.target))
+    }
+}

@@ -1,0 +1,259 @@
+//! What one member, or anyone with the invite, can do to the transport. Work is counted, not timed.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use murmuration_core::Contact;
+
+use super::bench::Site::{Nat, Public, RandomNat, Relay};
+use super::bench::{Internet, id};
+use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
+use crate::net::Path;
+use crate::net::credentials::Invite;
+use crate::net::homes::NO_RELAY;
+use crate::net::knock::KNOCK_BYTES;
+use crate::net::relay::Message;
+
+fn bystander(port: usize) -> SocketAddr {
+    ([198, 51, 100, 9], port as u16).into()
+}
+
+/// Has host 0 send ten times a second to the contact that `aim` makes from a count. Returns the
+/// packets that went astray in each of three minutes.
+fn strays_by_minute(net: &mut Internet, aim: impl Fn(usize) -> Contact) -> [usize; 3] {
+    [0, 1, 2].map(|minute| {
+        for count in 600 * minute..600 * (minute + 1) {
+            net.send(0, aim(count), FULL);
+            net.run(100);
+        }
+        assert!(net.strays.iter().all(|&(.., bytes)| bytes == KNOCK_BYTES), "only knocks");
+        std::mem::take(&mut net.strays).len()
+    })
+}
+
+#[test]
+fn an_address_that_never_answers_gets_a_few_knocks_ever_more_seldom_however_it_is_named() {
+    let keys = Vec::from_iter((10..250).map(id));
+    let subnet = |n: usize| Ipv6Addr::new(0x2001, 0xdb8, 0, n as u16 % 256, 0, 0, 0, n as u16);
+    let one_key = |addr, relay| Contact { id: keys[0], addr, relay };
+    let cases: [(&dyn Fn(usize) -> Contact, usize); 5] = [
+        (&|_| one_key(bystander(1), None), 12),
+        (&|n| one_key(bystander(1 + n), None), 12),
+        (&|n| one_key((subnet(n), 1).into(), None), 12),
+        (&|n| one_key(bystander(1 + n), Some(bystander(5000 + n))), 24),
+        (&|n| Contact { id: keys[n % 240], ..one_key(bystander(1 + n), Some(bystander(n))) }, 45),
+    ];
+    for (case, (aim, most)) in cases.into_iter().enumerate() {
+        // The sender is behind NAT and short of a home, so it also tries each relay for itself.
+        let mut net = Internet::new(&[Nat, Relay, Public]);
+        net.chat(&[(0, 1), (0, 2)], 100, 500, 2000);
+        let [first, second, third] = strays_by_minute(&mut net, aim);
+        let is_rare = (1..=most).contains(&first) && second <= most / 5 && third <= most / 10;
+        assert!(is_rare, "case {case}: {first}, {second}, {third}");
+    }
+}
+
+#[test]
+fn a_member_that_names_an_honest_host_does_not_keep_others_from_dialling_it() {
+    let mut net = Internet::new(&[Public, Public]);
+    let (honest, liar) = (net.contact(1), id(9));
+    for port in 1..1200 {
+        let addr = SocketAddr::new(honest.addr.ip(), port);
+        net.send(0, Contact { id: liar, addr, relay: Some(SocketAddr::new(addr.ip(), 1)) }, 100);
+        net.run(100);
+    }
+    for _ in 0..30 {
+        net.send(0, honest, 100);
+        net.run(100);
+    }
+    assert!(!net.hosts[1].received.is_empty());
+}
+
+#[test]
+fn local_addresses_are_dialled_only_where_they_can_be_meant() {
+    let private = ["10.0.0.1:1", "172.31.0.1:1", "192.168.0.1:1", "100.64.0.1:1", "[fd00::1]:1"];
+    let others = "127.0.0.1:1 [::1]:1 [::ffff:127.0.0.1]:1 169.254.169.254:80 [fe80::1]:1 224.0.0.251:5353 \
+        [ff02::1]:1 255.255.255.255:1 0.0.0.0:1 [::]:1 198.51.100.9:0";
+    let dialled = |site, given: &str| {
+        let mut net = Internet::new(&[site]);
+        net.hosts[0].options.join =
+            vec![Contact { id: id(1), addr: given.parse().unwrap(), relay: None }];
+        net.restart(0);
+        for (key, addr) in private.into_iter().chain(others.split_whitespace()).enumerate() {
+            let addr = addr.parse().unwrap();
+            net.send(0, Contact { id: id(10 + key), addr, relay: None }, 100);
+            net.send(0, Contact { id: id(40 + key), addr, relay: Some(addr) }, 100);
+        }
+        net.run(100);
+        let mut dialled = Vec::from_iter(net.strays.iter().map(|(_, to, _)| to.to_string()));
+        dialled.dedup();
+        dialled
+    };
+    assert_eq!(dialled(Public, "203.0.113.1:1"), [""; 0]);
+    assert_eq!(dialled(Nat, "203.0.113.1:1"), [""; 0]);
+    assert_eq!(dialled(Nat, "192.168.0.7:1"), private);
+}
+
+#[test]
+fn one_members_word_changes_no_address_and_gives_no_relay_to_a_peer_that_can_be_dialled() {
+    for (site, honest) in [(Public, 0), (Public, 2), (Nat, 2), (RandomNat, 2)] {
+        let mut net = Internet::new(&[site, Relay, Relay, Relay]);
+        net.hosts[1].lie = Some(bystander(1));
+        let talk = |net: &mut Internet, hosts: std::ops::Range<usize>| {
+            for _ in 0..20 {
+                hosts.clone().for_each(|to| net.send(0, net.contact(to), 100));
+                net.run(500);
+            }
+        };
+        // The liar speaks first and alone, then among the others, and then alone again.
+        talk(&mut net, 1..2);
+        assert_eq!(net.hosts[0].moves, 0);
+        talk(&mut net, 2..2 + honest);
+        let settled = (net.contact(0), net.hosts[0].moves);
+        assert_eq!(settled.0.addr.ip(), net.hosts[0].outside.ip());
+        assert_eq!(settled.0.relay.is_none(), site == Public);
+        talk(&mut net, 1..2 + honest);
+        talk(&mut net, 1..2);
+        assert_eq!((net.contact(0), net.hosts[0].moves), settled, "{site:?}");
+    }
+}
+
+#[test]
+fn most_witnesses_overrule_a_contact_that_the_player_gave() {
+    let mut net = Internet::new(&[Public, Relay, Public, Public, Public]);
+    net.hosts[1].lie = Some(bystander(1));
+    net.give_contact(0, 1);
+    for (last, expected) in [(1, bystander(1)), (4, net.hosts[0].outside)] {
+        for _ in 0..8 {
+            (1..=last).for_each(|to| net.send(0, net.contact(to), 100));
+            net.run(500);
+        }
+        assert_eq!(net.contact(0).addr, expected);
+    }
+    assert_eq!(net.contact(0).relay, None);
+}
+
+#[test]
+fn offers_displace_no_home_and_a_relay_that_has_gone_is_forgotten() {
+    let mut net = Internet::new(&[Nat, Public, Public, Relay]);
+    net.chat(&[(0, 1), (0, 2)], 100, 500, 3000);
+    assert_eq!(net.contact(0).relay, Some(NO_RELAY), "it knows that it cannot be dialled");
+    net.chat(&[(0, 3)], 100, 500, 2000);
+    let home = Some(net.hosts[3].outside);
+    for port in 1..200 {
+        net.send(0, Contact { relay: Some(bystander(port)), ..net.contact(1) }, 100);
+        net.run(100);
+        assert_eq!(net.contact(0).relay, home);
+    }
+    net.hosts[3].is_cut_off = true;
+    net.run(45_000);
+    net.hosts[0].sent.clear();
+    net.run(20_000);
+    assert_eq!((net.contact(0).relay, net.hosts[0].sent.len()), (Some(NO_RELAY), 0));
+}
+
+/// Each change of contact is a line in the log, and a change to be sealed.
+#[test]
+fn a_false_relay_cannot_keep_changing_a_contact() {
+    for (is_given, most) in [(false, 0), (true, 20)] {
+        let mut net = Internet::new(&[Nat, Relay]);
+        if is_given {
+            net.give_contact(0, 1);
+        }
+        for count in 0..1500 {
+            net.hosts[1].lie = Some(bystander(1 + count));
+            if count % 30 == 0 {
+                let now = net.now();
+                net.hosts[1].router.close(now);
+            }
+            net.send(0, net.contact(1), 100);
+            net.run(10);
+        }
+        assert!(net.hosts[0].moves <= most, "{} in 15 s", net.hosts[0].moves);
+    }
+}
+
+#[test]
+fn passes_start_few_handshakes_whether_replayed_or_fresh_and_keep_no_member_out() {
+    let net = Internet::new(&[Public]);
+    let (mut victim, invite, start) = (links_of(&net, 0), Invite(net.world.link_key()), net.now());
+    let from = |host: u32| Path::Direct((Ipv4Addr::from_bits(0xc633_0000 + host), 1).into());
+    let dial = |now, victim: &mut _, host| {
+        first_packet(now, invite, get_pass(now, victim, invite, from(host)))
+    };
+    let packets = Vec::from_iter((0..600).map(|_| dial(start, &mut victim, 0)));
+    let starts_handshake = |now, victim: &mut crate::net::links::Links, host, packet| {
+        let before = victim.connections().count();
+        victim.receive(now, from(host), None, packet);
+        let started = victim.connections().count() > before;
+        victim.close_all(now);
+        started
+    };
+    let mut replay = |second, source: fn(u32) -> u32| {
+        let now = start + Duration::from_secs(second);
+        let packets = (0..2000).zip(packets.iter().cycle());
+        packets.filter(|&(n, it)| starts_handshake(now, &mut victim, source(n), it.clone())).count()
+    };
+    assert_eq!(replay(0, |n| 1 + n), 0, "a pass is no good from another source");
+    assert_eq!(replay(1, |_| 0), 128);
+    assert_eq!(replay(6, |_| 0), 0, "or for long");
+
+    let now = start + Duration::from_secs(7);
+    let mut fresh = |host| {
+        let packet = dial(now, &mut victim, host);
+        starts_handshake(now, &mut victim, host, packet)
+    };
+    assert_eq!((0..600).filter(|n| fresh(n % 20)).count(), 256, "twenty hosts");
+    assert!(fresh(99));
+}
+
+/// Host 0 is a client of the relay, host 1, and then sends it `each` copies of a message in a packet every
+/// millisecond. Returns the bytes that the relay sent in each second.
+fn pester_a_relay(
+    net: &mut Internet,
+    each: usize,
+    message: &Message,
+    seconds: usize,
+) -> Vec<usize> {
+    let second = |_| {
+        net.hosts[1].sent.clear();
+        for _ in 0..1000 {
+            let (now, relay) = (net.hosts[0].frozen.unwrap_or(net.now()), net.hosts[1].outside);
+            (0..each).for_each(|_| net.hosts[0].router.send_to_relay(now, relay, message.encode()));
+            net.run(1);
+        }
+        net.hosts[1].sent.iter().map(|packet| packet.len() + 28).sum()
+    };
+    (0..seconds).map(second).collect()
+}
+
+#[test]
+fn keep_alives_cannot_take_a_relay_past_its_cap() {
+    let mut net = Internet::new(&[Public, Relay]);
+    net.hosts[1].options.relay_bytes_per_s = Some(125_000);
+    net.restart(1);
+    let sent = pester_a_relay(&mut net, 380, &Message::KeepAlive, 4);
+    assert!(sent.iter().all(|bytes| (1..125_000).contains(bytes)), "{sent:?}");
+}
+
+#[test]
+fn a_full_relay_still_answers_keep_alives() {
+    let mut net = behind(RandomNat, RandomNat);
+    let contacts = [net.contact(0), net.contact(1)];
+    net.chat(PAIR, FULL, 1, 6000);
+    assert_eq!([net.contact(0), net.contact(1)], contacts);
+}
+
+/// QUIC keeps a record of each unacknowledged packet for as long as the connection lasts.
+#[test]
+fn a_client_that_never_acknowledges_loses_its_connection() {
+    let to_itself = Message::Envelope(crate::net::Tag::from(id(0)).0, &[0x40]);
+    for acknowledges in [true, false] {
+        let mut net = Internet::new(&[Public, Relay]);
+        pester_a_relay(&mut net, 1, &to_itself, 3);
+        net.hosts[0].frozen = (!acknowledges).then(|| net.now());
+        pester_a_relay(&mut net, 1, &to_itself, 4);
+        assert_eq!(net.hosts[1].router.stats().connections, u64::from(acknowledges));
+        assert_eq!(net.hosts[0].router.stats().dials, 1);
+    }
+}

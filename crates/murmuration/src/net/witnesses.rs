@@ -1,0 +1,68 @@
+//! Working out this peer's public address from what others see.
+//!
+//! Whoever answers a knock says where it came from. Any one of them may lie, so an address is
+//! believed only if most of the peer's working connections give it, with at least two votes. A
+//! contact that the player gave has two votes, so that a world of two works.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+
+use murmuration_core::PeerId;
+
+use super::scope::{Scope, host};
+
+const LEAST_VOTES: usize = 2;
+
+/// The far end of a direct connection that works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Witness {
+    /// The key that it has proved to hold.
+    pub key: PeerId,
+    /// Its own address.
+    pub at: SocketAddr,
+    /// What it answered our knock with. `None` if it dialled us, which shows that our contact
+    /// works, and so counts against any change.
+    pub sees_us_at: Option<SocketAddr>,
+}
+
+/// The address that the witnesses agree on, if they do. `believed` is the last that they agreed on.
+pub fn agreed_address(
+    own: SocketAddr,
+    believed: Option<SocketAddr>,
+    given: &[SocketAddr],
+    mut witnesses: Vec<Witness>,
+) -> Option<SocketAddr> {
+    // A peer on the same machine, or on the other version of IP, cannot tell where `own` is seen.
+    let can_tell = |addr: SocketAddr| {
+        addr.is_ipv4() == own.is_ipv4()
+            && Scope::of(addr).is_some()
+            && Scope::of(addr) >= Scope::of(own)
+    };
+    witnesses.retain(|it| it.at.is_ipv4() == own.is_ipv4() && it.sees_us_at.is_none_or(can_tell));
+    let is_public = |it: &Witness| Scope::of(it.at) == Some(Scope::Public);
+    let weight = |it: &Witness| if given.contains(&it.at) { LEAST_VOTES } else { 1 };
+
+    // Each key votes once, and so does each public host, since keys cost nothing.
+    witnesses.sort_unstable_by_key(|it| (it.sees_us_at.is_none(), !given.contains(&it.at), *it));
+    let (mut keys, mut hosts) = (HashSet::new(), HashSet::new());
+    witnesses.retain(|it| keys.insert(it.key) && (!is_public(it) || hosts.insert(host(it.at))));
+    let votes = |witnesses: &[Witness], agrees: &dyn Fn(&Witness) -> bool| -> usize {
+        witnesses.iter().filter(|it| agrees(it)).map(weight).sum()
+    };
+    // Peers on the home's own network see no router, so those outside it decide if they are enough.
+    if votes(&witnesses, &|it| is_public(it) && it.sees_us_at.is_some()) >= LEAST_VOTES {
+        witnesses.retain(is_public);
+    }
+
+    let needed = LEAST_VOTES.max(votes(&witnesses, &|_| true) / 2 + 1);
+    let winner = |same: fn(SocketAddr, SocketAddr) -> bool| {
+        witnesses.iter().filter_map(|it| it.sees_us_at).find(|&addr| {
+            votes(&witnesses, &|it| it.sees_us_at.is_some_and(|seen| same(seen, addr))) >= needed
+        })
+    };
+    // A router with random ports shows each witness another port, and none is any use to others.
+    winner(|a, b| a == b).or_else(|| {
+        let ip = winner(|a, b| a.ip() == b.ip())?.ip();
+        Some(believed.filter(|old| old.ip() == ip).unwrap_or((ip, own.port()).into()))
+    })
+}
