@@ -140,8 +140,8 @@ mod tests {
             }
             answers_ms
         };
-        // The first second starts the peers, and the next call pays for a handshake.
-        assert_eq!([answers_ms(0), answers_ms(1)], [vec![], vec![218]]);
+        // The first second starts the peers, and the next call pays for a knock and a handshake.
+        assert_eq!([answers_ms(0), answers_ms(1)], [vec![], vec![318]]);
         // Three calls leave after 7, 14 and 21 ms, and their answers 11 ms apart.
         assert_eq!(answers_ms(3), [118, 129, 140]);
     }
