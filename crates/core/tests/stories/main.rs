@@ -14,7 +14,9 @@
 mod attacks;
 mod council;
 mod disks;
+mod evictions;
 mod gangs;
+mod histories;
 mod keys;
 mod liars;
 mod owner;
