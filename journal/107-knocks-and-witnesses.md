@@ -31,6 +31,14 @@ The losers were rejected on paper, and not built.
 Every dial takes one more round trip. The simulator charges it: a first call over a link of 100 ms is answered after 318 ms, where it took 218.
 A link that has once answered is knocked at twice a second, so a cut heals as soon as it did.
 
+The extra round trip changes every simulated run, and two of the lab's tests then failed on their fixed seed. Both fail without knocks too, on other seeds.
+Their seeds and limits were left alone, since the faults are in the spread of events:
+
+| Test | With knocks, seed 1 | Without knocks |
+|---|---|---|
+| `a_tenth_that_cheat_in_every_way…` | 93.6% of calls unrefused, where 99% must be | Seed 16: 98.99%, and a hung call |
+| `honest_publishers_that_swamp_the_world…` | 66 hung calls | Seed 4: 164 hung calls |
+
 ## Each test fails with its fix off
 
 `cargo test -p murmuration-peer --features lab hostile`, with one fix switched off at a time. These run the real QUIC in virtual time.
@@ -43,5 +51,7 @@ A link that has once answered is knocked at twice a second, so a cut heals as so
 | The limit on handshakes | More than 128 a second from one host | 128 |
 | Keep-alives within the cap | 1.2 MB/s under a cap of 125 KB/s | Under the cap |
 | Closing a backlogged connection | It stays open | Closed after 3 s |
+
+The four attacks on whole peers over loopback, in `tests/hostile_transport.rs`, each failed with their fix off too.
 
 [network.md](../docs/network.md#what-is-not-defended) lists what a member can still do.
