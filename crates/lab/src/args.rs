@@ -21,7 +21,7 @@ pub struct RunArgs {
     /// Calls a second. Bursts scale with it.
     #[arg(long, value_name = "R")]
     pub rate: Option<f64>,
-    /// How long the load lasts. Faults move in proportion, and keep their durations.
+    /// How long the load lasts. Faults move in proportion, and keep their durations if there is room.
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
     /// Decides every random choice.
@@ -59,10 +59,7 @@ impl RunArgs {
     /// Reads the scenario and applies the options to it. Whatever would spoil the report is found
     /// now, rather than after a long run.
     pub fn scenario(&self) -> anyhow::Result<Scenario> {
-        let path = self.scenario.display();
-        let text = std::fs::read_to_string(&self.scenario)
-            .with_context(|| format!("cannot read the scenario {path}"))?;
-        let mut scenario = Scenario::parse(&text).with_context(|| format!("in {path}"))?;
+        let mut scenario = Scenario::load(&self.scenario)?;
         scenario.peers = self.peers.unwrap_or(scenario.peers);
         scenario.load.rate = self.rate.unwrap_or(scenario.load.rate);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
@@ -71,7 +68,7 @@ impl RunArgs {
             scenario.cheaters.behaviours.clone_from(&self.cheat);
         }
         if let Some(seconds) = self.seconds {
-            scenario.stretch(seconds);
+            scenario.resize(seconds);
         }
         scenario.validate().context("with these options")?;
         scenario.validate_scope(&self.output.scope)?;

@@ -14,6 +14,7 @@ pub mod report;
 pub mod scenario;
 pub mod schedule;
 pub mod sim;
+pub mod suite;
 #[cfg(target_os = "linux")]
 pub mod swarm;
 pub mod textbook;

@@ -22,6 +22,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a scenario on simulated peers. A seed reproduces the run exactly.
     Sim(Box<SimArgs>),
+    /// Simulate every scenario on fresh seeds, and print one table.
+    Suite(murmuration_lab::suite::SuiteArgs),
     /// Simulate random scenarios, and print how to reproduce any that fails.
     Fuzz(FuzzArgs),
     /// Simulate networks so bad that deadlines are missed, and compare with the prediction.
@@ -74,6 +76,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             keep_freed_memory();
             args.run()
         }
+        Command::Suite(args) => args.run(),
         Command::Fuzz(args) => args.run(),
         Command::Misses(args) => args.run(),
         Command::Record(args) => args.run(),

@@ -27,8 +27,8 @@ use murmuration_core::{
     Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, World,
 };
 
-use crate::report::Report;
-use crate::scenario::{Cheat, Scenario};
+use crate::report::{Report, Verdict};
+use crate::scenario::{Cheat, Scenario, Scope};
 use crate::schedule::{Micros, PeerPlan, Schedule, micros};
 use crate::sim::{Boot, Node, Options, Protocol, Shipped};
 
@@ -142,10 +142,14 @@ pub fn demand_deeds(scenario: &Scenario, report: &mut Report) {
     let cheaters = &scenario.cheaters;
     for name in cheaters.behaviours.iter().filter(|_| scenario.has_cheaters()).map(|&w| counter(w))
     {
-        if report.counters.get(&name).is_none_or(|&count| count == 0) {
-            report.failures.push(format!("{name} is 0: no honest peer met that way of cheating"));
-            report.passed = false;
-        }
+        let count = report.counters.get(&name).copied().unwrap_or(0);
+        report.demand(Verdict {
+            key: name,
+            scope: Scope::default().to_string(),
+            value: Some(count as f64),
+            limit: "at least 1, or no honest peer met that way of cheating".into(),
+            passed: count > 0,
+        });
     }
 }
 

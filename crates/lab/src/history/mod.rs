@@ -30,7 +30,7 @@ use crate::schedule::{Life, Mark, Micros, PeerIx, Schedule};
 pub type Millis = u32;
 
 /// The promise: a call is answered, and an accepted event delivered, within this many rounds.
-const DEADLINE_ROUNDS: u32 = 40;
+pub const DEADLINE_ROUNDS: u32 = 40;
 
 /// What one machine recorded, or several, merged.
 #[derive(Clone, Debug, PartialEq)]

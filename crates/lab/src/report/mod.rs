@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub(crate) use summary::shown;
+
 use crate::check::Violations;
 use crate::history::{History, Millis, Usage};
 use crate::scenario::Scope;
@@ -287,6 +289,13 @@ impl Report {
             machines: history.runner.usage.clone(),
             plots,
         }
+    }
+
+    /// Adds a condition that only the runner can judge.
+    pub(crate) fn demand(&mut self, verdict: Verdict) {
+        self.failures.extend((!verdict.passed).then(|| verdict.to_string()));
+        self.passed &= verdict.passed;
+        self.conditions.push(verdict);
     }
 }
 

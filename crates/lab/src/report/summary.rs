@@ -146,10 +146,16 @@ impl fmt::Display for Report {
     }
 }
 
+impl Verdict {
+    pub(crate) fn shown_value(&self) -> String {
+        self.value
+            .map_or("not measurable".into(), |value| ((value * 1e5).round() / 1e5).to_string())
+    }
+}
+
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let value = self.value.map(|value| ((value * 1e5).round() / 1e5).to_string());
-        let value = value.unwrap_or_else(|| "not measurable".into());
+        let value = self.shown_value();
         write!(f, "{} is {value} and must be {} [{}]", self.key, self.limit, self.scope)
     }
 }

@@ -82,6 +82,17 @@ impl Target {
     }
 }
 
+impl Fault {
+    /// From its first strike to the end of its last, if it takes time and does not go on for good.
+    pub fn span_s(&self) -> Option<f64> {
+        let repeats_s = match self.every_s {
+            Some(every_s) => every_s * f64::from(self.times? - 1),
+            None => 0.0,
+        };
+        Some(repeats_s + self.for_s?).filter(|&span_s| span_s > 0.0)
+    }
+}
+
 impl FaultKind {
     /// Whether it does anything to the peers that it is `on`.
     pub fn strikes_peers(&self) -> bool {

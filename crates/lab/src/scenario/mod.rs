@@ -10,6 +10,8 @@ mod validate;
 use murmuration_core::{CouncilSettings, PeerId, World};
 use serde::{Deserialize, Serialize};
 
+use crate::history::DEADLINE_ROUNDS;
+
 pub use fault::{
     Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, Role, Scramble,
     Split, StopHow, Tactic, Target,
@@ -248,6 +250,27 @@ impl Scenario {
     /// Whether any peers are hostile, from the start or from some fault on.
     pub fn has_cheaters(&self) -> bool {
         self.cheaters.share > 0.0 || self.faults.iter().any(|fault| fault.kind == FaultKind::Cheat)
+    }
+
+    /// Does [`Self::stretch`], and then cuts short each fault that has lost the calm after it: it would
+    /// merge with the next fault, or leave nothing in which to judge the recovery. No fault is cut
+    /// by more than the run is.
+    pub fn resize(&mut self, seconds: f64) {
+        let factor = seconds / self.seconds;
+        let wait_s = self.pass.iter().filter_map(|pass| pass.scope.wait_s).fold(0.0, f64::max);
+        let needed_s = wait_s + f64::from(DEADLINE_ROUNDS * self.world.round_ms()) / 1e3;
+        let starts: Vec<_> =
+            self.faults.iter().map(|fault| fault.at_s).chain([self.seconds]).collect();
+        for fault in &mut self.faults {
+            let Some(span_s) = fault.span_s().filter(|_| factor < 1.0) else { continue };
+            let later = starts.iter().copied().filter(|&start| start >= fault.at_s + span_s);
+            let Some(next_s) = later.reduce(f64::min) else { continue };
+            let calm_s = needed_s.min(next_s - fault.at_s - span_s);
+            let kept = (((next_s - fault.at_s) * factor - calm_s) / span_s).clamp(factor, 1.0);
+            fault.for_s = fault.for_s.map(|for_s| for_s * kept);
+            fault.every_s = fault.every_s.map(|every_s| every_s * kept);
+        }
+        self.stretch(seconds);
     }
 
     /// Makes the load last `seconds`. Moments move in proportion; durations stay, so that a

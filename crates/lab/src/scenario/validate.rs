@@ -1,7 +1,9 @@
 //! Reading a scenario, and refusing an impossible one with the line at fault.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 
+use anyhow::Context;
 use murmuration_core::{CouncilSettings, MAX_PAYLOAD_BYTES};
 use toml::de::{DeTable, DeValue};
 
@@ -44,6 +46,13 @@ pub struct Impossible {
 type Outcome = Result<(), Impossible>;
 
 impl Scenario {
+    /// Reads and validates a scenario file.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the scenario {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("in {}", path.display()))
+    }
+
     /// Reads and validates a scenario file's text.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         let scenario: Self = toml::from_str(text)?;

@@ -1,12 +1,9 @@
 //! Bugs by name. An open one must go on failing in its own way, so that nobody mistakes another
 //! failure for it, or fixes it unawares. Once it is fixed, mark it `FIXED`, and it is a regression test.
 
-use murmuration_lab::cheat::Gang;
-use murmuration_lab::check::judge;
 use murmuration_lab::fuzz::{Outcome, scenario, trial};
 use murmuration_lab::scenario::{Scenario, Scope};
-use murmuration_lab::schedule::Schedule;
-use murmuration_lab::sim::{Options, Simulation, Trace, recorder};
+use murmuration_lab::sim::{Options, Trace, simulate};
 use rayon::prelude::*;
 
 use self::Case::*;
@@ -94,14 +91,8 @@ fn of_trial(scenario: &Scenario) -> Vec<String> {
 }
 
 fn of_sim(scenario: &Scenario) -> Vec<String> {
-    let (schedule, options) =
-        (Schedule::new(scenario), Options { threads: 2, ..Options::default() });
-    let (mut recorder, gang) = (recorder(&schedule), Gang::new(&schedule, &options));
-    let mut simulation = Simulation::new(&schedule, &options, &gang);
-    while !simulation.finished() {
-        simulation.advance().into_iter().for_each(|observation| recorder.record(observation));
-    }
-    let report = judge(&recorder.finish(), &Scope::default());
+    let run = simulate(scenario, &Options { threads: 2, ..Options::default() }).unwrap();
+    let report = run.report(&Scope::default());
     let unmet = report.conditions.into_iter().filter(|it| !it.passed).map(|it| it.key);
     report.breaches.counts.keys().map(|it| format!("{it:?}")).chain(unmet).collect()
 }
