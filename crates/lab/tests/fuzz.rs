@@ -104,3 +104,16 @@ fn seeds_that_found_bugs_pass() {
     let seeds = REGRESSIONS.concat();
     assert_eq!(try_all(seeds.iter().copied()), seeds.len(), "some were excused");
 }
+
+#[test]
+fn one_batch_draws_from_every_family_and_names_each_seed_that_it_gives_up() {
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_murmuration-lab"))
+        .args(["fuzz", "--every-family", "--from=7", "--seeds=8", "--give-up-s=0", "--threads=1"])
+        .output()
+        .unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME] {
+        assert!(said.contains(&format!("--seed {} --trace", first + 7)), "{said}");
+    }
+    assert_eq!(output.status.code(), Some(1));
+}

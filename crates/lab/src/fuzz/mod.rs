@@ -1,5 +1,6 @@
 //! Simulates random scenarios: any mix of faults, then calm, in which the world must work again.
 
+mod cover;
 mod draw;
 mod homes;
 mod hostile;
@@ -9,7 +10,8 @@ mod trial;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, scenario};
 use rayon::prelude::*;
@@ -18,6 +20,13 @@ pub use trial::{Outcome, trial};
 
 use crate::scenario::Scenario;
 use crate::sim::{Options, Trace};
+
+/// The first seed of each family of scenarios.
+const FAMILIES: &[u64] = &[0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME];
+/// Every family has at least this many seeds.
+const FAMILY_SEEDS: u64 = 1_000_000;
+/// A seed that takes longer is named. Most take under a second.
+const SLOW: Duration = Duration::from_secs(30);
 
 /// What `murmuration-lab fuzz` takes.
 #[derive(Debug, clap::Args)]
@@ -28,6 +37,12 @@ pub struct FuzzArgs {
     /// The first of them. Ambushes start at 1000000, adversaries at 2000000, and homes at 5000000.
     #[arg(long, value_name = "K", default_value_t = 0)]
     from: u64,
+    /// Take seeds from each family in turn, starting `--from` seeds into each.
+    #[arg(long, conflicts_with_all = ["seed", "scenario"])]
+    every_family: bool,
+    /// Give a seed up after this much real time, which counts as a failure.
+    #[arg(long, value_name = "S", default_value_t = 600)]
+    give_up_s: u64,
     /// Try this seed alone, and print its scenario.
     #[arg(long, value_name = "K", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
@@ -56,7 +71,7 @@ pub struct FuzzArgs {
 impl FuzzArgs {
     /// Tries the seeds, and prints how to reproduce each failure.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
-        let seeds = self.seed.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
+        let seeds = (0..self.seed.map_or(self.seeds, |_| 1)).map(|nth| self.nth_seed(nth));
         let text = self.scenario.as_ref().map(std::fs::read_to_string).transpose()?;
         let file = text.as_deref().map(Scenario::parse).transpose()?;
         let draw = |seed| file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
@@ -65,7 +80,7 @@ impl FuzzArgs {
         if let Some(seed) = self.seed {
             eprintln!("{}", toml::to_string(&draw(seed))?);
         }
-        let (began, failed) = (Instant::now(), AtomicU64::new(0));
+        let (began, failed, unfinished) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
         let try_seed = |seed| {
             let scenario = draw(seed);
             if !(self.min_peers..=self.max_peers).contains(&scenario.peers)
@@ -73,13 +88,25 @@ impl FuzzArgs {
             {
                 return None;
             }
-            let outcome = trial(&scenario, &self.trace);
+            let (peers, trace, began) = (scenario.peers, self.trace.clone(), Instant::now());
+            let limit = Duration::from_secs(self.give_up_s);
+            let outcome = within(limit, move || alone(|| trial(&scenario, &trace)));
+            let took = began.elapsed();
+            if took > SLOW {
+                println!("seed {seed} was slow: {peers} peers took {} s", took.as_secs());
+            }
+            let Some(outcome) = outcome else {
+                println!("{command} --seed {seed} --trace  # {peers} peers: it did not finish");
+                failed.fetch_add(1, Ordering::Relaxed);
+                unfinished.fetch_add(1, Ordering::Relaxed);
+                return None;
+            };
             let why = match &outcome {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
                 _ => return Some(outcome),
             };
-            println!("{command} --seed {seed} --trace  # {} peers: {why}", scenario.peers);
+            println!("{command} --seed {seed} --trace  # {peers} peers: {why}");
             failed.fetch_add(1, Ordering::Relaxed);
             Some(outcome)
         };
@@ -87,8 +114,34 @@ impl FuzzArgs {
         let outcomes: Vec<_> = pool.install(|| seeds.par_bridge().filter_map(try_seed).collect());
         println!("{} seeds in {:.0} s", outcomes.len(), began.elapsed().as_secs_f64());
         print_tally(&outcomes);
+        println!("{:7} more did not finish", unfinished.into_inner());
         Ok(if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+
+    fn nth_seed(&self, nth: u64) -> u64 {
+        let families = FAMILIES.len() as u64;
+        if self.every_family {
+            FAMILIES[(nth % families) as usize] + (self.from + nth / families) % FAMILY_SEEDS
+        } else {
+            self.seed.unwrap_or(self.from + nth)
+        }
+    }
+}
+
+/// Keeps the checker's parallel loops on one thread, so that `--threads` bounds the whole fuzzer.
+fn alone<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+    pool.expect("the system can start threads").install(work)
+}
+
+/// Does some work on a thread of its own, and leaves that behind if it takes too long or panics.
+fn within<T: Send + 'static>(
+    limit: Duration,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (done, result) = mpsc::channel();
+    std::thread::spawn(move || done.send(work()));
+    result.recv_timeout(limit).ok()
 }
 
 fn print_tally(outcomes: &[Outcome]) {

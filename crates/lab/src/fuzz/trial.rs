@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use murmuration_core::{Peer, Phase};
 
+use super::cover::{Cover, breaches};
 use super::terms::{Excuse, Terms};
 use crate::cheat::Gang;
-use crate::check::{Breach, judge};
+use crate::check::Breach;
 use crate::history::{Answer, Recorder, What};
-use crate::scenario::{Scenario, Scope};
+use crate::scenario::Scenario;
 use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
@@ -37,6 +38,7 @@ struct Trial<'a> {
     recorder: Recorder,
     trace: &'a Trace,
     terms: Terms,
+    cover: Cover,
     /// The peers that have had a call accepted in the calm.
     published: BTreeSet<PeerIx>,
     next_probe: u32,
@@ -55,27 +57,18 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         recorder: sim::recorder(&schedule),
         trace,
         terms: Terms::new(&schedule),
+        cover: Cover::default(),
         published: BTreeSet::new(),
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
     let recovered = trial.recover();
     let has_lost_a_set = has_lost_a_set(&trial.simulation);
-    let mut breaches = judge(&trial.recorder.finish(), &Scope::default()).breaches.examples;
-    // Progress is judged below, for every running peer and not only for the healthy.
-    breaches.remove(&Breach::NoProgress);
-    let kinds: Vec<_> = breaches.keys().copied().collect();
-    let mut failures = breaches.get(&Breach::PeerFailed).into_iter().flatten();
-    if let Some(panic) = failures.find(|failure| !failure.contains("diverged")) {
-        return Outcome::Failed(kinds, panic.clone());
+    let breaches = breaches(&trial.recorder.finish());
+    if let Some(example) = trial.cover.unexplained(&breaches) {
+        return Outcome::Failed(breaches.keys().copied().collect(), example.clone());
     }
-    // These hold with any number of liars, so nothing excuses them.
-    for breach in [Breach::Order, Breach::OnlyIfBroadcast, Breach::RefusedDelivered] {
-        if let Some(examples) = breaches.get(&breach) {
-            return Outcome::Failed(kinds, examples[0].clone());
-        }
-    }
-    match (breaches.pop_first(), recovered, trial.terms.exceeded()) {
+    match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
         (None, Some(0), _) => Outcome::Recovered,
         (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
         (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
@@ -86,8 +79,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
             Outcome::Excused(excuse)
         }
         (Some(_), _, Some(excuse)) => Outcome::Excused(excuse),
-        (Some((_, examples)), _, None) => Outcome::Failed(kinds, examples[0].clone()),
-        (None, None, _) => {
+        _ => {
             let census = census(&trial.simulation).join("; ");
             let (seats, published) =
                 (trial.terms.describe_seats(&trial.simulation), trial.published.len());
@@ -117,7 +109,8 @@ impl Trial<'_> {
                 }
                 self.recorder.record(observation);
             }
-            self.terms.watch(&self.simulation);
+            let seen = |excess| self.cover.watch(excess, &self.simulation, &self.recorder);
+            self.terms.watch(&self.simulation, seen);
         }
     }
 
