@@ -12,36 +12,23 @@ use rayon::prelude::*;
 /// Seeds that once split: a fence was set from the clocks of neighbours that were themselves behind.
 const SPLITS: [u64; 2] = [1519, 2859];
 
-/// Seeds that once got stuck, by cause. They must recover, with no excuse.
+/// Seeds that once got stuck, by cause. They must recover, with no excuse. A seed's run changes with
+/// the core, so these no longer show their bugs. Replace each with a file in `scenarios/regressions`.
 const REGRESSIONS: &[&[u64]] = &[
-    // Most peers came back at new addresses, and the roster could not learn them.
-    &[9, 147, 535, 1021],
-    // A crowded server never got to serve history, and newcomers asked nobody else.
-    &[586, 648, 2230, 4384],
     // A publisher that misjudged its uplink stamped the same events again for ever.
     &[297, 850, 2102, 2551, 2700, 4254],
-    // A laggard asked for lists so often that it stayed over its rate limit.
-    &[128, 1106, 1287, 1797],
     // The only voter that some newcomers knew stopped, and they asked no later one.
     &[5439],
     // Pauses of equal length looked like a slow timer, and every peer sped up eightfold for good.
     &[4835],
     // The only voter's disk was rolled back, and it asked none of those that had followed it.
     &[3558, 4057],
-    // Newcomers that restarted as they joined were blank in rounds that had no quorum without them.
-    &[2_000_063],
-    // Late in a long vote, seats gave up on a suggestion before its suggester had made it.
-    &[2_000_677, 2_001_452],
     // Seats kept sending their votes to collectors that answered pings and nothing else.
     &[2_001_058],
     // Probes gave up on acknowledgements that waited in a pacer, so a full uplink was never measured.
     &[2_000_344, 2_001_437],
-    // A peer far behind asked for proofs that nobody kept, which left no rate limit for its replay.
-    &[233],
     // After a blackout every collector seemed too weak to be in use, so none was sent any sums.
     &[2_209_360],
-    // A liar that was heard more often than the honest outvoted them on the timer's pace.
-    &[2_216_662],
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -79,13 +66,23 @@ fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
 }
 
+/// `scripts/plant-bugs` shows that each of these files fails on one of these seeds without its fix.
 #[test]
-fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
-    let text = "peers = 13\nseconds = 5\ncalm_s = 0\nload.rate = 10\nchurn.per_minute = 0\n\
-        [[fault]]\nname = 'move'\nat_s = 1\nfor_s = 1\n\
-        do.stop = { how = 'power_loss', new_address = true }";
-    let scenario = Scenario::parse(text).unwrap();
-    assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+fn pinned_regressions_pass_on_twelve_seeds_each() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions");
+    let files = std::fs::read_dir(folder)
+        .unwrap()
+        .map(|entry| Scenario::load(&entry.unwrap().path()).unwrap());
+    let runs = Vec::from_iter(
+        files.flat_map(|file| (0..12).map(move |seed| Scenario { seed, ..file.clone() })),
+    );
+    // A file with no pass conditions is a trial of the fuzzer's, and must recover with no excuse.
+    let failures = |run: &Scenario| {
+        let found = if run.pass.is_empty() { known::of_trial(run) } else { known::of_sim(run) };
+        (!found.is_empty()).then(|| format!("{}, seed {}: {found:?}", run.name, run.seed))
+    };
+    let failures: Vec<_> = runs.par_iter().filter_map(failures).collect();
+    assert!(!runs.is_empty() && failures.is_empty(), "{failures:#?}");
 }
 
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.

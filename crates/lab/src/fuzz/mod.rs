@@ -72,8 +72,13 @@ impl FuzzArgs {
     /// Tries the seeds, and prints how to reproduce each failure.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let seeds = (0..self.seed.map_or(self.seeds, |_| 1)).map(|nth| self.nth_seed(nth));
-        let text = self.scenario.as_ref().map(std::fs::read_to_string).transpose()?;
-        let file = text.as_deref().map(Scenario::parse).transpose()?;
+        let file = self.scenario.as_deref().map(Scenario::load).transpose()?;
+        let mut faults = file.iter().flat_map(|file| &file.faults);
+        let is_aimed = faults.all(|fault| !fault.on.needs_rehearsal());
+        anyhow::ensure!(
+            is_aimed,
+            "a fault chooses its peers by watching the run: use `suite --seeds`"
+        );
         let draw = |seed| file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
         let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
         let command = format!("murmuration-lab fuzz{}", option.unwrap_or_default());

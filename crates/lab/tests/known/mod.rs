@@ -78,10 +78,10 @@ impl Case {
 
 fn file(name: &str) -> Scenario {
     let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap()
+    Scenario::load(path.as_ref()).unwrap()
 }
 
-fn of_trial(scenario: &Scenario) -> Vec<String> {
+pub fn of_trial(scenario: &Scenario) -> Vec<String> {
     match trial(scenario, &Trace::default()) {
         Outcome::Recovered => Vec::new(),
         Outcome::Excused(excuse) => vec![format!("excused for {excuse:?}")],
@@ -90,7 +90,7 @@ fn of_trial(scenario: &Scenario) -> Vec<String> {
     }
 }
 
-fn of_sim(scenario: &Scenario) -> Vec<String> {
+pub fn of_sim(scenario: &Scenario) -> Vec<String> {
     let run = simulate(scenario, &Options { threads: 2, ..Options::default() }).unwrap();
     let report = run.report(&Scope::default());
     let unmet = report.conditions.into_iter().filter(|it| !it.passed).map(|it| it.key);
