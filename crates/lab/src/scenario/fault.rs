@@ -94,6 +94,12 @@ impl Fault {
 }
 
 impl FaultKind {
+    /// Whether its peers are sure to be unhealthy, and so are not judged for a while after it.
+    pub fn takes_peers_away(&self) -> bool {
+        use FaultKind::*;
+        matches!(self, Pause | Isolate | Partition(_) | Stop { .. } | FullDisk | Intercept(_))
+    }
+
     /// Whether it does anything to the peers that it is `on`.
     pub fn strikes_peers(&self) -> bool {
         !matches!(self, Self::RateTimes(_) | Self::Join(_))

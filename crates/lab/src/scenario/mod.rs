@@ -11,6 +11,7 @@ use murmuration_core::{CouncilSettings, PeerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::history::DEADLINE_ROUNDS;
+use crate::schedule::{GRACE, SECOND};
 
 pub use fault::{
     Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Jump, LinkFault, Return, Role, Scramble,
@@ -265,7 +266,8 @@ impl Scenario {
             let Some(span_s) = fault.span_s().filter(|_| factor < 1.0) else { continue };
             let later = starts.iter().copied().filter(|&start| start >= fault.at_s + span_s);
             let Some(next_s) = later.reduce(f64::min) else { continue };
-            let calm_s = needed_s.min(next_s - fault.at_s - span_s);
+            let grace_s = if fault.kind.takes_peers_away() { (GRACE / SECOND) as f64 } else { 0.0 };
+            let calm_s = (needed_s + grace_s).min(next_s - fault.at_s - span_s);
             let kept = (((next_s - fault.at_s) * factor - calm_s) / span_s).clamp(factor, 1.0);
             fault.for_s = fault.for_s.map(|for_s| for_s * kept);
             fault.every_s = fault.every_s.map(|every_s| every_s * kept);

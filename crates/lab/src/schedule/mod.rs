@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use calls::Call;
 pub use conditions::{Condition, Effect, InForce};
-pub use health::Life;
+pub use health::{GRACE, Life};
 pub use homes::Reach;
 pub use payload::{MIN_PAYLOAD_BYTES, call_of};
 
