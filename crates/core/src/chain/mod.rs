@@ -3,10 +3,12 @@
 //! Nothing here knows the time or a link.
 
 pub(crate) mod block;
+pub(crate) mod census;
 pub(crate) mod change;
 pub(crate) mod council;
 pub(crate) mod draw;
 pub(crate) mod gate;
+pub(crate) mod histories;
 pub(crate) mod keys;
 pub(crate) mod ledger;
 pub(crate) mod memo;
