@@ -8,9 +8,9 @@ use crate::edit::Edit;
 
 /// The kinds of frames and of messages, and then two for what a hash or a signature covers: an object
 /// of one chunk, and the items of the cheater's own parcels.
-const KINDS: u8 = 31;
-const OBJECT: u8 = 29;
-const ITEMS: u8 = 30;
+const KINDS: u8 = 32;
+const OBJECT: u8 = 30;
+const ITEMS: u8 = 31;
 /// Messages are rare, and one run of a swarm is slow, so each is made the most of.
 const COPIES_OF_A_MESSAGE: usize = 32;
 
