@@ -95,7 +95,8 @@ impl Walk<'_> {
 
     fn run(&mut self, run: Run) {
         let (peer, case) = (self.peer, self.case);
-        if std::mem::take(&mut self.forgot) && run.first < self.next {
+        let forgot = std::mem::take(&mut self.forgot);
+        if forgot && run.first < self.next {
             self.start_over(run.first, run.position.saturating_sub(1));
         }
         let announced = std::mem::take(&mut self.lost);
@@ -109,10 +110,16 @@ impl Walk<'_> {
             self.skipped = (count + u64::from(skipped), if count == 0 { self.next } else { first });
         } else if run.position != self.position.saturating_add(1) {
             let last = self.position;
-            self.violations.add(Breach::Positions, 1, || {
-                let event = case.event(run.first);
-                format!("peer {peer} delivered {event} at {} after {last}", run.position)
-            });
+            // A peer that forgot may go back. It is wrong only in finding another event there.
+            let is_split = forgot && run.position <= last;
+            self.violations.add(
+                if is_split { Breach::Split } else { Breach::Positions },
+                1,
+                || {
+                    let event = case.event(run.first);
+                    format!("peer {peer} delivered {event} at {} after {last}", run.position)
+                },
+            );
         }
         self.delivered.push((run.events(), self.starts));
         self.next = self.next.max(run.events().end);

@@ -288,6 +288,19 @@ fn redelivery_after_a_restart_is_caught_unless_the_disk_was_lost() {
 }
 
 #[test]
+fn a_peer_that_lost_its_disk_and_finds_other_events_at_its_old_positions_has_split() {
+    let renumber = |trial: &mut Trial, forgot| {
+        for index in AT..trial.streams[PEER].len() {
+            trial.edit(PEER, index, |_, event| event.position.0 -= 2);
+        }
+        trial.streams[PEER].insert(AT, Item::Restart { forgot });
+    };
+    assert!(planted(|trial| renumber(trial, false)).contains(&Positions));
+    let found = planted(|trial| renumber(trial, true));
+    assert!(found.contains(&Split) && !found.contains(&Positions), "{found:?}");
+}
+
+#[test]
 fn a_lost_disk_does_not_excuse_a_skip() {
     let skip = |trial: &mut Trial| trial.streams[PEER][AT] = Item::Restart { forgot: true };
     assert_eq!(planted(skip), [SilentSkip]);
