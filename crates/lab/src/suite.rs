@@ -1,6 +1,6 @@
 //! Simulates many scenarios side by side, and prints one table of their verdicts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Condvar, Mutex};
@@ -37,7 +37,7 @@ pub struct SuiteArgs {
     /// Run each scenario on this many consecutive seeds.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
-    /// Known failures. Each line names a run and the conditions that it may fail, and it must fail one.
+    /// Known failures. Each line names a run, and exactly the conditions that it fails.
     #[arg(long, value_name = "FILE")]
     expect: Option<PathBuf>,
     /// Write each run's report into this folder.
@@ -61,9 +61,9 @@ struct Job {
 enum Verdict {
     Passed,
     Failed,
-    /// It failed only conditions that it is known to fail.
+    /// It failed exactly the conditions that it is known to fail.
     Known,
-    /// It passed, although it is listed as failing.
+    /// It met a condition that it is listed as failing.
     Fixed,
 }
 
@@ -72,6 +72,11 @@ impl SuiteArgs {
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let first = self.seed.unwrap_or_else(|| rand::random_range(1000..1_000_000_000));
         let (jobs, known) = (self.jobs(first)?, self.known_failures()?);
+        for (name, keys) in &known {
+            let is_run = jobs.iter().any(|job| job.name == *name);
+            ensure!(is_run, "{name} is listed as failing, but there is no such run");
+            ensure!(!keys.is_empty(), "{name} is listed as failing: name its conditions");
+        }
         self.reports.iter().try_for_each(std::fs::create_dir_all)?;
         eprintln!("{} runs from seed {first}, on {} threads", jobs.len(), self.threads);
         let reports = side_by_side(&jobs, self.threads.max(1));
@@ -89,8 +94,9 @@ impl SuiteArgs {
                     advice.push(format!("{}\n  {}", job.command, report.failures.join("\n  ")))
                 }
                 Verdict::Fixed => advice.push(format!(
-                    "{} passes now: take it off the list of known failures",
-                    job.name
+                    "{} now fails only {:?}: take the rest off the list of known failures",
+                    job.name,
+                    unmet(&report)
                 )),
                 Verdict::Passed | Verdict::Known => {}
             }
@@ -157,8 +163,8 @@ impl SuiteArgs {
         scenario
     }
 
-    /// The keys of the conditions that each listed run may fail.
-    fn known_failures(&self) -> anyhow::Result<BTreeMap<String, Vec<String>>> {
+    /// The keys of the conditions that each listed run fails.
+    fn known_failures(&self) -> anyhow::Result<BTreeMap<String, BTreeSet<String>>> {
         let read = |path: &Path| {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
@@ -217,19 +223,21 @@ const UNPOISONED: &str = "nothing can panic while it counts threads";
 
 impl Verdict {
     /// A violation is never a known failure.
-    fn of(report: &Report, known: Option<&Vec<String>>) -> Self {
-        let mut unmet = report.conditions.iter().filter(|it| !it.passed);
+    fn of(report: &Report, known: Option<&BTreeSet<String>>) -> Self {
+        let unmet = unmet(report);
         match known {
             None if report.passed => Self::Passed,
-            Some(_) if report.passed => Self::Fixed,
-            Some(keys)
-                if report.figures.violations == 0 && unmet.all(|it| keys.contains(&it.key)) =>
-            {
-                Self::Known
+            Some(keys) if report.figures.violations == 0 && unmet.is_subset(keys) => {
+                if unmet == *keys { Self::Known } else { Self::Fixed }
             }
             _ => Self::Failed,
         }
     }
+}
+
+/// The keys of the conditions that a run failed.
+fn unmet(report: &Report) -> BTreeSet<String> {
+    report.conditions.iter().filter(|it| !it.passed).map(|it| it.key.clone()).collect()
 }
 
 fn row(name: &str, verdict: Verdict, report: &Report) -> String {

@@ -114,4 +114,6 @@ fn the_suite_fails_on_any_failure_that_is_not_listed_and_on_a_listed_one_that_pa
     assert_eq!(suite("bad calls owed_pairs # a comment").0, 0);
     assert_eq!(suite("bad calls").0, 1);
     assert_eq!(suite("bad calls owed_pairs\ngood misses").0, 1);
+    assert_eq!(suite("bad calls owed_pairs misses").0, 1);
+    assert_ne!(suite("bad calls owed_pairs\ngone misses").0, 0);
 }
