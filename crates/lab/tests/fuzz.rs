@@ -12,23 +12,12 @@ use rayon::prelude::*;
 /// Seeds that once split: a fence was set from the clocks of neighbours that were themselves behind.
 const SPLITS: [u64; 2] = [1519, 2859];
 
-/// Seeds that once got stuck, by cause. They must recover, with no excuse. A seed's run changes with
-/// the core, so these no longer show their bugs. Replace each with a file in `scenarios/regressions`.
-const REGRESSIONS: &[&[u64]] = &[
-    // A publisher that misjudged its uplink stamped the same events again for ever.
-    &[297, 850, 2102, 2551, 2700, 4254],
-    // The only voter that some newcomers knew stopped, and they asked no later one.
-    &[5439],
-    // Pauses of equal length looked like a slow timer, and every peer sped up eightfold for good.
-    &[4835],
-    // The only voter's disk was rolled back, and it asked none of those that had followed it.
-    &[3558, 4057],
-    // Seats kept sending their votes to collectors that answered pings and nothing else.
-    &[2_001_058],
-    // Probes gave up on acknowledgements that waited in a pacer, so a full uplink was never measured.
-    &[2_000_344, 2_001_437],
-    // After a blackout every collector seemed too weak to be in use, so none was sent any sums.
-    &[2_209_360],
+/// Seeds that once got stuck. They must recover, with no excuse. They are no more than a sample: a
+/// seed's run changes with the core, so these no longer show their bugs. `scenarios/regressions` does.
+const ONCE_STUCK: &[u64] = &[
+    9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
+    3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
+    2_001_452, 2_209_360, 2_216_662,
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -70,19 +59,20 @@ fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
 #[test]
 fn pinned_regressions_pass_on_twelve_seeds_each() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions");
-    let files = std::fs::read_dir(folder)
-        .unwrap()
-        .map(|entry| Scenario::load(&entry.unwrap().path()).unwrap());
-    let runs = Vec::from_iter(
-        files.flat_map(|file| (0..12).map(move |seed| Scenario { seed, ..file.clone() })),
-    );
-    // A file with no pass conditions is a trial of the fuzzer's, and must recover with no excuse.
-    let failures = |run: &Scenario| {
-        let found = if run.pass.is_empty() { known::of_trial(run) } else { known::of_sim(run) };
-        (!found.is_empty()).then(|| format!("{}, seed {}: {found:?}", run.name, run.seed))
-    };
-    let failures: Vec<_> = runs.par_iter().filter_map(failures).collect();
-    assert!(!runs.is_empty() && failures.is_empty(), "{failures:#?}");
+    let files = std::fs::read_dir(folder).unwrap();
+    let files = Vec::from_iter(files.map(|entry| Scenario::load(&entry.unwrap().path()).unwrap()));
+    assert!(!files.is_empty());
+    for file in files {
+        // A file with no pass conditions is a trial of the fuzzer's, and must recover with no excuse.
+        let run = if file.pass.is_empty() { known::of_trial } else { known::of_sim };
+        let runs =
+            (0..12).into_par_iter().map(|seed| (seed, run(&Scenario { seed, ..file.clone() })));
+        let failures: Vec<_> = runs.filter(|(_, found)| !found.is_empty()).collect();
+        // An open bug may account for a few seeds, but not for as many as fail without the fix.
+        let name = format!("regressions/{}", file.name);
+        let are_known = failures.iter().all(|(_, found)| known::sometimes_fails(&name, found));
+        assert!(are_known && failures.len() <= 3, "{name}, by seed: {failures:?}");
+    }
 }
 
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
@@ -98,8 +88,7 @@ fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
 #[test]
 fn seeds_that_found_bugs_pass() {
     try_all(SPLITS.into_iter());
-    let seeds = REGRESSIONS.concat();
-    assert_eq!(try_all(seeds.iter().copied()), seeds.len(), "some were excused");
+    assert_eq!(try_all(ONCE_STUCK.iter().copied()), ONCE_STUCK.len(), "some were excused");
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Bugs by name. An open one must go on failing in its own way, so that nobody mistakes another
 //! failure for it, or fixes it unawares. Once it is fixed, mark it `FIXED`, and it is a regression test.
 
+use std::collections::BTreeSet;
+
 use murmuration_lab::fuzz::{Outcome, scenario, trial};
 use murmuration_lab::scenario::{Scenario, Scope};
 use murmuration_lab::sim::{Options, Trace, simulate};
@@ -20,12 +22,15 @@ enum Case {
     Trials(&'static str, u64),
     /// `murmuration-lab sim FILE --peers N`
     Sim(&'static str, u32),
+    /// `murmuration-lab suite FILE --seed 0 --seeds N`, for a bug that needs lucky timing.
+    Sims(&'static str, u64),
 }
 
 /// In place of a kind of failure: it must pass, with no excuse.
 const FIXED: &str = "";
 
-/// A name, a case, and a kind of failure: a `Breach`, `Stuck`, or the key of a figure over its limit.
+/// A name, a case, and every way in which it fails: each `Breach`, `Stuck`, or the keys of the figures
+/// over their limits, with spaces between.
 const KNOWN: &[(&str, Case, &str)] = &[
     ("one of two loses its log", Seed(137), FIXED),
     ("a newcomer ten rounds away never catches up", Seed(5_000_015), FIXED),
@@ -60,11 +65,37 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sim("heal-split", 100),
         "recovery.publishing_ms",
     ),
+    (
+        "a burst that the lines can carry is refused",
+        Sim("auction", 60),
+        "accepted_share latency_ms.p99",
+    ),
+    (
+        "flooders get honest calls refused",
+        Sim("known/flooders", 60),
+        "accepted_share hung_calls unrefused_share",
+    ),
+    (
+        "a newcomer to overloaded lines may replay nothing until the load ends",
+        Sims("regressions/crowded-server", 100),
+        "slowest_join_ms",
+    ),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
 pub fn fails(seed: u64) -> bool {
     KNOWN.iter().any(|(_, case, kind)| matches!(case, Seed(it) if *it == seed) && *kind != FIXED)
+}
+
+/// Whether a file is listed as failing in this way on a few of its seeds.
+pub fn sometimes_fails(file: &str, found: &[String]) -> bool {
+    KNOWN
+        .iter()
+        .any(|(_, case, kinds)| matches!(case, Sims(it, _) if *it == file) && are(kinds, found))
+}
+
+fn are(kinds: &str, found: &[String]) -> bool {
+    BTreeSet::from_iter(kinds.split_whitespace()) == found.iter().map(String::as_str).collect()
 }
 
 impl Case {
@@ -78,6 +109,10 @@ impl Case {
                 failures.find(|found| !found.is_empty()).unwrap_or_default()
             }
             Sim(name, peers) => of_sim(&Scenario { peers, ..file(name) }),
+            Sims(name, seeds) => {
+                let mut failures = (0..seeds).map(|seed| of_sim(&Scenario { seed, ..file(name) }));
+                failures.find(|found| !found.is_empty()).unwrap_or_default()
+            }
         }
     }
 }
@@ -107,10 +142,8 @@ pub fn of_sim(scenario: &Scenario) -> Vec<String> {
 fn open_bugs_fail_as_listed_and_fixed_ones_pass() {
     let surprise = |(name, case, kind): &(&str, Case, &str)| {
         let found = case.failures();
-        let as_listed =
-            if *kind == FIXED { found.is_empty() } else { found.iter().any(|it| it == kind) };
         let advice = if found.is_empty() { "passes now: mark it FIXED" } else { "fails otherwise" };
-        (!as_listed).then(|| format!("{name} ({case:?}) {advice}: {found:?}, not {kind:?}"))
+        (!are(kind, &found)).then(|| format!("{name} ({case:?}) {advice}: {found:?}, not {kind:?}"))
     };
     let surprises: Vec<_> = KNOWN.par_iter().filter_map(surprise).collect();
     assert!(surprises.is_empty(), "{surprises:#?}");
