@@ -109,15 +109,20 @@ paths:
         nothing is skipped. History past retention is one `lost` gap. If the peer has not reached
         `after` yet, the stream waits. A slow reader never slows the peer.
 
+        Pass that item's `history` too. If the owner's recovery has given up an event that the reader
+        has had, the stream ends with a `given_up` gap, and asking again gets 409.
+
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
-        item's type, `data` its JSON and `id` the position to resume after.
+        item's type, `data` its JSON and `id` the place to resume after: a position, followed by
+        `@` and its history unless that is 0.
       parameters:
         - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/History"
         - $ref: "#/components/parameters/Cursor"
         - name: Last-Event-ID
           in: header
           description: Overrides `after` and `cursor`. `EventSource` sends it when it reconnects.
-          schema: { $ref: "#/components/schemas/Position" }
+          schema: { type: string, pattern: "^[0-9]+(@[0-9]+)?$" }
       security: [token: [], query_token: []]
       responses:
         "200":
@@ -130,6 +135,9 @@ paths:
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "409": &given_up
+          description: "`given_up`: the owner's recovery gave up the events after `stands`."
+          content: *error
 
   /v1/batch:
     post:
@@ -210,6 +218,7 @@ paths:
         `SocketResult` with the same `ref`. Events are published in the order sent.
       parameters:
         - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/History"
         - $ref: "#/components/parameters/Cursor"
       security: [token: [], query_token: []]
       responses:
@@ -221,6 +230,7 @@ paths:
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "409": *given_up
 
   /v1/cursors:
     get:
@@ -266,7 +276,7 @@ paths:
       operationId: commitCursor
       summary: Record durably how far a consumer has got
       description: |
-        A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
+        A cursor only moves forward, unless a recovery has given up its place. So a delayed or repeated call does no harm; delete it to start
         over. It does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true
@@ -283,7 +293,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_delivered`: the peer has not reached that position. `too_many_cursors`."
+          description: "`not_delivered`: the peer has not reached that position. `given_up`. `too_many_cursors`."
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "507": { $ref: "#/components/responses/Disk" }
@@ -513,6 +523,13 @@ components:
       in: query
       description: Start with the event after this position. 0 is the very beginning.
       schema: { $ref: "#/components/schemas/Position" }
+    History:
+      name: history
+      in: query
+      description: |
+        The `history` of the item that had position `after`. Without it, a peer whose data directory is
+        new, restored or repaired refuses a position that a recovery has made ambiguous.
+      schema: { $ref: "#/components/schemas/History" }
     Cursor:
       name: cursor
       in: query
@@ -543,6 +560,10 @@ components:
     EventId: { type: string, pattern: "^[0-9]+-[0-9a-f]{64}-[0-9]+$" }
     Payload: { type: string, contentEncoding: base64, description: "Standard base64, padded." }
     IdempotencyKey: { type: string, minLength: 1, maxLength: 128 }
+    History:
+      type: integer
+      minimum: 0
+      description: 0 until the owner recovers the world, and then the date of that in milliseconds.
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
@@ -555,6 +576,7 @@ components:
         error: { type: string, description: A stable code for programs. }
         message: { type: string, description: What happened and what to do about it. }
         retry_after_ms: { $ref: "#/components/schemas/Count" }
+        stands: { $ref: "#/components/schemas/Position" }
 
     Receipt:
       type: object
@@ -620,9 +642,10 @@ components:
 
     Event:
       type: object
-      required: [type, position, id, timestamp, broadcaster, payload]
+      required: [type, position, history, id, timestamp, broadcaster, payload]
       properties:
         type: { const: event }
+        history: { $ref: "#/components/schemas/History" }
         position: { $ref: "#/components/schemas/Position" }
         id: { $ref: "#/components/schemas/EventId" }
         timestamp: { type: integer, minimum: 0, description: "Logical time, not the time of day." }
@@ -634,7 +657,10 @@ components:
       required: [type]
       properties:
         type: { const: gap }
-      oneOf: [$ref: "#/components/schemas/Late", $ref: "#/components/schemas/Lost"]
+      oneOf:
+        - $ref: "#/components/schemas/Late"
+        - $ref: "#/components/schemas/Lost"
+        - $ref: "#/components/schemas/GivenUp"
 
     Late:
       description: Events came after their place had passed. No peer delivers them; the world is intact.
@@ -649,11 +675,21 @@ components:
     Lost:
       description: This stream lacks positions `after + 1` to `through`, which others delivered.
       type: object
-      required: [reason, after, through, message]
+      required: [reason, after, through, history, message]
       properties:
         reason: { const: lost }
         after: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
+        history: { $ref: "#/components/schemas/History" }
+        message: { type: string }
+
+    GivenUp:
+      description: The owner's recovery gave up the events after `stands`. This is the stream's last item.
+      type: object
+      required: [reason, stands, message]
+      properties:
+        reason: { const: given_up }
+        stands: { $ref: "#/components/schemas/Position" }
         message: { type: string }
 
     Heartbeat:
@@ -670,6 +706,7 @@ components:
       properties:
         name: { $ref: "#/components/schemas/CursorName" }
         position: { $ref: "#/components/schemas/Position" }
+        history: { type: [integer, "null"] }
 
     Snapshot:
       type: object
@@ -700,6 +737,10 @@ components:
           oneOf: [$ref: "#/components/schemas/Shortfall", type: "null"]
         checkpoint: { type: [string, "null"], description: "The latest, as `--trust` takes it." }
         position: { type: integer, description: The last one delivered. }
+        history: { $ref: "#/components/schemas/History" }
+        stands_through:
+          type: [integer, "null"]
+          description: If a recovery has given up the end of its log, the last position that stands.
         retained_after: { type: integer, description: The log holds what follows this position. }
         retained_bytes: { type: integer }
         round: { type: integer, description: The last one delivered. }

@@ -69,6 +69,7 @@ namespace Murmuration
             {
                 Kind = item->kind,
                 Position = item->position,
+                History = item->history,
                 Count = item->count,
                 Timestamp = item->timestamp,
                 Broadcaster = Key(item->broadcaster),
@@ -88,7 +89,7 @@ namespace Murmuration
             Position = status->position,
         };
 
-        static string Text(byte* text)
+        internal static string Text(byte* text)
         {
             int length = 0;
             while (text[length] != 0) length++;

@@ -30,6 +30,8 @@ namespace Murmuration
         public ulong RelayBytesPerSecond { get; set; }
         /// <summary>The last position that your saved game has applied. 0 is the very beginning.</summary>
         public ulong After { get; set; }
+        /// <summary>The <see cref="Item.History"/> of the item that had that position, if your saved game knows it.</summary>
+        public ulong? History { get; set; }
     }
 
     /// <summary>Something from the stream. Its <see cref="Kind"/> says which properties it fills.</summary>
@@ -39,6 +41,8 @@ namespace Murmuration
         public Kind Kind { get; internal set; }
         /// <summary>A place in the stream, counted from 1. It is the same at every peer.</summary>
         public ulong Position { get; internal set; }
+        /// <summary>For an event or a lost gap, the history of that place. Save it with the position.</summary>
+        public ulong History { get; internal set; }
         /// <summary>How many events a gap stands for.</summary>
         public ulong Count { get; internal set; }
         /// <summary>Logical time, not the time of day.</summary>
@@ -91,6 +95,18 @@ namespace Murmuration
 
         /// <summary>The key of the publish in doubt.</summary>
         public string Key { get; }
+    }
+
+    /// <summary>
+    /// The owner's recovery gave up the events after <see cref="Stands"/>. Dispose of the peer, call
+    /// <see cref="Peer.Repair"/>, and start again from a state that is no later than that.
+    /// </summary>
+    public sealed class GivenUpException : MurmurationException
+    {
+        internal GivenUpException(string message, ulong stands) : base(message) { Stands = stands; }
+
+        /// <summary>The last position that stands.</summary>
+        public ulong Stands { get; }
     }
 
     /// <summary>The peer is no longer running. Dispose of it, and start another.</summary>

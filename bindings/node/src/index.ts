@@ -4,6 +4,6 @@
  */
 
 export { Client, type ClientOptions } from "./client.js";
-export { createWorld, Peer, type PeerOptions } from "./peer.js";
-export type { Event, Fate, Item, LateGap, LostGap, Receipt, Roll, Snapshot, Status } from "./types.js";
-export { MurmurationError, Refused, Stopped, Unknown } from "./types.js";
+export { createWorld, Peer, type PeerOptions, repair } from "./peer.js";
+export type { Event, Fate, Item, LateGap, LostGap, Place, Receipt, Roll, Snapshot, Status } from "./types.js";
+export { GivenUp, MurmurationError, Refused, Stopped, Unknown } from "./types.js";

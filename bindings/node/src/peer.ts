@@ -3,8 +3,8 @@
 import { randomUUID } from "node:crypto";
 import { createRequire } from "node:module";
 
-import type { Fate, Item, Receipt, Roll, Snapshot, Status } from "./types.js";
-import { parseItem, Refused, Stopped, Unknown } from "./types.js";
+import type { Fate, Item, Place, Receipt, Roll, Snapshot, Status } from "./types.js";
+import { GivenUp, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
 /** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
 export interface PeerOptions {
@@ -45,6 +45,14 @@ export async function createWorld(
   settings: Record<string, number | boolean> = {},
 ): Promise<void> {
   await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
+}
+
+/**
+ * Drops from a stopped peer all that the owner's recovery gave up, so that it can join again. It
+ * resolves to the last position that stands, unless there was nothing to drop.
+ */
+export async function repair(dataDir: string): Promise<number | undefined> {
+  return (await openBridge()({ call: "repair", data_dir: dataDir })).ok?.stands;
 }
 
 /** A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. */
@@ -100,10 +108,12 @@ export class Peer {
   }
 
   /**
-   * Everything after position `after`: nothing twice, and nothing skipped. It ends on `signal` or
-   * when the game stops its peer, and throws `Stopped` if anything else does.
+   * Everything after a place: nothing twice, and nothing skipped. It ends on `signal` or
+   * when the game stops its peer, and throws `Stopped` if anything else does. It throws `GivenUp` if
+   * the owner's recovery has given up what was read.
    */
-  async *events(after = 0, signal?: AbortSignal): AsyncGenerator<Item, void> {
+  async *events(place: Place = 0, signal?: AbortSignal): AsyncGenerator<Item, void> {
+    const { position: after, history } = parsePlace(place);
     const stream = this.#streams++;
     let giveUp = () => {};
     const onAbort = () => giveUp();
@@ -112,7 +122,7 @@ export class Peer {
       while (!signal?.aborted) {
         const { ok } = await new Promise<{ ok: unknown[] }>((resolve, reject) => {
           giveUp = () => resolve({ ok: [] });
-          this.#call({ call: "read", stream, after }).then(resolve, reject);
+          this.#call({ call: "read", stream, after, history }).then(resolve, reject);
         });
         for (const item of ok.map(parseItem)) if (item && !signal?.aborted) yield item;
       }
@@ -175,7 +185,8 @@ function openBridge(): Call {
   const bridge = new (createRequire(import.meta.url)(file).Bridge)();
   return async (request, bytes = new Uint8Array()) => {
     const [json, data] = await bridge.call(JSON.stringify(request), bytes);
-    const { ok, error, message } = JSON.parse(json);
+    const { ok, error, message, stands } = JSON.parse(json);
+    if (error === "given_up") throw new GivenUp(message, stands);
     if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
     if (error) throw new (error === "stopped" ? Stopped : Refused)(error, message);
     return { ok, data };

@@ -4,6 +4,8 @@
 export interface Event {
   type: "event";
   position: number;
+  /** Save it with the position, to resume. */
+  history: number;
   id: string;
   timestamp: number;
   broadcaster: string;
@@ -24,12 +26,21 @@ export interface LostGap {
   reason: "lost";
   after: number;
   through: number;
+  history: number;
 }
 
 export type Item = Event | LateGap | LostGap;
 
-/** An item from its JSON, unless this package does not know its kind. */
+/** A place in the stream: a position with its history, as an `Event` has them, or a bare position. */
+export type Place = number | { position: number; history?: number };
+
+export function parsePlace(place: Place): { position: number; history?: number } {
+  return typeof place === "number" ? { position: place } : place;
+}
+
+/** An item from its JSON, unless this package does not know its kind. It may throw `GivenUp`. */
 export function parseItem(it: any): Item | undefined {
+  if (it.reason === "given_up") throw new GivenUp(it.message, it.stands);
   if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
   return it.type === "gap" ? it : undefined;
 }
@@ -89,6 +100,21 @@ export class Refused extends MurmurationError {
 /** The embedded peer is no longer running. Start another on the same directory. */
 export class Stopped extends Refused {
   override name = "Stopped";
+}
+
+/**
+ * The owner's recovery gave up the events after position `stands`, so the stream has ended. Stop the
+ * peer and `repair` it, then go on from a state that is no later than `stands`.
+ */
+export class GivenUp extends Refused {
+  override name = "GivenUp";
+
+  constructor(
+    message: string,
+    readonly stands: number,
+  ) {
+    super("given_up", message);
+  }
 }
 
 /** The call may yet take effect. To settle a `publish`, repeat it with `key`. */

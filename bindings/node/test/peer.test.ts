@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
 
-import { type Client, createWorld, type Event, Peer } from "../src/index.js";
+import { type Client, createWorld, type Event, GivenUp, Peer, repair } from "../src/index.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 function newFolder(): string {
@@ -112,9 +112,22 @@ test("the owner goes on without the missing, embedded or through a daemon", asyn
   };
   await Promise.all(daemons.slice(1).map((daemon) => daemon.kill()));
   await recover(daemons[0].client, 2);
-  const peer = await enter(t, world, newFolder(), daemons[0].contact);
+  const folder = newFolder();
+  const peer = await enter(t, world, folder, daemons[0].contact);
   await daemons[0].kill();
   await recover(peer, 1);
   await peer.live();
   assert.equal((await peer.publish("alone")).position, 1);
+
+  // The owner goes back to the daemon's history, which gives that event up.
+  const read = (await peer.events().next()).value as Event;
+  await peer.stop();
+  await daemons[0].start();
+  await recover(daemons[0].client, 1);
+  const isTold = (error: unknown) => error instanceof GivenUp && error.stands === 0;
+  const again = await Peer.start({ world, dataDir: folder, join: [daemons[0].contact] });
+  await assert.rejects(again.events(read).next(), isTold);
+  await again.stop();
+  assert.equal(await repair(folder), 0);
+  await assert.rejects(daemons[0].client.events(read).next(), isTold);
 });

@@ -4,11 +4,12 @@
 """
 
 from ._client import Client
-from ._peer import Peer, Stream, create_world
+from ._peer import Peer, Stream, create_world, repair
 from ._publication import Publication
 from ._types import (
     Event,
     Fate,
+    GivenUp,
     Item,
     LateGap,
     LostGap,
@@ -27,6 +28,7 @@ __all__ = [
     "Client",
     "Event",
     "Fate",
+    "GivenUp",
     "Item",
     "LateGap",
     "LostGap",
@@ -43,4 +45,5 @@ __all__ = [
     "Stream",
     "Unknown",
     "create_world",
+    "repair",
 ]

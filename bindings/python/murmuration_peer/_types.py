@@ -9,13 +9,14 @@ _T = TypeVar("_T")
 
 @dataclass(frozen=True)
 class Event:
-    """An event in its place. `position` is the same at every peer."""
+    """An event in its place. `position` is the same at every peer. Save `history` with it."""
 
     position: int
     id: str
     timestamp: int
     broadcaster: str
     payload: bytes
+    history: int = 0
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,7 @@ class LostGap:
 
     after: int
     through: int
+    history: int = 0
 
 
 Item = Event | LateGap | LostGap
@@ -45,7 +47,9 @@ _ITEMS: dict[tuple[str, str | None], type[Item]] = {
 
 
 def parse_item(it: dict[str, Any]) -> Item | None:
-    """An item from its JSON, unless this package does not know its kind."""
+    """An item from its JSON, unless its kind is unknown here. It may raise `GivenUp`."""
+    if it.get("reason") == "given_up":
+        raise GivenUp(it["message"], it["stands"])
     kind = _ITEMS.get((it["type"], it.get("reason")))
     if "payload" in it:
         it["payload"] = base64.b64decode(it["payload"])
@@ -136,6 +140,17 @@ class Refused(MurmurationError):
 
 class Stopped(Refused):
     """The embedded peer is no longer running. Start another on the same directory."""
+
+
+class GivenUp(Refused):
+    """The owner's recovery gave up the events after position `stands`, so the stream has ended.
+
+    Stop the peer and `repair` it, then go on from a state that is no later than `stands`.
+    """
+
+    def __init__(self, message: str, stands: int) -> None:
+        super().__init__("given_up", message)
+        self.stands = stands
 
 
 class StillPending(MurmurationError, TimeoutError):

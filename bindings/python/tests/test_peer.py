@@ -11,6 +11,7 @@ from conftest import Daemon, wait_until
 
 from murmuration_peer import (
     Event,
+    GivenUp,
     Item,
     Peer,
     Refused,
@@ -18,6 +19,7 @@ from murmuration_peer import (
     StillPending,
     Stopped,
     create_world,
+    repair,
 )
 
 HERE = "127.0.0.1:0"
@@ -186,3 +188,30 @@ def test_the_owner_goes_on_without_bob(tmp_path: Path) -> None:
     ann.wait_until_live(120)
     assert ann.publish("alone").result(120).position == 1
     ann.stop()
+
+
+def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_path: Path) -> None:
+    ann = enter(tmp_path, "ann")
+    bob = enter(tmp_path, "bob", ann.status().contact)
+    ann.stop()
+    # Each goes on without the other, and the later recovery stands.
+    for name, alone in (("bob", bob), ("ann", None)):
+        peer = alone or Peer(tmp_path / "world.toml", tmp_path / name, listen=HERE)
+        wait_until(lambda: peer.status().state == "holding")  # noqa: B023 (it is called at once)
+        peer.recover(peer.call_roll(), tmp_path / "world.toml.owner-key")
+        peer.wait_until_live(120)
+        peer.publish(name).result(120)
+        if alone:
+            read = next(item for item in peer.events() if isinstance(item, Event))
+            peer.stop()
+    bob = Peer(tmp_path / "world.toml", tmp_path / "bob", join=peer.status().contact, listen=HERE)
+    with pytest.raises(GivenUp, match="repair") as told:
+        list(bob.events(read.position, read.history))
+    bob.stop()
+    assert told.value.stands == repair(tmp_path / "bob") == 0
+    bob = enter(tmp_path, "bob", peer.status().contact)
+    with pytest.raises(GivenUp):
+        next(bob.events(read.position))
+    assert next(item for item in bob.events() if isinstance(item, Event)).payload == b"ann"
+    bob.stop()
+    peer.stop()

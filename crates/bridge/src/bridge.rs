@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bytes, Node, OwnerKey, Position, PublishError, Refused, Subscription};
+use murmuration::{
+    Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused, Subscription,
+};
 use serde::Serialize;
 use serde_json::json;
 
@@ -66,6 +68,9 @@ impl Bridge {
             Request::CreateWorld { path, settings } => {
                 async move { ok(create_world(&path, settings)?) }.boxed()
             }
+            Request::Repair { data_dir } => {
+                async move { ok(murmuration::repair(&data_dir).map_err(failed)?) }.boxed()
+            }
             Request::Start { options } => {
                 let place = self.node.clone();
                 async move {
@@ -87,9 +92,10 @@ impl Bridge {
             Request::LookUp { key, after } => {
                 node?.look_up(key.as_bytes(), Position(after)).map(|it| ok(Fate::from(it?))).boxed()
             }
-            Request::Read { stream, after } => {
+            Request::Read { stream, after, history } => {
                 let node = node?;
-                let open = || Arc::new(node.subscribe(Position(after)).into());
+                let after = Bookmark { position: Position(after), history: history.map(HistoryId) };
+                let open = || Arc::new(node.subscribe(after).into());
                 read(self.streams().entry(stream).or_insert_with(open).clone()).boxed()
             }
             Request::Forget { stream } => {
@@ -138,8 +144,13 @@ impl Drop for Bridge {
 async fn read(reader: Reader) -> Outcome {
     let mut stream = reader.lock().await;
     let first = stream.next().await?;
-    let rest = std::iter::from_fn(|| stream.try_next().ok().flatten());
-    ok([first].into_iter().chain(rest).take(ITEMS_PER_READ).map(Item::from).collect::<Vec<_>>())
+    let mut items = vec![Item::new(first, &stream)];
+    while items.len() < ITEMS_PER_READ
+        && let Ok(Some(next)) = stream.try_next()
+    {
+        items.push(Item::new(next, &stream));
+    }
+    ok(items)
 }
 
 fn status(node: &Node) -> Outcome {
@@ -152,6 +163,8 @@ fn status(node: &Node) -> Outcome {
         "members": status.members,
         "shortfall": status.shortfall.as_ref().map(ShortfallReport::from),
         "position": status.position.0,
+        "history": status.history.0,
+        "stands_through": status.stands_through,
         "checkpoint": status.checkpoint.map(|id| id.to_string()),
     }))
 }

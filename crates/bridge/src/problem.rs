@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{CommandError, PublishError, Refused, Rejected, SnapshotError, Stopped};
+use murmuration::{CommandError, GivenUp, PublishError, Refused, Rejected, SnapshotError, Stopped};
 use serde::{Deserialize, Serialize};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -18,12 +18,20 @@ pub struct Problem {
     /// When a retry has a fair chance.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// With `given_up`, the last position that stands.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stands: Option<u64>,
 }
 
 impl Problem {
     /// A problem that a retry will not cure.
     pub fn new(code: impl ToString, message: impl ToString) -> Self {
-        Self { error: code.to_string(), message: message.to_string(), retry_after_ms: None }
+        Self {
+            error: code.to_string(),
+            message: message.to_string(),
+            retry_after_ms: None,
+            stands: None,
+        }
     }
 
     /// The peer cannot serve the call in its present state.
@@ -55,7 +63,16 @@ impl From<Refused> for Problem {
 
 impl From<Stopped> for Problem {
     fn from(stopped: Stopped) -> Self {
-        Self::unavailable("stopped", stopped)
+        match stopped {
+            Stopped::GivenUp(given_up) => given_up.into(),
+            stopped => Self::unavailable("stopped", stopped),
+        }
+    }
+}
+
+impl From<GivenUp> for Problem {
+    fn from(given_up: GivenUp) -> Self {
+        Self { stands: Some(given_up.stands.0), ..Self::new("given_up", given_up) }
     }
 }
 

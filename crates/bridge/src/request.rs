@@ -19,6 +19,9 @@ pub(crate) enum Request {
         path: PathBuf,
         settings: Map<String, Value>,
     },
+    Repair {
+        data_dir: PathBuf,
+    },
     Start {
         options: Start,
     },
@@ -35,6 +38,7 @@ pub(crate) enum Request {
     Read {
         stream: u64,
         after: u64,
+        history: Option<u64>,
     },
     Forget {
         stream: u64,

@@ -2,7 +2,10 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use murmuration::{Bytes, Delivery, Gap, KeyFate, Phase, Receipt};
+use murmuration::{
+    Bookmark, Bytes, Delivery, Gap, GivenUp, HistoryId, KeyFate, Phase, Position, Receipt,
+    Subscription,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// An event's bytes, written as base64.
@@ -32,6 +35,8 @@ pub enum Item {
     Event {
         /// Its place in the stream.
         position: u64,
+        /// The history to resume in after it.
+        history: u64,
         /// Its name and sort key.
         id: String,
         /// Its logical time.
@@ -72,39 +77,57 @@ pub enum GapItem {
         after: u64,
         /// The last missing position.
         through: u64,
+        /// The history to resume in after that.
+        history: u64,
+        /// The same, for people.
+        message: String,
+    },
+    /// The owner's recovery gave up the events after a position. The stream ends here.
+    GivenUp {
+        /// The last position that stands.
+        stands: u64,
         /// The same, for people.
         message: String,
     },
 }
 
 impl Item {
-    /// The position to resume after, if this item moves it.
-    pub fn resume_after(&self) -> Option<u64> {
-        match self {
-            Self::Event { position, .. } => Some(*position),
-            Self::Gap(GapItem::Lost { through, .. }) => Some(*through),
+    /// The place to resume after, if this item moves it.
+    pub fn resume_after(&self) -> Option<Bookmark> {
+        match *self {
+            Self::Event { position, history, .. }
+            | Self::Gap(GapItem::Lost { through: position, history, .. }) => {
+                Some(Bookmark::new(Position(position), HistoryId(history)))
+            }
             _ => None,
         }
     }
-}
 
-impl From<Delivery> for Item {
-    fn from(delivery: Delivery) -> Self {
+    /// The delivery that `stream` has just handed out.
+    pub fn new(delivery: Delivery, stream: &Subscription) -> Self {
+        let history = stream.bookmark().history.unwrap_or_default();
         match delivery {
             Delivery::Event(event) => Self::Event {
                 position: event.position.0,
+                history: history.0,
                 id: event.id.to_string(),
                 timestamp: event.id.timestamp.0,
                 broadcaster: event.id.broadcaster.to_string(),
                 payload: Payload(event.payload),
             },
-            Delivery::Gap(gap) => Self::Gap(gap.into()),
+            Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, history)),
         }
     }
 }
 
-impl From<Gap> for GapItem {
-    fn from(gap: Gap) -> Self {
+impl From<GivenUp> for Item {
+    fn from(given_up: GivenUp) -> Self {
+        Self::Gap(GapItem::GivenUp { stands: given_up.stands.0, message: given_up.to_string() })
+    }
+}
+
+impl GapItem {
+    fn new(gap: Gap, history: HistoryId) -> Self {
         match gap {
             Gap::Late { after, count } => Self::Late {
                 after: after.0,
@@ -114,6 +137,7 @@ impl From<Gap> for GapItem {
             Gap::Lost { after, through } => Self::Lost {
                 after: after.0,
                 through: through.0,
+                history: history.0,
                 message: format!(
                     "positions {} to {through} are outside this peer's retention; load a \
                      snapshot, or read them from a peer that keeps more history",

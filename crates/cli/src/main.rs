@@ -13,7 +13,9 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
 use murmuration_cli::{Daemon, LogFormat, RunArgs, init_logging};
 
-use crate::commands::{Output, doctor, id, log, lookup, plan, publish, status, tail, world};
+use crate::commands::{
+    Output, doctor, id, log, lookup, plan, publish, repair, status, tail, world,
+};
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
@@ -59,6 +61,8 @@ enum Command {
     Doctor(doctor::Args),
     /// Work out a world's fanouts, latency, upload and chance of a miss
     Plan(plan::Args),
+    /// Drop from a stopped peer what the owner's recovery gave up, so that it can join again
+    Repair(repair::Args),
     /// Check a stopped peer's log
     #[command(subcommand)]
     Log(log::Command),
@@ -104,6 +108,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Status(args) => args.run(output).await,
         Command::Doctor(args) => args.run(output).await,
         Command::Plan(args) => args.run(output),
+        Command::Repair(args) => args.run(output),
         Command::Log(command) => command.run(output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

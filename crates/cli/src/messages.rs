@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use murmuration::{CouncilStatus, Offer, Phase};
+use murmuration::{Bookmark, CouncilStatus, HistoryId, Offer, Phase, Position};
 pub use murmuration_bridge::{
     Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
 };
@@ -60,6 +60,15 @@ pub struct Cursor {
     pub name: String,
     /// The last position that it has dealt with.
     pub position: u64,
+    /// The history of that position, unless the peer could not tell.
+    pub history: Option<u64>,
+}
+
+impl Cursor {
+    /// Its place in the stream.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { position: Position(self.position), history: self.history.map(HistoryId) }
+    }
 }
 
 /// The answer to `GET /v1/status`.
@@ -83,6 +92,10 @@ pub struct Report {
     pub checkpoint: Option<String>,
     /// The last position that it delivered.
     pub position: u64,
+    /// The history that it is in. That changes only when the owner recovers the world.
+    pub history: u64,
+    /// The last position that stands, if a recovery has given up the end of its log.
+    pub stands_through: Option<u64>,
     /// A stream can start after this position, or any later one, without a `lost` gap.
     pub retained_after: u64,
     /// The size of its log.

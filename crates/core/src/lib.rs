@@ -190,6 +190,7 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::Bearings;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
+pub use store::rewind::rewind;
 pub use sync::trust::Trust;
 #[cfg(feature = "lab")]
 pub use types::Scheme;

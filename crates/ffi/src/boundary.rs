@@ -7,6 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 use std::str::FromStr;
 
+use murmuration::Stopped;
+
 use crate::types::Code;
 
 thread_local! {
@@ -21,8 +23,9 @@ impl Failure {
         Self(Code::Failed, error.to_string())
     }
 
-    pub fn stopped(error: impl Display) -> Self {
-        Self(Code::Stopped, error.to_string())
+    pub fn stopped(error: Stopped) -> Self {
+        let code = if matches!(error, Stopped::GivenUp(_)) { Code::GivenUp } else { Code::Stopped };
+        Self(code, error.to_string())
     }
 
     fn argument(name: &str, problem: impl Display) -> Self {

@@ -12,9 +12,9 @@ use std::ffi::c_char;
 use std::path::Path;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{OwnerKey, Position, WorldFile};
+use murmuration::{Bookmark, HistoryId, OwnerKey, Position, Stopped, WorldFile};
 use peer::Peer;
-use types::{Code, Item, Options, Status};
+use types::{Code, Item, Kind, Options, Status};
 
 /// What went wrong in this thread's last failed call, and what to do about it. It is never NULL,
 /// and is valid until this thread's next call.
@@ -30,6 +30,16 @@ pub unsafe extern "C" fn murmuration_world_new(path: *const c_char) -> Code {
         let path = Path::new(unsafe { text(path, "path") }?);
         WorldFile::create(path, |_| {}).map_err(Failure::failed)?;
         Ok(Code::Ok)
+    })
+}
+
+/// Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
+/// join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_repair(data_dir: *const c_char) -> Code {
+    guard(|| {
+        let repaired = murmuration::repair(Path::new(unsafe { text(data_dir, "data_dir") }?));
+        Ok(repaired.map_err(Failure::failed)?.map_or(Code::Empty, |_| Code::Ok))
     })
 }
 
@@ -61,7 +71,9 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         options.found = given.found;
         options.trust_folder = given.trust_folder;
         options.follow_only = given.follow_only;
-        peer.write(Box::into_raw(Box::new(Peer::start(options, Position(given.after))?)));
+        let history = given.has_history.then_some(HistoryId(given.history));
+        let after = Bookmark { position: Position(given.after), history };
+        peer.write(Box::into_raw(Box::new(Peer::start(options, after)?)));
         Ok(Code::Ok)
     })
 }
@@ -159,7 +171,11 @@ pub unsafe extern "C" fn murmuration_recover(
 pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> Code {
     guard(|| unsafe {
         let item = required(item, "item")?;
-        let Some(next) = required(peer, "peer")?.as_ref().poll()? else { return Ok(Code::Empty) };
+        let next = required(peer, "peer")?.as_ref().poll();
+        if let Err(Stopped::GivenUp(given_up)) = &next {
+            item.write(Item { position: given_up.stands.0, ..Item::new(Kind::Refused) });
+        }
+        let Some(next) = next.map_err(Failure::stopped)? else { return Ok(Code::Empty) };
         item.write(next);
         Ok(Code::Ok)
     })

@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use murmuration::{
-    Bytes, CommandError, Delivery, Gap, KeyFate, Node, Options, OwnerKey, Pending, Position,
-    PublishError, Roll, Snapshot, Stopped, Subscription, describe_recovery,
+    Bookmark, Bytes, CommandError, Delivery, Gap, KeyFate, Node, Options, OwnerKey, Pending,
+    Position, PublishError, Roll, Snapshot, Stopped, Subscription, describe_recovery,
 };
 
 use crate::boundary::Failure;
@@ -24,8 +24,8 @@ pub struct Peer {
 
 struct Inbox {
     stream: Subscription,
-    /// The position of the last event or snapshot polled.
-    applied: Position,
+    /// The place of the last event or snapshot polled.
+    applied: Bookmark,
     /// While this is open, the stream waits.
     snapshot: Option<Pending<Result<Option<Snapshot>, Stopped>>>,
     /// Each gives its call's outcome, once there is one.
@@ -35,7 +35,7 @@ struct Inbox {
 }
 
 impl Peer {
-    pub(crate) fn start(options: Options, after: Position) -> Result<Self, Failure> {
+    pub(crate) fn start(options: Options, after: Bookmark) -> Result<Self, Failure> {
         let node = Node::start(options).map_err(Failure::failed)?;
         let (snapshot, calls, lent) = Default::default();
         let inbox = Inbox { stream: node.subscribe(after), applied: after, snapshot, calls, lent };
@@ -98,13 +98,13 @@ impl Peer {
         self.inbox().snapshot = Some(self.node.snapshot(at_least));
     }
 
-    pub(crate) fn poll(&self) -> Result<Option<Item>, Failure> {
+    pub(crate) fn poll(&self) -> Result<Option<Item>, Stopped> {
         let mut inbox = self.inbox();
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
         let next = match inbox.next_in_stream(&self.node) {
             Ok(next) => next.or_else(|| inbox.outcome()),
-            Err(stopped) => Some(inbox.outcome().ok_or_else(|| Failure::stopped(stopped))?),
+            Err(stopped) => Some(inbox.outcome().ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
             inbox.lent = data;
@@ -139,7 +139,7 @@ impl Inbox {
         let Some(answer) = snapshot.try_take() else { return Ok(None) };
         self.snapshot = None;
         let found = answer?;
-        self.applied = found.as_ref().map_or(self.applied, |snapshot| snapshot.position);
+        self.applied = found.as_ref().map_or(self.applied, |snapshot| snapshot.position.into());
         self.stream = node.subscribe(self.applied);
         Ok(Some(match found {
             Some(snapshot) => (at(Kind::Snapshot, snapshot.position).0, snapshot.bytes),
@@ -148,19 +148,20 @@ impl Inbox {
     }
 
     fn describe(&mut self, delivery: Delivery) -> Filled {
+        let history = self.stream.bookmark().history.unwrap_or_default().0;
         let (kind, position, count) = match delivery {
             Delivery::Event(event) => {
-                self.applied = event.position;
+                self.applied = self.stream.bookmark();
                 let (timestamp, broadcaster) = (event.id.timestamp.0, event.id.broadcaster.0);
                 let (item, _) = at(Kind::Event, event.position);
-                return (Item { timestamp, broadcaster, ..item }, event.payload);
+                return (Item { history, timestamp, broadcaster, ..item }, event.payload);
             }
             Delivery::Gap(Gap::Late { count, .. }) => (Kind::LateGap, 0, count),
             Delivery::Gap(Gap::Lost { after, through }) => {
                 (Kind::LostGap, through.0, through.since(after))
             }
         };
-        (Item { position, count, ..Item::new(kind) }, Bytes::new())
+        (Item { position, history, count, ..Item::new(kind) }, Bytes::new())
     }
 
     fn outcome(&mut self) -> Option<Filled> {

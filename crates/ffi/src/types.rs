@@ -20,6 +20,10 @@ pub enum Code {
     Stopped = -3,
     /// The library has a bug. Free the peer.
     Bug = -4,
+    /// The owner's recovery gave up the events after the item's `position`, so your game's state is not
+    /// the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
+    /// position, and start again.
+    GivenUp = -5,
 }
 
 /// How to start a peer. Zero it, then set what you need.
@@ -43,6 +47,11 @@ pub struct Options {
     pub relay_bytes_per_s: u64,
     /// The last position that your saved game has applied. 0 is the very beginning.
     pub after: u64,
+    /// The `history` of the item that had that position, if `has_history` is set.
+    pub history: u64,
+    /// Whether your saved game knows its history. If not, a data directory that is new, restored or
+    /// repaired refuses any position that a recovery has made ambiguous.
+    pub has_history: bool,
     /// Whether this is the world's first peer.
     pub found: bool,
     /// Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
@@ -93,6 +102,8 @@ pub struct Item {
     pub kind: Kind,
     /// A place in the stream, counted from 1. It is the same at every peer.
     pub position: u64,
+    /// For an event or a lost gap, the history of that place. Save it with the position.
+    pub history: u64,
     /// How many events a gap stands for.
     pub count: u64,
     /// What you passed to the call that this answers.
@@ -145,8 +156,9 @@ pub struct Status {
 
 impl Item {
     pub(crate) fn new(kind: Kind) -> Self {
-        let (position, count, tag, timestamp, broadcaster, data, length) = Default::default();
-        Self { kind, position, count, tag, timestamp, broadcaster, data, length }
+        let (position, history, count, tag, timestamp, broadcaster, data, length) =
+            Default::default();
+        Self { kind, position, history, count, tag, timestamp, broadcaster, data, length }
     }
 }
 

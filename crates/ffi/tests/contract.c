@@ -88,6 +88,35 @@ static void the_owner_goes_on_without_a_friend(MurmurationPeer *peer) {
   assert(status.members == 1);
 }
 
+/* The friend's folder is recovered too, and later, so the history of `peer` is given up. */
+static void a_game_whose_history_is_given_up_is_told(MurmurationPeer *peer, MurmurationOptions options) {
+  MurmurationStatus status;
+  MurmurationItem item;
+  MurmurationPeer *bob;
+  murmuration_publish(peer, (const uint8_t *)"mine", 4, NULL, 30);
+  item = next(peer, MURMURATION_KIND_EVENT);
+  options.after = item.position, options.history = item.history, options.has_history = true;
+  assert(murmuration_leave(peer) == MURMURATION_CODE_OK);
+  while (murmuration_poll(peer, &item) == MURMURATION_CODE_OK) continue;
+  assert(murmuration_poll(peer, &item) == MURMURATION_CODE_STOPPED);
+  murmuration_free(peer);
+  assert(murmuration_repair("data") == MURMURATION_CODE_EMPTY);
+
+  assert(!murmuration_start(&(MurmurationOptions){.world_file = "world.toml", .data_dir = "bob", .after = 2}, &bob));
+  murmuration_call_roll(bob, 31);
+  next(bob, MURMURATION_KIND_ROLL);
+  murmuration_recover(bob, "world.toml.owner-key", 32);
+  next(bob, MURMURATION_KIND_RECOVERED);
+  murmuration_status(bob, &status);
+  options.join = status.contact;
+  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_OK);
+  while (murmuration_poll(peer, &item) != MURMURATION_CODE_GIVEN_UP) nap();
+  assert(item.position == 2 && strstr(murmuration_error(), "repair"));
+  murmuration_free(peer);
+  assert(murmuration_repair("data") == MURMURATION_CODE_OK);
+  murmuration_free(bob);
+}
+
 int main(void) {
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};
@@ -103,7 +132,5 @@ int main(void) {
   assert(item.position == 2 && item.length == 3 && !memcmp(item.data, "a\0b", 3));
   the_stream_follows_on_from_a_snapshot(peer);
   the_owner_goes_on_without_a_friend(peer);
-  assert(murmuration_leave(peer) == MURMURATION_CODE_OK);
-  assert(murmuration_poll(peer, &item) == MURMURATION_CODE_STOPPED);
-  murmuration_free(peer);
+  a_game_whose_history_is_given_up_is_told(peer, options);
 }

@@ -84,6 +84,7 @@ impl Node for Chatterer {
     fn status(&self, _: Time) -> Status {
         Status {
             history: Default::default(),
+            stands_through: None,
             is_copy: false,
             council: Default::default(),
             checkpoint: None,

@@ -10,6 +10,7 @@ use murmuration_core::{LogIndex, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
+use crate::bookmark::Doubts;
 use crate::data_dir::DataDir;
 use crate::feed::Cursor;
 use crate::log::Log;
@@ -21,6 +22,7 @@ use crate::{Delivery, LogError, LogStats, Pending, lock};
 enum Job {
     Append(Vec<Record>),
     Read(Query),
+    SetDoubts(Doubts),
     Close,
 }
 
@@ -78,6 +80,10 @@ impl DiskHandle {
         batch
     }
 
+    pub fn set_doubts(&self, doubts: Doubts) {
+        let _ = self.jobs.send(Job::SetDoubts(doubts));
+    }
+
     pub fn close(&self) {
         let _ = self.jobs.send(Job::Close);
     }
@@ -105,6 +111,8 @@ fn serve(
             match job {
                 Job::Append(records) => appends.extend(records),
                 Job::Read(query) => queries.push_back(query),
+                // Doubts only lessen while a peer runs, so the old file errs on the safe side.
+                Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
                 Job::Close => open = false,
             }
         }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use murmuration_core::{Barred, Contact, PeerId, RecoverError, Refused, Rejected};
+use murmuration_core::{Barred, Contact, PeerId, Position, RecoverError, Refused, Rejected};
 
 /// Trouble with a world file or a key file.
 #[derive(Debug, thiserror::Error)]
@@ -119,7 +119,21 @@ pub enum StartError {
     Thread(io::Error),
 }
 
-/// Why a peer is no longer running.
+/// The owner has recovered the world from another history, so a stream cannot go on from its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the owner's recovery gave up the events after position {stands}, and what was read of them does \
+     not count; {}go back to a state from no later than that position, and read on from there",
+    if *.needs_repair { "stop the peer, run `murmuration repair`, start it again, " } else { "" }
+)]
+pub struct GivenUp {
+    /// The last position that is known to stand. The game must undo whatever it made of later ones.
+    pub stands: Position,
+    /// The peer's own log goes past that, so it delivers nothing until it has had a [`repair`](crate::repair).
+    pub needs_repair: bool,
+}
+
+/// Why a peer, or one of its streams, is no longer running.
 #[derive(Clone, Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Stopped {
@@ -141,6 +155,9 @@ pub enum Stopped {
     /// It could not record what it delivers, so it stopped delivering.
     #[error(transparent)]
     Log(Arc<LogError>),
+    /// Only a stream ends like this. The peer is still running.
+    #[error(transparent)]
+    GivenUp(#[from] GivenUp),
     /// It hit a bug.
     #[error("this peer stopped on an internal error; please report it, and start the peer again")]
     Panicked,

@@ -29,6 +29,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bookmark;
 mod data_dir;
 mod disk_thread;
 mod driver;
@@ -42,6 +43,7 @@ mod node;
 mod options;
 mod owner;
 mod pending;
+mod repair;
 pub mod seam;
 mod secret_file;
 mod snapshot_store;
@@ -59,14 +61,16 @@ pub use murmuration_core::{
     World,
 };
 
+pub use bookmark::Bookmark;
 pub use data_dir::{peer_id, verify_log};
-pub use error::{CommandError, FileError, LogError, PublishError, StartError, Stopped};
+pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use feed::Delivery;
 pub use log::{LogStats, LogSummary};
 pub use node::{Node, Stats};
 pub use options::Options;
 pub use owner::describe_recovery;
 pub use pending::Pending;
+pub use repair::{Repaired, repair};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use snapshots::SnapshotError;

@@ -11,6 +11,7 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
+use murmuration::{Bookmark, HistoryId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{Api, ApiError, Shared, request};
@@ -21,7 +22,7 @@ const MAX_CURSORS: usize = 256;
 const MAX_NAME_BYTES: usize = 64;
 const NO_PANIC: &str = "nothing panics while it holds the cursors";
 
-type Table = BTreeMap<String, u64>;
+type Table = BTreeMap<String, Bookmark>;
 type Name = Result<extract::Path<String>, PathRejection>;
 
 pub(super) struct Cursors {
@@ -44,7 +45,7 @@ impl Cursors {
         Ok(Self { file: Mutex::new(file), table: RwLock::new(table) })
     }
 
-    pub fn position(&self, name: &str) -> Option<u64> {
+    pub fn get(&self, name: &str) -> Option<Bookmark> {
         self.table.read().expect(NO_PANIC).get(name).copied()
     }
 
@@ -92,20 +93,25 @@ fn checked(name: Name) -> Result<String, ApiError> {
     check_name(&name).map(|()| name)
 }
 
+fn cursor(name: String, Bookmark { position, history }: Bookmark) -> Cursor {
+    Cursor { name, position: position.0, history: history.map(|history| history.0) }
+}
+
 #[derive(Serialize)]
 pub(super) struct List {
     cursors: Vec<Cursor>,
 }
 
 pub(super) async fn list(State(api): Shared) -> Json<List> {
-    let cursors = api.cursors.all().into_iter().map(|(name, position)| Cursor { name, position });
+    let cursors = api.cursors.all().into_iter().map(|(name, place)| cursor(name, place));
     Json(List { cursors: cursors.collect() })
 }
 
 pub(super) async fn get(State(api): Shared, name: Name) -> Result<Json<Cursor>, ApiError> {
     let name = checked(name)?;
     let missing = || ApiError::not_found(format!("there is no cursor {name}; a PUT creates it"));
-    Ok(Json(Cursor { position: api.cursors.position(&name).ok_or_else(missing)?, name }))
+    let place = api.cursors.get(&name).ok_or_else(missing)?;
+    Ok(Json(cursor(name, place)))
 }
 
 pub(super) async fn put(
@@ -115,11 +121,13 @@ pub(super) async fn put(
 ) -> Result<Json<Cursor>, ApiError> {
     #[derive(Deserialize)]
     struct Commit {
-        position: u64,
+        position: Position,
+        history: Option<HistoryId>,
     }
     let name = checked(name)?;
-    let Commit { position } = request::json(body, 1024).await?;
-    let delivered = api.node.status().position.0;
+    let Commit { position, history } = request::json(body, 1024).await?;
+    let (place, node) = (api.node.check(Bookmark { position, history })?, api.node.clone());
+    let delivered = node.status().position;
     if position > delivered {
         let message =
             format!("this peer is at position {delivered}; commit only what it delivered");
@@ -131,8 +139,11 @@ pub(super) async fn put(
             return Err(ApiError::new(StatusCode::CONFLICT, "too_many_cursors", message));
         }
         let stored = table.entry(name.clone()).or_default();
-        *stored = position.max(*stored);
-        Ok(Json(Cursor { name, position: *stored }))
+        // A cursor goes back only from a place that was given up.
+        if position >= stored.position || node.check(*stored).is_err() {
+            *stored = place;
+        }
+        Ok(Json(cursor(name, *stored)))
     })
     .await
 }

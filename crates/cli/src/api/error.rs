@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use murmuration::{PublishError, Refused, Stopped};
+use murmuration::{GivenUp, PublishError, Refused, Stopped};
 
 use crate::Problem;
 
@@ -46,6 +46,12 @@ impl ApiError {
 impl From<Refused> for ApiError {
     fn from(refused: Refused) -> Self {
         PublishError::from(refused).into()
+    }
+}
+
+impl From<GivenUp> for ApiError {
+    fn from(given_up: GivenUp) -> Self {
+        Self { status: StatusCode::CONFLICT, problem: given_up.into() }
     }
 }
 

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use murmuration::{Gap, Node, Phase, Status};
+use murmuration::{Node, Phase, Status};
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, IntCounterVec, IntGauge, Opts, exponential_buckets};
@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::{error, info, warn};
 
-use crate::CouncilReport;
+use crate::{CouncilReport, GapItem};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SAMPLES_KEPT: usize = 300;
@@ -32,7 +32,7 @@ pub(crate) struct Monitor {
 #[derive(Default)]
 struct Recent {
     samples: VecDeque<Sample>,
-    gaps: VecDeque<Gap>,
+    gaps: VecDeque<GapItem>,
     /// The slowest accepted publish since the last sample.
     slowest: Duration,
 }
@@ -101,16 +101,16 @@ impl Monitor {
         self.publishes.with_label_values(&[code]).inc();
     }
 
-    pub(super) fn reported(&self, gap: Gap) {
-        let reason = if matches!(gap, Gap::Lost { .. }) { "lost" } else { "late" };
+    pub(super) fn reported(&self, gap: &GapItem) {
+        let reason = if matches!(gap, GapItem::Lost { .. }) { "lost" } else { "late" };
         self.gaps.with_label_values(&[reason]).inc();
         let gaps = &mut self.recent().gaps;
-        if !gaps.contains(&gap) {
-            push_bounded(gaps, gap, GAPS_KEPT);
+        if !gaps.contains(gap) {
+            push_bounded(gaps, gap.clone(), GAPS_KEPT);
         }
     }
 
-    pub(super) fn gaps(&self) -> Vec<Gap> {
+    pub(super) fn gaps(&self) -> Vec<GapItem> {
         self.recent().gaps.clone().into()
     }
 

@@ -46,7 +46,8 @@ pub(super) async fn upgrade(
     uri: Uri,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
-    let after = request::query::<Start>(&uri)?.position(&api)?;
+    let after = request::query::<Start>(&uri)?.place(&api)?;
+    let reader = after.map(|after| Reader::new(api.clone(), after)).transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
         let message = format!("a peer serves at most {MAX_SOCKETS} WebSockets; close one");
@@ -55,7 +56,7 @@ pub(super) async fn upgrade(
     let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
         // An error means that the client has gone, and there is nobody to tell.
-        let _ = converse(socket, api, after).await;
+        let _ = converse(socket, api, reader).await;
         drop(slot);
     }))
 }
@@ -63,9 +64,8 @@ pub(super) async fn upgrade(
 async fn converse(
     mut socket: WebSocket,
     api: Arc<Api>,
-    after: Option<u64>,
+    mut reader: Option<Reader>,
 ) -> Result<(), axum::Error> {
-    let mut reader = after.map(|after| Reader::new(api.clone(), after));
     let mut replies = FuturesOrdered::new();
     loop {
         tokio::select! {

@@ -54,6 +54,8 @@ impl Api {
             TOTALS.iter().map(|(name, _, of)| (name.to_string(), of(&status.counters, &stats)));
         Report {
             state: status.phase,
+            history: status.history.0,
+            stands_through: status.stands_through.map(|position| position.0),
             is_copy: status.is_copy,
             contact: status.contact.to_string(),
             shortfall: status.shortfall.as_ref().map(Into::into),
@@ -69,7 +71,7 @@ impl Api {
             clock_error_us: status.clock_error_us,
             uplink_bytes_per_s: status.uplink_bytes_per_s,
             links: links.collect(),
-            gaps: self.monitor.gaps().into_iter().map(Into::into).collect(),
+            gaps: self.monitor.gaps(),
             snapshots: self.node.snapshots().into_iter().map(Into::into).collect(),
             totals: totals.collect(),
             uptime_s: self.monitor.started.elapsed().as_secs(),

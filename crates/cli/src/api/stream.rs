@@ -14,7 +14,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Delivery, Position, Subscription};
+use murmuration::{Bookmark, GivenUp, HistoryId, Position, Stopped, Subscription};
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -30,15 +30,17 @@ const LINE_BYTES: usize = 240;
 /// Where a stream starts.
 #[derive(Deserialize)]
 pub(super) struct Start {
-    after: Option<u64>,
+    after: Option<Position>,
+    history: Option<HistoryId>,
     cursor: Option<String>,
 }
 
 impl Start {
-    pub fn position(&self, api: &Api) -> Result<Option<u64>, ApiError> {
-        let Some(name) = &self.cursor else { return Ok(self.after) };
+    pub fn place(&self, api: &Api) -> Result<Option<Bookmark>, ApiError> {
+        let after = self.after.map(|position| Bookmark { position, history: self.history });
+        let Some(name) = &self.cursor else { return Ok(after) };
         cursors::check_name(name)?;
-        Ok(Some(api.cursors.position(name).or(self.after).unwrap_or(0)))
+        Ok(Some(api.cursors.get(name).or(after).unwrap_or_default()))
     }
 }
 
@@ -46,29 +48,45 @@ impl Start {
 pub(super) struct Reader {
     api: Arc<Api>,
     subscription: Subscription,
+    is_given_up: bool,
 }
 
 impl Reader {
-    pub fn new(api: Arc<Api>, after: u64) -> Self {
+    /// A stream after a place, unless it could only say that the place was given up. A client that skips
+    /// the item which says so thus gets an error when it connects again.
+    pub fn new(api: Arc<Api>, after: Bookmark) -> Result<Self, ApiError> {
+        api.node.check(after)?;
+        if let Some(stands) = api.node.status().stands_through.filter(|it| *it == after.position) {
+            return Err(GivenUp { stands, needs_repair: true }.into());
+        }
         api.monitor.streams.inc();
-        Self { subscription: api.node.subscribe(Position(after)), api }
+        Ok(Self { subscription: api.node.subscribe(after), api, is_given_up: false })
     }
 
-    /// Waits for the next item and takes those that are ready with it. `None` once the peer has
-    /// stopped. Nothing is lost if the future is dropped.
+    /// Waits for the next item and takes those that are ready with it. `None` once the stream has
+    /// ended. Nothing is lost if the future is dropped.
     pub async fn next_items(&mut self) -> Option<Vec<Item>> {
-        let Ok(first) = timeout(HEARTBEAT, self.subscription.next()).await else {
-            return Some(vec![Item::Heartbeat { state: self.api.node.status().phase }]);
-        };
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        let mut next = Some(first.ok()?);
-        while let Some(delivery) = next {
-            bytes += LINE_BYTES;
-            match &delivery {
-                Delivery::Event(event) => bytes += event.payload.len(),
-                Delivery::Gap(gap) => self.api.monitor.reported(*gap),
+        if self.is_given_up {
+            return None;
+        }
+        let first = match timeout(HEARTBEAT, self.subscription.next()).await {
+            Err(_) => return Some(vec![Item::Heartbeat { state: self.api.node.status().phase }]),
+            Ok(Err(Stopped::GivenUp(given_up))) => {
+                self.is_given_up = true;
+                return Some(vec![given_up.into()]);
             }
-            items.push(delivery.into());
+            Ok(first) => first.ok()?,
+        };
+        let (mut items, mut bytes, mut next) = (Vec::new(), 0, Some(first));
+        while let Some(delivery) = next {
+            let item = Item::new(delivery, &self.subscription);
+            bytes += LINE_BYTES;
+            match &item {
+                Item::Event { payload, .. } => bytes += payload.0.len(),
+                Item::Gap(gap) => self.api.monitor.reported(gap),
+                _ => {}
+            }
+            items.push(item);
             next = if bytes < WRITE_BYTES {
                 self.subscription.try_next().ok().flatten()
             } else {
@@ -90,9 +108,9 @@ pub(super) async fn events(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let after = last_event_id(&headers)?.or(request::query::<Start>(&uri)?.position(&api)?);
+    let after = last_event_id(&headers)?.or(request::query::<Start>(&uri)?.place(&api)?);
     let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
-    let reader = Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?);
+    let reader = Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?)?;
 
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
     let (content_type, write): (_, fn(&Item, &mut Vec<u8>)) =
@@ -115,10 +133,22 @@ pub(super) async fn events(
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
-fn last_event_id(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
+/// An event's ID is `POSITION@HISTORY`, or just the position in a world's first history.
+fn event_id(Bookmark { position, history }: Bookmark) -> String {
+    match history.unwrap_or_default() {
+        HistoryId(0) => position.to_string(),
+        history => format!("{position}@{history}"),
+    }
+}
+
+fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
     let Some(id) = headers.get("last-event-id") else { return Ok(None) };
-    let position = id.to_str().ok().and_then(|id| id.parse().ok());
-    position.map(Some).ok_or_else(|| ApiError::bad_request("Last-Event-ID must be a position"))
+    let place = id.to_str().ok().and_then(|id| {
+        let (position, history) = id.split_once('@').unwrap_or((id, "0"));
+        Some(Bookmark::new(Position(position.parse().ok()?), HistoryId(history.parse().ok()?)))
+    });
+    let advice = "Last-Event-ID must be a position, or POSITION@HISTORY";
+    place.map(Some).ok_or_else(|| ApiError::bad_request(advice))
 }
 
 fn write_line(item: &Item, out: &mut Vec<u8>) {
@@ -132,7 +162,7 @@ fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
         Item::Gap(_) => "gap",
         Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
     };
-    let id = item.resume_after().map(|position| format!("id: {position}\n")).unwrap_or_default();
+    let id = item.resume_after().map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();
     write!(out, "event: {kind}\n{id}data: ").expect("memory takes every write");
     write_line(item, out);
     out.push(b'\n');

@@ -7,6 +7,7 @@ pub mod lookup;
 mod owner;
 pub mod plan;
 pub mod publish;
+pub mod repair;
 pub mod status;
 mod symptoms;
 pub mod tail;
@@ -42,7 +43,7 @@ pub fn problem(error: &anyhow::Error) -> Problem {
         Some(ClientError::NoAnswer(_)) => "no_answer",
         _ => "failed",
     };
-    Problem { error: code.to_owned(), message: format!("{error:#}"), retry_after_ms: None }
+    Problem::new(code, format!("{error:#}"))
 }
 
 /// Which running peer to talk to.

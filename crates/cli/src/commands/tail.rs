@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use anyhow::bail;
+use murmuration::{Bookmark, HistoryId, Position};
 use murmuration_cli::{Client, ClientError, GapItem, Item};
 
 use super::{Output, Peer};
@@ -16,6 +18,10 @@ pub struct Args {
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
 
+    /// The history that the position was read in, as `--json` prints it
+    #[arg(long, value_name = "HISTORY", requires = "after")]
+    history: Option<u64>,
+
     /// Start from this cursor in the peer, and move it as events are printed
     #[arg(long, value_name = "NAME")]
     cursor: Option<String>,
@@ -29,7 +35,7 @@ pub struct Args {
 }
 
 struct Progress {
-    after: u64,
+    after: Bookmark,
     events_left: u64,
 }
 
@@ -41,7 +47,10 @@ impl Args {
         loop {
             match self.follow(&client, &mut progress, output).await {
                 Err(error) if matches!(error.downcast_ref(), Some(ClientError::NoAnswer(_))) => {
-                    eprintln!("lost the peer; will resume after position {}", progress.after);
+                    eprintln!(
+                        "lost the peer; will resume after position {}",
+                        progress.after.position
+                    );
                     client = self.reconnect().await;
                 }
                 done => return done,
@@ -49,12 +58,15 @@ impl Args {
         }
     }
 
-    async fn start(&self, client: &Client) -> Result<u64, ClientError> {
+    async fn start(&self, client: &Client) -> Result<Bookmark, ClientError> {
         let status = client.status().await?;
         let recent = status.position.saturating_sub(RECENT_EVENTS).max(status.retained_after);
+        let recent = Bookmark::new(Position(recent), HistoryId(status.history));
+        let history = self.history.map(HistoryId);
+        let after = self.after.map(|after| Bookmark { position: Position(after), history });
         Ok(match &self.cursor {
-            Some(name) => client.cursor(name).await?.or(self.after).unwrap_or(0),
-            None => self.after.unwrap_or(recent),
+            Some(name) => client.cursor(name).await?.or(after).unwrap_or_default(),
+            None => after.unwrap_or(recent),
         })
     }
 
@@ -68,6 +80,9 @@ impl Args {
         while progress.events_left > 0 {
             let before = progress.after;
             for item in stream.next().await? {
+                if let Item::Gap(GapItem::GivenUp { message, .. }) = item {
+                    bail!(message);
+                }
                 let Some(text) = describe(&item).filter(|_| progress.events_left > 0) else {
                     continue;
                 };
@@ -75,7 +90,9 @@ impl Args {
                 progress.after = item.resume_after().unwrap_or(progress.after);
                 progress.events_left -= u64::from(matches!(item, Item::Event { .. }));
             }
-            if let Some(name) = self.cursor.as_ref().filter(|_| progress.after > before) {
+            if let Some(name) =
+                self.cursor.as_ref().filter(|_| progress.after.position > before.position)
+            {
                 client.commit(name, progress.after).await?;
             }
         }
@@ -106,6 +123,6 @@ fn describe(item: &Item) -> Option<String> {
         }
         Item::Gap(GapItem::Late { message, .. }) => format!("     gap  late      {message}"),
         Item::Gap(GapItem::Lost { message, .. }) => format!("     gap  lost      {message}"),
-        Item::Heartbeat { .. } | Item::Unknown => return None,
+        Item::Gap(GapItem::GivenUp { .. }) | Item::Heartbeat { .. } | Item::Unknown => return None,
     })
 }

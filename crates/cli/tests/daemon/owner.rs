@@ -130,3 +130,52 @@ fn a_command_can_be_carried_to_a_peer_and_must_be_the_owners() {
         "murmuration-command-1",
     );
 }
+
+#[test]
+fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
+    let world = World::new();
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    accepted(&b, b"kept");
+    wait_for(&a, "position", 1);
+    let go_on_alone = |peer: &Peer, name: &str| {
+        wait_for(peer, "state", "holding");
+        world.succeeds(&format!("world recover --world world --data {name} --yes"));
+        accepted(peer, name.as_bytes());
+    };
+    drop(a);
+    go_on_alone(&b, "b");
+    let history = b.events(1).next().unwrap()["history"].clone();
+    b.call("PUT /v1/cursors/game", &[], br#"{"position": 2}"#).ok();
+    drop(b);
+    let a = world.start("a", "");
+    go_on_alone(&a, "a");
+
+    let places = ["after=2".into(), format!("after=2&history={history}"), "cursor=game".into()];
+    let assert_refuses = |peer: &Peer, advice| {
+        for place in &places {
+            let answer = peer.get(&format!("/v1/events?{place}"));
+            answer.is_error(409, "given_up", advice);
+            assert_eq!(answer.json()["stands"], 1);
+        }
+    };
+    let b = world.start("b", &format!("--join {}", a.contact));
+    wait_for(&b, "stands_through", 1);
+    assert_refuses(&b, "murmuration repair");
+    let items = Vec::from_iter(b.items("after=0"));
+    assert_eq!(payload(&items[0]), b"kept");
+    assert_eq!(items.last().unwrap()["reason"], "given_up");
+    b.get("/v1/events?after=1").is_error(409, "given_up", "murmuration repair");
+    world.fails("tail --data b --after 0", "gave up the events after position 1");
+    drop(b);
+
+    assert!(world.succeeds("repair --data b").contains("Dropped 1 events after position 1"));
+    assert!(world.succeeds("repair --data b").contains("Nothing was changed"));
+    let b = world.start("b", "").live();
+    assert_refuses(&b, "go back to a state");
+    b.call("PUT /v1/cursors/game", &[], br#"{"position": 2}"#).is_error(409, "given_up", "");
+    b.call("PUT /v1/cursors/game", &[], br#"{"position": 1}"#).ok();
+    let event = b.items("cursor=game").find(|item| item["type"] == "event").unwrap();
+    assert_eq!(payload(&event), b"a");
+    assert_ne!(event["history"], history);
+}

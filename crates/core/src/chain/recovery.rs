@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::change::{Application, Change, Recovery, Slot};
-use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
+use crate::chain::parcel::{Header, Item, Parcel, ParcelId, ParcelSet};
 use crate::chain::roster::dismissed_from;
 use crate::types::codec::text_form;
 use crate::types::{Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
@@ -74,6 +74,12 @@ impl Countersigned {
         Item::Change(Change::Recovery(terms.clone())).write(&mut items);
         Item::Change(Change::Join(application.clone())).write(&mut items);
         Self { parcel: Arc::new(Parcel::sign(world, identity, header, &items)), terms, application }
+    }
+
+    /// The recovery that a set consists of, if any. Its signatures are not checked.
+    pub fn of(set: &ParcelSet) -> Option<Self> {
+        let [parcel] = set.parcels() else { return None };
+        (parcel.header.name.slot == OWNER).then(|| parcel.bytes.clone())?.try_into().ok()
     }
 
     pub fn is_authentic(&self, world: &Hash, owner: PeerId) -> bool {

@@ -3,3 +3,4 @@
 mod abridged;
 pub(crate) mod idempotency;
 pub(crate) mod record;
+pub(crate) mod rewind;

@@ -114,6 +114,8 @@ pub struct Status {
     pub checkpoint: Option<CheckpointId>,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: HistoryId,
+    /// The last position that stands, if a recovery has given up the end of its log.
+    pub stands_through: Option<Position>,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.

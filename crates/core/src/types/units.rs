@@ -65,7 +65,7 @@ counter! {
 }
 
 /// The last point that a history shares with the one that stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Branch {
     /// The last round that stands.
     pub round: Round,

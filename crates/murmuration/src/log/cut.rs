@@ -1,0 +1,41 @@
+//! Cutting the end off a log. Only a repair does this.
+
+use murmuration_core::Round;
+
+use super::frame::{FRAME_BYTES, HEADER_BYTES, Kind, Label, Place};
+use super::scan;
+use crate::LogError;
+use crate::seam::Disk;
+
+/// Drops the first block or checkpoint that is past `round`, and all after it. It works back from the
+/// end, so a crash leaves a sound log.
+pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
+    let scan = scan(disk)?;
+    let is_past =
+        |label: Label| matches!(label.kind, Kind::Block | Kind::Checkpoint) && label.round > round;
+    let Some(segment) = scan.segments.iter().find(|segment| {
+        segment.spans.last().is_some_and(|span| span.head.round > Some(round))
+            || segment.checkpoints.iter().any(|at| at.round > round)
+    }) else {
+        return Ok(());
+    };
+    let mut bytes = vec![0; segment.bytes as usize];
+    disk.read(segment.number, 0, &mut bytes)?;
+    let mut kept = HEADER_BYTES;
+    while let Some(body) = (Place { salt: segment.salt, offset: kept as u64 }).body(&bytes[kept..])
+        && !Label::split(body).is_some_and(|(label, _)| is_past(label))
+    {
+        kept += FRAME_BYTES + body.len();
+    }
+    let mut files = disk.segments()?;
+    files.sort_unstable();
+    // A segment with no record left goes too, since only a checkpoint may follow a hole.
+    let first_gone = segment.number + u64::from(kept > HEADER_BYTES);
+    for (number, _) in files.into_iter().rev().take_while(|&(number, _)| number >= first_gone) {
+        disk.remove(number)?;
+    }
+    if kept > HEADER_BYTES {
+        disk.truncate(segment.number, kept as u64)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! Taking a data directory back to the last round that stands after the owner's recovery.
+//!
+//! The plan is written down first, in the file `repair`. If a crash interrupts the rest, the next start
+//! finishes it, so the peer never runs on a log that is half cut and has forgotten the recovery.
+
+use std::fs;
+use std::path::Path;
+
+use murmuration_core::{Branch, Position, Record, rewind};
+use serde::{Deserialize, Serialize};
+
+use crate::data_dir::DataDir;
+use crate::log::{self, Log};
+use crate::{FileError, StartError};
+
+const PLAN: &str = "repair";
+
+/// What a repair did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Repaired {
+    /// The last position that stands. The game must undo whatever it made of later ones.
+    pub stands: Position,
+    /// How many later positions the peer had delivered.
+    pub dropped: u64,
+    /// None of the log stands, so the next start needs a contact to join through.
+    pub needs_contact: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    branch: Branch,
+    /// The last position in the log before it was cut.
+    head: Position,
+    notes: Vec<Record>,
+}
+
+/// Drops from a stopped peer's directory all that the owner's recovery gave up: the end of its log, and
+/// the snapshots of that. The peer keeps its keys and the rest, and joins again when it next starts.
+///
+/// It returns `None`, and changes nothing, unless the peer has heard that its history was given up.
+pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
+    let dir = DataDir::existing(data_dir)?;
+    if !dir.path().join(PLAN).exists() {
+        let (log, recovered) = Log::open(Box::new(dir.files()), u64::MAX)?;
+        let Some((branch, notes)) = rewind(&recovered) else { return Ok(None) };
+        dir.store(PLAN, &Plan { branch, head: log.head(), notes })?;
+    }
+    finish(&dir)
+}
+
+/// Carries out the plan, if there is one. Each step can be repeated.
+pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
+    let Some(Plan { branch, head, notes }) = dir.load(PLAN)? else { return Ok(None) };
+    let (stands, mut doubts) = (branch.position, dir.doubts()?);
+    let (first, last) = doubts.dropped.unwrap_or((stands, head));
+    doubts.dropped = doubts.dropped.filter(|_| head <= stands);
+    doubts.dropped =
+        doubts.dropped.or((head > stands).then_some((first.min(stands), last.max(head))));
+    dir.set_doubts(&doubts)?;
+
+    let snapshots = fs::read_dir(dir.path().join("snapshots")).into_iter().flatten().flatten();
+    for file in snapshots {
+        if file.file_name().to_str().and_then(|name| name.parse().ok()) > Some(stands.0) {
+            fs::remove_file(file.path()).map_err(FileError::at(&file.path()))?;
+        }
+    }
+    log::cut_after(&mut dir.files(), branch.round)?;
+    let (mut log, kept) = Log::open(Box::new(dir.files()), u64::MAX)?;
+    log.commit(&notes)?;
+    dir.remove(PLAN)?;
+    let needs_contact = !matches!(kept.first(), Some(Record::Checkpoint(_)));
+    Ok(Some(Repaired { stands, dropped: head.since(stands), needs_contact }))
+}
