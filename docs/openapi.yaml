@@ -276,8 +276,9 @@ paths:
       operationId: commitCursor
       summary: Record durably how far a consumer has got
       description: |
-        A cursor only moves forward, unless a recovery has given up its place. So a delayed or repeated call does no harm; delete it to start
-        over. It does not hold back retention. A peer keeps at most 256.
+        A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
+        over. If a recovery has given up its place, streams refuse it until it is set to one that stands.
+        It does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true
         content:
@@ -286,6 +287,7 @@ paths:
               type: object
               required: [position]
               properties:
+                history: { type: [integer, "null"], description: That of the item with this position. }
                 position: { $ref: "#/components/schemas/Position" }
       responses:
         "200": *cursor

@@ -32,6 +32,13 @@ namespace Murmuration
         internal static extern Code murmuration_world_new(byte* path);
 
         /// <summary>
+        ///  Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
+        ///  join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_repair", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_repair(byte* data_dir);
+
+        /// <summary>
         ///  Starts a peer, and sets `*peer` to it, or to NULL on failure. It returns once the log is
         ///  recovered; the peer then joins by itself.
         /// </summary>
@@ -154,6 +161,15 @@ namespace Murmuration
         /// </summary>
         public ulong after;
         /// <summary>
+        ///  The `history` of the item that had that position, if `has_history` is set.
+        /// </summary>
+        public ulong history;
+        /// <summary>
+        ///  Whether your saved game knows its history. If not, a data directory that is new, restored or
+        ///  repaired refuses any position that a recovery has made ambiguous.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool has_history;
+        /// <summary>
         ///  Whether this is the world's first peer.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool found;
@@ -182,6 +198,10 @@ namespace Murmuration
         ///  A place in the stream, counted from 1. It is the same at every peer.
         /// </summary>
         public ulong position;
+        /// <summary>
+        ///  For an event or a lost gap, the history of that place. Save it with the position.
+        /// </summary>
+        public ulong history;
         /// <summary>
         ///  How many events a gap stands for.
         /// </summary>
@@ -278,6 +298,12 @@ namespace Murmuration
         ///  The library has a bug. Free the peer.
         /// </summary>
         Bug = -4,
+        /// <summary>
+        ///  The owner's recovery gave up the events after the item's `position`, so your game's state is not
+        ///  the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
+        ///  position, and start again.
+        /// </summary>
+        GivenUp = -5,
     }
 
     /// <summary>

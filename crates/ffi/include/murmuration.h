@@ -34,6 +34,10 @@ enum MurmurationCode
   MURMURATION_CODE_STOPPED = -3,
   // The library has a bug. Free the peer.
   MURMURATION_CODE_BUG = -4,
+  // The owner's recovery gave up the events after the item's `position`, so your game's state is not
+  // the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
+  // position, and start again.
+  MURMURATION_CODE_GIVEN_UP = -5,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -134,6 +138,11 @@ typedef struct {
   uint64_t relay_bytes_per_s;
   // The last position that your saved game has applied. 0 is the very beginning.
   uint64_t after;
+  // The `history` of the item that had that position, if `has_history` is set.
+  uint64_t history;
+  // Whether your saved game knows its history. If not, a data directory that is new, restored or
+  // repaired refuses any position that a recovery has made ambiguous.
+  bool has_history;
   // Whether this is the world's first peer.
   bool found;
   // Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
@@ -149,6 +158,8 @@ typedef struct {
   MurmurationKind kind;
   // A place in the stream, counted from 1. It is the same at every peer.
   uint64_t position;
+  // For an event or a lost gap, the history of that place. Save it with the position.
+  uint64_t history;
   // How many events a gap stands for.
   uint64_t count;
   // What you passed to the call that this answers.
@@ -193,6 +204,10 @@ const char *murmuration_error(void);
 
 // Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
 MurmurationCode murmuration_world_new(const char *path);
+
+// Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
+// join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
+MurmurationCode murmuration_repair(const char *data_dir);
 
 // Starts a peer, and sets `*peer` to it, or to NULL on failure. It returns once the log is
 // recovered; the peer then joins by itself.
