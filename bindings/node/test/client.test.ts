@@ -66,7 +66,8 @@ test("errors say whether the event may still be delivered", async (t) => {
   await peer.kill();
   await assert.rejects(hasty.publish("never"), { name: "Refused" });
   await peer.start();
-  assert.deepEqual([await peer.client.cursor("reader"), await peer.client.cursor("other")], [1, 0]);
+  assert.deepEqual(await peer.client.cursor("reader"), { position: 1, history: 0 });
+  assert.deepEqual(await peer.client.cursor("other"), { position: 0, history: 0 });
   assert.equal((await peer.client.publish("next")).position, 2);
 });
 

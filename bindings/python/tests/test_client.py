@@ -88,7 +88,7 @@ def test_errors_say_whether_the_event_may_still_be_delivered(peers: list[Daemon]
     with pytest.raises(Refused):
         hasty.publish(b"never").result()
     peer.restart()
-    assert (peer.client.cursor("reader"), peer.client.cursor("other")) == (1, 0)
+    assert (peer.client.cursor("reader"), peer.client.cursor("other")) == ((1, 0), (0, 0))
     assert peer.client.publish(b"next").result().position == 2
 
 

@@ -72,7 +72,8 @@ pub fn describe_recovery(roll: &Roll) -> String {
         )
     }));
     lines.push(
-        "A peer that returns with a longer history stops as `diverged`. Any other joins again by itself."
+        "A peer that returns with a longer history stops as `diverged`, and needs `murmuration repair`.\n\
+         Any other joins again by itself."
             .into(),
     );
     lines.join("\n")
