@@ -143,6 +143,11 @@ impl Peer {
         }
     }
 
+    /// The peer at which the owner made the latest recovery that this one has heard of.
+    pub fn recovered_at(&self) -> Option<Contact> {
+        Some(self.histories.get(self.histories.latest())?.application.contact)
+    }
+
     /// The peers that this one has links to.
     pub fn view(&self) -> Vec<PeerId> {
         self.net.links().map(|(_, link)| link.peer).collect()
