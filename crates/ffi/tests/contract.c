@@ -102,7 +102,9 @@ static void a_game_whose_history_is_given_up_is_told(MurmurationPeer *peer, Murm
   murmuration_free(peer);
   assert(murmuration_repair("data") == MURMURATION_CODE_EMPTY);
 
-  assert(!murmuration_start(&(MurmurationOptions){.world_file = "world.toml", .data_dir = "bob", .after = 2}, &bob));
+  MurmurationOptions his = {.world_file = "world.toml", .data_dir = "bob", .listen = "127.0.0.1:0"};
+  assert(murmuration_start(&his, &bob) == MURMURATION_CODE_OK);
+  while (!murmuration_status(bob, &status) && !strstr(status.reason, "needs 1 of these")) nap();
   murmuration_call_roll(bob, 31);
   next(bob, MURMURATION_KIND_ROLL);
   murmuration_recover(bob, "world.toml.owner-key", 32);

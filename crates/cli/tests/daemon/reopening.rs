@@ -47,7 +47,7 @@ fn friends_quit_in_turn_and_the_owner_recovers_from_the_folder_of_the_first() {
     // The last one out is a quorum by itself, but hears of the recovery before it goes on alone.
     let c = world.start("c", "");
     wait_for(&c, "state", "diverged");
-    assert!(c.status()["reason"].as_str().unwrap().contains("move its `log` folder away"));
+    assert!(c.status()["reason"].as_str().unwrap().contains("`murmuration repair`"));
     drop(c);
     fs::rename(world.path("c/log"), world.path("c/old-log")).unwrap();
     assert_eq!(story(&world.join("c", &a), 3), story(&a, 3));
