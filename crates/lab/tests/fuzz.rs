@@ -3,7 +3,7 @@
 mod known;
 
 use murmuration_lab::fuzz::{
-    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, Outcome, scenario, trial,
+    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, Outcome, scenario, trial,
 };
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
@@ -77,6 +77,12 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
     let recovered = try_all((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
+fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_lost_events() {
+    let seeds = (FIRST_RECOVERY..).filter(|&seed| scenario(seed).peers <= 8).take(100);
+    assert_eq!(try_all(seeds), 100);
 }
 
 #[test]

@@ -19,6 +19,8 @@ const SIZES: [((f64, f64), u32); 4] =
 pub const FIRST_AMBUSH: u64 = 1_000_000;
 /// Seeds from here on have an adversary.
 pub const FIRST_HOSTILE: u64 = 2_000_000;
+/// Seeds from here on have an owner who recovers the world.
+pub const FIRST_RECOVERY: u64 = 4_000_000;
 /// Seeds from here on are set in homes.
 pub const FIRST_HOME: u64 = 5_000_000;
 
@@ -30,7 +32,8 @@ pub fn scenario(seed: u64) -> Scenario {
         ..FIRST_AMBUSH => scenario,
         FIRST_AMBUSH..FIRST_HOSTILE => ambush(scenario, &mut dice),
         FIRST_HOME.. => super::homes::redraw(scenario, &mut dice),
-        FIRST_HOSTILE..FIRST_HOME => super::hostile::redraw(scenario, &mut dice),
+        FIRST_HOSTILE..FIRST_RECOVERY => super::hostile::redraw(scenario, &mut dice),
+        FIRST_RECOVERY..FIRST_HOME => super::recoveries::redraw(scenario, &mut dice),
     }
 }
 

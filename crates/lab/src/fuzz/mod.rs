@@ -3,6 +3,7 @@
 mod draw;
 mod homes;
 mod hostile;
+mod recoveries;
 mod terms;
 mod trial;
 
@@ -11,7 +12,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, scenario};
+pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
 use rayon::prelude::*;
 pub use terms::Excuse;
 pub use trial::{Outcome, trial};
@@ -25,7 +26,8 @@ pub struct FuzzArgs {
     /// How many seeds to try.
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u64,
-    /// The first of them. Ambushes start at 1000000, adversaries at 2000000, and homes at 5000000.
+    /// The first of them. Ambushes start at 1000000, adversaries at 2000000, recoveries at
+    /// 4000000, and homes at 5000000.
     #[arg(long, value_name = "K", default_value_t = 0)]
     from: u64,
     /// Try this seed alone, and print its scenario.

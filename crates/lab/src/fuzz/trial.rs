@@ -49,6 +49,9 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
     let warm_up_s = 0.075 * f64::from(scenario.world.round_ms().max(50));
     let options = Options { threads: 1, warm_up_s, retained_blocks, ..Options::default() };
+    if scenario.has_recoveries() {
+        return super::recoveries::trial(scenario, &options, trace);
+    }
     let gang = Gang::new(&schedule, &options);
     let mut trial = Trial {
         simulation: Simulation::new(&schedule, &options, &gang),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use murmuration_core::{Block, Event, Gap, PeerId, Receipt};
+use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -57,6 +57,20 @@ pub enum What {
     Metered(super::Meter),
     /// The sitting and the next council are these samples, or none if everyone sits.
     Seated(Vec<Council>),
+    /// The owner recovered the world at the peer.
+    Recovered {
+        /// The history that this begins.
+        history: HistoryId,
+        /// The one that it goes on from.
+        previous: HistoryId,
+        /// The last position that it keeps.
+        position: Position,
+    },
+    /// The game was told that events were given up. It undid them, and repaired the peer.
+    Repaired {
+        /// The last position that stands.
+        stands: Position,
+    },
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -143,6 +157,7 @@ impl Recorder {
             }
             What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
             What::Seated(councils) => self.sittings.push((at, councils)),
+            What::Recovered { .. } | What::Repaired { .. } => {}
             What::Evicted => stream.entries.push(Entry::Evicted(now)),
             What::Failed(why) => stream.entries.push(Entry::Failed(now, why)),
         }

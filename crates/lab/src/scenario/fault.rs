@@ -144,6 +144,8 @@ pub enum FaultKind {
     FullDisk,
     /// The peers' games stop reading.
     StopReading,
+    /// The owner sits at the peers' machines, and recovers the world at each whenever it cannot go on.
+    Recover,
     /// The network reads what is sent to the peers, and delays or drops it by what it says.
     Intercept(Tactic),
     /// The peers join the cheaters, for good.

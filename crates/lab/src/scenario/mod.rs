@@ -245,6 +245,11 @@ pub struct Churn {
 }
 
 impl Scenario {
+    /// Whether the owner recovers the world. Only the fuzzer can judge such a run.
+    pub fn has_recoveries(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Recover)
+    }
+
     /// Whether any peers are hostile, from the start or from some fault on.
     pub fn has_cheaters(&self) -> bool {
         self.cheaters.share > 0.0 || self.faults.iter().any(|fault| fault.kind == FaultKind::Cheat)

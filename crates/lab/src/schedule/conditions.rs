@@ -49,6 +49,8 @@ pub enum Effect {
     FullDisk,
     /// The game stops reading.
     StopReading,
+    /// The owner is at the machine, and recovers the world there if the peer cannot go on.
+    Owner,
     /// What is sent to the peer arrives when the network sees fit.
     Intercept(Tactic),
 }

@@ -310,6 +310,7 @@ impl<'a> Expansion<'a> {
             FaultKind::OtherTraffic(kind) => Effect::OtherTraffic(kind),
             FaultKind::SlowDiskMs(sync_ms) => Effect::SlowDisk { sync_ms },
             FaultKind::FullDisk => Effect::FullDisk,
+            FaultKind::Recover => Effect::Owner,
             FaultKind::StopReading => Effect::StopReading,
             FaultKind::Intercept(tactic) => Effect::Intercept(tactic),
             FaultKind::RateTimes(times) => {

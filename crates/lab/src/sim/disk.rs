@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use murmuration_core::{LogIndex, Read, Record};
+use murmuration_core::{LogIndex, Position, Read, Record, rewind};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -19,6 +19,8 @@ const SYNC_SIGMA: f64 = 0.7;
 pub struct Disk {
     /// The median time of a sync.
     pub sync_us: f64,
+    /// Whether it may be repaired, and so needs its older checkpoints and notes whole.
+    pub may_rewind: bool,
     /// Each record that has reached the medium, and when it did.
     durable: Vec<(Micros, Record)>,
     /// Appended and not yet durable. The first `syncing` are in the sync that is under way.
@@ -35,6 +37,7 @@ impl Disk {
     pub fn new(records: Vec<Record>, retained_blocks: Option<usize>, seed: u64) -> Self {
         Self {
             sync_us: 0.0,
+            may_rewind: false,
             durable: records.into_iter().map(|record| (0, record)).collect(),
             pending: VecDeque::new(),
             syncing: 0,
@@ -96,6 +99,22 @@ impl Disk {
         self.durable.retain(|(at, _)| *at <= then);
     }
 
+    /// Drops what a recovery gave up, as the library's repair does. Returns the last position that stands.
+    pub fn repair(&mut self, now: Micros) -> Option<Position> {
+        let (branch, notes) = rewind(&self.recover())?;
+        let is_past = |(_, record): &(Micros, Record)| match record {
+            Record::Block(block) => block.round() > branch.round,
+            Record::Checkpoint(checkpoint) => checkpoint.round() > branch.round,
+            _ => false,
+        };
+        self.durable.truncate(self.durable.iter().position(is_past)?);
+        if !self.records().any(is_checkpoint) {
+            self.erase();
+        }
+        self.durable.extend(notes.into_iter().map(|note| (now, note)));
+        Some(branch.position)
+    }
+
     pub fn erase(&mut self) {
         self.durable.clear();
     }
@@ -140,6 +159,9 @@ impl Disk {
     fn persist(&mut self, now: Micros, count: usize) {
         for record in self.pending.drain(..count) {
             if let Some(retained_blocks) = self.retained_blocks.filter(|_| is_checkpoint(&record)) {
+                if !self.may_rewind {
+                    supersede(&mut self.durable);
+                }
                 trim(&mut self.durable, retained_blocks);
             }
             self.durable.push((now, record));
@@ -147,13 +169,17 @@ impl Disk {
     }
 }
 
-/// Drops what a new checkpoint makes needless: all notes, and all but the newest blocks.
-fn trim(durable: &mut Vec<(Micros, Record)>, retained_blocks: usize) {
+/// Drops what a new checkpoint makes needless: all notes, and most of the last checkpoint.
+fn supersede(durable: &mut Vec<(Micros, Record)>) {
     durable.retain(|(_, record)| !matches!(record, Record::Note(_)));
     if let Some((_, Record::Checkpoint(last))) = durable.iter_mut().rfind(|it| is_checkpoint(&it.1))
     {
         *last = Arc::new(last.superseded());
     }
+}
+
+/// Drops all but the newest blocks.
+fn trim(durable: &mut Vec<(Micros, Record)>, retained_blocks: usize) {
     let blocks = (0..durable.len()).filter(|&index| matches!(durable[index].1, Record::Block(_)));
     if let Some(last_dropped) = blocks.rev().nth(retained_blocks) {
         durable.drain(..=last_dropped);
@@ -166,7 +192,7 @@ fn is_checkpoint(record: &Record) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use murmuration_core::{Gap, Position};
+    use murmuration_core::Gap;
 
     use super::*;
 

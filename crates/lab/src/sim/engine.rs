@@ -163,6 +163,11 @@ impl<'a> Simulation<'a> {
         self.order(call.peer, self.now, Order::Call(call));
     }
 
+    /// The same for a step.
+    pub fn act(&mut self, action: &Action) {
+        self.hand_out_step(self.now, action);
+    }
+
     /// What a peer says of itself, if it is running.
     pub fn status(&self, peer: PeerIx) -> Option<Status> {
         self.host(peer)?.status(self.now)

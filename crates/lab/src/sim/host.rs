@@ -16,6 +16,7 @@ use super::game::Game;
 use super::intercept::{Interceptor, Plan};
 use super::mail::{Packet, Pages};
 use super::node::{Boot, Node};
+use super::owner::Owner;
 use super::processor::Processor;
 use super::snapshots::SnapshotStore;
 use super::stage::{Outside, Stage, entropy};
@@ -34,6 +35,8 @@ const READ_US: Micros = 1_000;
 const LEAVE_US: Micros = 10 * SECOND;
 /// About what the library's socket buffer holds for a process that is not reading.
 const SOCKET_PACKETS: usize = 1000;
+/// The chance in each second that a player whose history was given up repairs the peer.
+const REPAIR_CHANCE: f64 = 0.25;
 
 /// What the schedule does to a machine.
 pub enum Order {
@@ -80,6 +83,7 @@ struct Process {
     reads: VecDeque<(Micros, Ticket, Read)>,
     leave_by: Option<Micros>,
     diverged: bool,
+    owner: Owner,
     evicted: bool,
     processor: Processor,
     /// What came while it was paused or busy.
@@ -113,6 +117,7 @@ impl Host {
             totals: Totals::default(),
             rng,
         };
+        host.disk.may_rewind = stage.schedule.scenario.has_recoveries();
         host.apply_conditions(0, stage);
         host
     }
@@ -325,7 +330,10 @@ impl Host {
             self.snapshot_store.ask(self.timer.read(now), core);
         }
         let status = process.node.status(self.timer.read(now));
-        if status.phase == Phase::Diverged && !std::mem::replace(&mut process.diverged, true) {
+        if status.phase == Phase::Diverged
+            && status.stands_through.is_none()
+            && !std::mem::replace(&mut process.diverged, true)
+        {
             outside.observe(now, self.peer, What::Failed(format!("diverged: {}", status.reason)));
         }
         let evicted = process.node.peer().is_some_and(Peer::is_evicted);
@@ -334,7 +342,36 @@ impl Host {
         }
         if process.leave_by.is_some_and(|deadline| now >= deadline) {
             self.stop(now, Exit::Leave, outside);
+        } else if self.under(Effect::Owner) {
+            self.let_owner_look(now, outside);
+        } else if status.stands_through.is_some() && self.rng.random_bool(REPAIR_CHANCE) {
+            self.repair(now, outside);
         }
+    }
+
+    fn let_owner_look(&mut self, now: Micros, outside: &mut Outside) {
+        let Some(Process { node, owner, .. }) = &mut self.process else { return };
+        let times = (now, self.timer.read(now));
+        if let Some(what) = node.peer_mut().and_then(|core| owner.look(core, times, outside.stage))
+        {
+            outside.observe(now, self.peer, what);
+        }
+        self.drain(now, outside);
+    }
+
+    /// Stops the peer, repairs its disk, and starts it again with the contact of the owner's peer.
+    fn repair(&mut self, now: Micros, outside: &mut Outside) {
+        let contacts = Vec::from_iter(self.node().and_then(|it| it.peer()?.recovered_at()));
+        self.stop(now, Exit::Leave, outside);
+        let (mut disk, port) = (schedule::Disk::Same, self.transport.wire().me.port);
+        if let Some(stands) = self.disk.repair(now) {
+            outside.observe(now, self.peer, What::Repaired { stands });
+            // A log that had skipped or dropped the branch is cut to before it, and the game starts there.
+            if !self.game.go_back(stands, &self.disk) {
+                disk = schedule::Disk::RolledBack { by: 0 };
+            }
+        }
+        self.obey(now, Order::Start { disk, port, contacts, trust: Trust::default() }, outside);
     }
 
     fn report_upload(&mut self, now: Micros, outside: &mut Outside) {
@@ -554,6 +591,7 @@ impl Process {
             reads: VecDeque::new(),
             leave_by: None,
             diverged: false,
+            owner: Owner::default(),
             evicted: false,
             processor: Processor::default(),
             held_orders: VecDeque::new(),

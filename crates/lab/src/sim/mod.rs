@@ -13,6 +13,7 @@ mod host;
 mod intercept;
 mod mail;
 mod node;
+mod owner;
 mod processor;
 mod rehearsal;
 mod run;

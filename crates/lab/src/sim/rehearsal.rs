@@ -19,6 +19,7 @@ const UPLOAD_SPAN: Micros = 3 * SECOND;
 
 /// The scenario, with every fault on roles or on top uploaders aimed at the peers that it finds.
 pub fn rehearse(mut scenario: Scenario, options: &Options) -> anyhow::Result<Scenario> {
+    anyhow::ensure!(!scenario.has_recoveries(), "only `fuzz --scenario` can judge recoveries");
     loop {
         let unaimed = scenario.faults.iter().filter(|fault| fault.on.needs_rehearsal());
         let Some(at_s) = unaimed.map(|fault| fault.at_s).reduce(f64::min) else {

@@ -56,7 +56,7 @@ impl<'a> Stage<'a> {
         let nearest_us = sites.iter().map(|site| site.access_us).min().unwrap_or(0);
         let backbone_us = network.round_trips_us.iter().flatten().min().map_or(0, |trip| trip / 2);
         let origin = micros(options.warm_up_s);
-        let owner = Identity::from_secret(entropy(schedule, "owner", 0));
+        let owner = super::owner::key(schedule);
         Self {
             schedule,
             options,

@@ -258,7 +258,7 @@ fn surroundings(schedule: &Schedule, peer: PeerIx, in_force: &InForce) -> Surrou
             Effect::FullDisk => sum.disk_full = true,
             Effect::SlowDisk { sync_ms } => sum.sync_us = sum.sync_us.max(micros(sync_ms / 1e3)),
             Effect::TimerSpeed(speed) => sum.timer_speed *= speed,
-            Effect::Isolate | Effect::Cut { .. } | Effect::DeadLinks { .. } => {}
+            Effect::Isolate | Effect::Cut { .. } | Effect::DeadLinks { .. } | Effect::Owner => {}
             Effect::Link(_) | Effect::OtherTraffic(_) | Effect::Intercept(_) => {}
         }
     }

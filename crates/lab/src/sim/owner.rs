@@ -1,0 +1,43 @@
+//! The people at a simulated machine: an owner who recovers the world, and a player who repairs a peer.
+
+use murmuration_core::{Date, Identity, OwnerCommand, Peer, Phase, Recovery, Time};
+
+use super::stage::{Stage, entropy};
+use crate::history::What;
+use crate::schedule::Micros;
+
+/// The owner's key.
+pub fn key(schedule: &crate::schedule::Schedule) -> Identity {
+    Identity::from_secret(entropy(schedule, "owner", 0))
+}
+
+/// An owner who sits at one machine, and recovers the world whenever its peer cannot go on.
+#[derive(Default)]
+pub struct Owner {
+    has_called_roll: bool,
+}
+
+impl Owner {
+    /// Looks at the peer once. Returns what to record if that led to a recovery.
+    pub fn look(
+        &mut self,
+        peer: &mut Peer,
+        (now, local): (Micros, Time),
+        stage: &Stage,
+    ) -> Option<What> {
+        if !self.has_called_roll {
+            let is_stuck = matches!(peer.status(local).phase, Phase::Holding | Phase::Diverged);
+            self.has_called_roll = is_stuck && peer.call_roll(local).is_ok();
+            return None;
+        }
+        let roll = peer.roll()?.clone();
+        self.has_called_roll = false;
+        // The owner is one person, who cannot sign at two machines in the same instant.
+        let machine = stage.ids.iter().position(|id| *id == roll.caller)? as u64;
+        let date = Date(now * stage.ids.len() as u64 + machine);
+        let recovery = Recovery::sign(&stage.world, &key(stage.schedule), &roll, date);
+        peer.enact(local, &OwnerCommand::Recovery(recovery)).ok()?;
+        let history = peer.status(local).history;
+        Some(What::Recovered { history, previous: roll.history, position: roll.position })
+    }
+}
