@@ -68,6 +68,8 @@ pub enum What {
     },
     /// The game was told that events were given up. It undid them, and repaired the peer.
     Repaired {
+        /// The history that the peer was in.
+        history: HistoryId,
         /// The last position that stands.
         stands: Position,
     },

@@ -5,8 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Refused, Status,
-    Ticket, Time, Trust,
+    ClockJump, Config, Contact, HistoryId, Identity, Output, Peer, Phase, Read, Record, Refused,
+    Status, Ticket, Time, Trust,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -345,7 +345,7 @@ impl Host {
         } else if self.under(Effect::Owner) {
             self.let_owner_look(now, outside);
         } else if status.stands_through.is_some() && self.rng.random_bool(REPAIR_CHANCE) {
-            self.repair(now, outside);
+            self.repair(now, status.history, outside);
         }
     }
 
@@ -360,12 +360,12 @@ impl Host {
     }
 
     /// Stops the peer, repairs its disk, and starts it again with the contact of the owner's peer.
-    fn repair(&mut self, now: Micros, outside: &mut Outside) {
+    fn repair(&mut self, now: Micros, history: HistoryId, outside: &mut Outside) {
         let contacts = Vec::from_iter(self.node().and_then(|it| it.peer()?.recovered_at()));
         self.stop(now, Exit::Leave, outside);
         let (mut disk, port) = (schedule::Disk::Same, self.transport.wire().me.port);
         if let Some(stands) = self.disk.repair(now) {
-            outside.observe(now, self.peer, What::Repaired { stands });
+            outside.observe(now, self.peer, What::Repaired { history, stands });
             // A log that had skipped or dropped the branch is cut to before it, and the game starts there.
             if !self.game.go_back(stands, &self.disk) {
                 disk = schedule::Disk::RolledBack { by: 0 };

@@ -32,8 +32,6 @@ struct Trial<'a> {
     simulation: Simulation<'a>,
     trace: &'a Trace,
     record: Record,
-    /// The history that each peer was last seen in.
-    histories: Vec<HistoryId>,
     /// The peers that have had a call accepted in the calm, and the history of that.
     published: BTreeSet<(PeerIx, HistoryId)>,
     next_probe: u32,
@@ -45,18 +43,14 @@ pub fn trial(scenario: &Scenario, options: &Options, trace: &Trace) -> Outcome {
         simulation: Simulation::new(&schedule, options, &Shipped),
         trace,
         record: Record::default(),
-        histories: vec![HistoryId(0); schedule.peers.len()],
         published: BTreeSet::new(),
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
     let is_one_world = trial.calm();
     let standing = trial.latest().map(|(_, status)| status.history).unwrap_or_default();
-    // A peer that is stuck has lost time, but one that is live must have been told.
-    let live = trial.simulation.statuses().filter(|(_, it)| it.phase == Phase::Live);
-    let live = Vec::from_iter(live.map(|(peer, _)| peer));
     let mut recorder = sim::recorder(&schedule);
-    match trial.record.of_one_world(standing, &live) {
+    match trial.record.of_one_world(standing, trial.simulation.statuses()) {
         Ok(observations) => observations.into_iter().for_each(|it| recorder.record(it)),
         Err(why) => return Outcome::Failed(vec![Breach::Split], why),
     }
@@ -76,25 +70,23 @@ impl Trial<'_> {
         let until = self.simulation.now() + span;
         while self.simulation.now() < until {
             for observation in self.trace.advance(&mut self.simulation) {
-                let (peer, own) =
-                    (observation.peer, &mut self.histories[observation.peer as usize]);
-                *own = self.simulation.status(peer).map_or(*own, |status| status.history);
-                let at = observation.at as f64 / 1e6;
+                let (peer, at) = (observation.peer, observation.at as f64 / 1e6);
                 match observation.what {
                     What::Answered { call: FIRST_PROBE.., answer: Answer::Accepted(_) } => {
-                        self.published.insert((peer, *own));
+                        let status = self.simulation.status(peer);
+                        self.published.extend(status.map(|status| (peer, status.history)));
                     }
                     What::Recovered { history, previous, position } if self.trace.trace => {
                         eprintln!(
                             "{at:8.3} peer {peer} begins history {history} after {position} of {previous}"
                         )
                     }
-                    What::Repaired { stands } if self.trace.trace => {
+                    What::Repaired { stands, .. } if self.trace.trace => {
                         eprintln!("{at:8.3} peer {peer} is repaired back to {stands}")
                     }
                     _ => {}
                 }
-                self.record.add(*own, observation);
+                self.record.add(observation);
             }
         }
     }
@@ -106,7 +98,7 @@ impl Trial<'_> {
 
     /// Returns whether all came to be live in one history, to have published there, and to be level.
     fn calm(&mut self) -> bool {
-        let (peers, mut idle) = (0..self.histories.len() as PeerIx, 0);
+        let (peers, mut idle) = (0..self.simulation.schedule().peers.len() as PeerIx, 0);
         for period in 0..PERIODS {
             let latest = self.latest();
             for peer in peers.clone() {

@@ -5,17 +5,39 @@
 
 use std::collections::BTreeMap;
 
-use murmuration_core::{Gap, HistoryId, Position};
+use murmuration_core::{Gap, HistoryId, Phase, Position, Status};
 
 use crate::history::{Answer, Observation, What};
 use crate::schedule::PeerIx;
 
 #[derive(Default)]
 pub struct Record {
-    /// For each history but the first, the one before it and the last position that it took from that.
-    branches: BTreeMap<HistoryId, (HistoryId, Position)>,
-    /// Each with the history that its peer was in.
-    observations: Vec<(HistoryId, Observation)>,
+    branches: Branches,
+    observations: Vec<Observation>,
+}
+
+/// For each history but the first, the one before it and the last position that it took from that.
+#[derive(Default)]
+struct Branches(BTreeMap<HistoryId, (HistoryId, Position)>);
+
+impl Branches {
+    /// The history in which the event at a position of `history` was first delivered.
+    fn origin(&self, mut history: HistoryId, position: Position) -> HistoryId {
+        while let Some(&(previous, _)) = self.0.get(&history).filter(|it| position <= it.1) {
+            history = previous;
+        }
+        history
+    }
+}
+
+/// What is yet to become of a peer, at some point in the record.
+#[derive(Default)]
+struct Future {
+    /// The history that it is in at its next repair, or else at the end.
+    history: HistoryId,
+    /// The earliest position that a repair sends it back to.
+    stands: Option<Position>,
+    ends_live: bool,
 }
 
 /// The last position that an observation gives a game, if any.
@@ -29,61 +51,59 @@ fn reach(what: &What) -> Option<Position> {
 }
 
 impl Record {
-    pub fn add(&mut self, own: HistoryId, observation: Observation) {
+    pub fn add(&mut self, observation: Observation) {
         if let What::Recovered { history, previous, position } = observation.what {
-            self.branches.insert(history, (previous, position));
+            self.branches.0.insert(history, (previous, position));
         }
-        self.observations.push((own, observation));
+        self.observations.push(observation);
     }
 
-    /// The history in which the event at a position of `history` was first delivered.
-    fn origin(&self, mut history: HistoryId, position: Position) -> HistoryId {
-        while let Some(&(previous, _)) = self.branches.get(&history).filter(|it| position <= it.1) {
-            history = previous;
-        }
-        history
-    }
-
-    /// The record as if only `standing` had ever been, or else what went wrong. Those that are `running`
-    /// at the end must have been told of all that they lost.
+    /// The record as if only `standing` had ever been, or else what went wrong. A peer that `ends` stuck has
+    /// lost time, but one that ends live must have been told of all that it lost.
     pub fn of_one_world(
         self,
         standing: HistoryId,
-        running: &[PeerIx],
+        ends: impl Iterator<Item = (PeerIx, Status)>,
     ) -> Result<Vec<Observation>, String> {
-        let mut repairs = BTreeMap::<PeerIx, Position>::new();
-        let mut is_void = vec![false; self.observations.len()];
-        for (index, (own, Observation { peer, at, what })) in
-            self.observations.iter().enumerate().rev()
-        {
-            if let What::Repaired { stands } = *what {
-                if self.branches.values().all(|branch| branch.1 != stands) {
+        // This goes backwards. Between repairs a peer's history only grows, so whatever it got is taken
+        // to be of the history that it ended in. If that is false, the usual checker finds two worlds.
+        let future = |status: Status| Future {
+            history: status.history,
+            stands: None,
+            ends_live: status.phase == Phase::Live,
+        };
+        let mut futures = BTreeMap::from_iter(ends.map(|(peer, status)| (peer, future(status))));
+        let mut kept = Vec::new();
+        for Observation { peer, at, mut what } in self.observations.into_iter().rev() {
+            let future = futures.entry(peer).or_default();
+            if let What::Repaired { history, stands } = what {
+                if self.branches.0.values().all(|branch| branch.1 != stands) {
                     return Err(format!(
                         "peer {peer} was sent back to {stands}, which is no branch"
                     ));
                 }
-                repairs.entry(*peer).and_modify(|it| *it = stands.min(*it)).or_insert(stands);
+                future.history = history;
+                future.stands = Some(future.stands.map_or(stands, |later| later.min(stands)));
             }
-            let Some(position) = reach(what) else { continue };
-            let was_told = repairs.get(peer).is_some_and(|&stands| position > stands);
-            let is_given_up = self.origin(*own, position) != self.origin(standing, position);
-            if is_given_up && !was_told && running.contains(peer) {
-                return Err(format!(
-                    "peer {peer} got position {position} at {at} us, and was never told that it was given up"
-                ));
+            if let Some(position) = reach(&what) {
+                let was_told = future.stands.is_some_and(|stands| position > stands);
+                let is_given_up = self.branches.origin(future.history, position)
+                    != self.branches.origin(standing, position);
+                if is_given_up && !was_told && future.ends_live {
+                    return Err(format!(
+                        "peer {peer} got position {position} at {at} us, and was never told that it was given up"
+                    ));
+                }
+                match &mut what {
+                    What::Answered { answer, .. } if is_given_up => *answer = Answer::Unknown,
+                    What::Answered { .. } => {}
+                    _ if is_given_up || was_told => continue,
+                    _ => {}
+                }
             }
-            is_void[index] = is_given_up || (was_told && !matches!(what, What::Answered { .. }));
+            kept.push(Observation { peer, at, what });
         }
-        let kept = self.observations.into_iter().zip(is_void).filter_map(|((_, it), is_void)| {
-            match it.what {
-                _ if !is_void => Some(it),
-                What::Answered { call, .. } => Some(Observation {
-                    what: What::Answered { call, answer: Answer::Unknown },
-                    ..it
-                }),
-                _ => None,
-            }
-        });
-        Ok(kept.collect())
+        kept.reverse();
+        Ok(kept)
     }
 }
