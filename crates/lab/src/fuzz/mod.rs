@@ -4,6 +4,7 @@ mod cover;
 mod draw;
 mod homes;
 mod hostile;
+mod recoveries;
 mod terms;
 mod trial;
 
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, scenario};
+pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
 use rayon::prelude::*;
 pub use terms::Excuse;
 pub use trial::{Outcome, trial};
@@ -34,7 +35,8 @@ pub struct FuzzArgs {
     /// How many seeds to try.
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u64,
-    /// The first of them. Ambushes start at 1000000, adversaries at 2000000, and homes at 5000000.
+    /// The first of them. Ambushes start at 1000000, adversaries at 2000000, recoveries at
+    /// 4000000, and homes at 5000000.
     #[arg(long, value_name = "K", default_value_t = 0)]
     from: u64,
     /// Take seeds from each family in turn, starting `--from` seeds into each.
