@@ -1,4 +1,4 @@
-//! How many liars there may be among the members that can sit.
+//! How many liars there may be among the members that have vote keys.
 //!
 //! Whoever can knock peers out can have them evicted, and the liars then are a larger share of the
 //! rest. So the world's share of liars is taken of the members *and* of those who were evicted in the
@@ -25,7 +25,7 @@ const SPARE_DEPARTURES: usize = 8;
 pub(crate) struct Census {
     liars_percent: u8,
     period_terms: u64,
-    /// How many members could sit at the end of the last term.
+    /// How many members had vote keys at the end of the last term.
     members: u32,
     /// The members that left politely and have not been replaced.
     departed: u32,

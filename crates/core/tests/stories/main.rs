@@ -20,6 +20,7 @@ mod keys;
 mod liars;
 mod owner;
 mod reopening;
+mod seating;
 mod snapshots;
 mod village;
 

@@ -238,12 +238,19 @@ impl Village {
         self.houses[index].events.iter().map(text).collect()
     }
 
-    /// Runs until every running peer is live, and a little longer.
+    /// Runs until every running peer is live and has any seat that is due to it, and a little longer.
     pub fn settle(&mut self) {
         for _ in 0..60 {
             self.run(0.5);
-            let mut peers = self.houses.iter().filter_map(|house| house.peer.as_ref());
-            if peers.all(|peer| peer.status(self.now).phase == Phase::Live) {
+            let houses = self.houses.iter().enumerate();
+            let mut peers = houses.filter_map(|(index, house)| Some((index, house.peer.as_ref()?)));
+            let is_settled = |(index, peer): (usize, &Peer)| {
+                let status = peer.status(self.now);
+                let all_sit = status.members <= self.world.council.seats.into();
+                status.phase == Phase::Live
+                    && (status.council.seated || !all_sit || self.followers.contains(&index))
+            };
+            if peers.all(is_settled) {
                 return self.run(3.0);
             }
         }

@@ -96,7 +96,7 @@ fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes
     });
     let active = [50, 64, 65, 81, 82].map(|round| roster.active(VICTIM, Round(round)).is_some());
     assert_eq!(active, [true, true, false, false, true]);
-    assert!(roster.member(VICTIM).unwrap().is_candidate() && !roster.has_departing());
+    assert!(roster.member(VICTIM).unwrap().is_voter() && !roster.has_departing());
     assert!(!roster.has_use_for(&application));
 }
 

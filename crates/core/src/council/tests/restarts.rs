@@ -27,9 +27,7 @@ type Run = u8;
 /// A record since the last checkpoint, or a note in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
-    Block(u8),
     Memory(u8),
-    Nonce(Run),
     Copied,
 }
 
@@ -49,6 +47,8 @@ struct Log {
 struct State {
     /// For each sealed round, the run whose nonce it holds, or zero.
     sealed: Vec<Run>,
+    /// Whether each council is so much smaller than the last that nobody votes in it ahead of time.
+    is_shrinking: bool,
     fence: Fence,
     /// The log as it is on disk, and after each record that waits for it.
     logs: Vec<Arc<Log>>,
@@ -64,7 +64,6 @@ struct Blocks(PeerId, Vec<Vec<Block>>);
 fn entry(note: NoteKind) -> Entry {
     match note {
         NoteKind::Memory(round) => Entry::Memory(round.0 as u8),
-        NoteKind::Nonce(nonce) => Entry::Nonce(nonce as Run),
         NoteKind::Copied(true) => Entry::Copied,
         other => panic!("the search does not know {other:?}"),
     }
@@ -75,8 +74,14 @@ impl State {
         self.logs.last().unwrap()
     }
 
+    /// As `Ledger::votes_through`.
+    fn votes_through(&self, head: Round) -> Round {
+        if self.is_shrinking { Round((head.0 / WINDOW + 1) * WINDOW) } else { head + WINDOW }
+    }
+
     fn open_rounds(&self) -> impl Iterator<Item = Round> + use<> {
-        self.log().head.into_iter().flat_map(|head| (1..=WINDOW).map(move |ahead| head + ahead))
+        let rounds = self.log().head.map(|head| head.0 + 1..=self.votes_through(head).0);
+        rounds.into_iter().flatten().map(Round)
     }
 
     fn check(&self) {
@@ -97,7 +102,7 @@ impl State {
                 "on trust: {round:?}, {log:?}"
             );
             // Until it is needed, it casts only votes that no rollback can spoil.
-            assert_eq!(self.fence.may_vote(round), memory == Memory::Sure);
+            assert_eq!(self.fence.may_vote(round, round), memory == Memory::Sure);
             // One vote speaks for a whole quiet batch, with the memory of its first round.
             assert!(memory <= std::mem::replace(&mut last, memory));
         }
@@ -124,21 +129,15 @@ impl State {
         self.backup.iter_mut().for_each(|backup| Arc::make_mut(backup).lacks |= open);
     }
 
-    fn show(&mut self, round: u8, Blocks(me, blocks): &Blocks) -> Option<NoteKind> {
-        let index = Round(round.into()).since(START) as usize - 1;
-        self.fence.on_block(&blocks[index][usize::from(self.sealed[index])], *me)
-    }
-
     /// As `Peer::deliver`.
-    fn deliver(&mut self, round: Round, blocks: &Blocks) {
-        self.append(|log| {
-            log.head = Some(round);
-            log.entries.push(Entry::Block(round.0 as u8));
-        });
-        let note = self.show(round.0 as u8, blocks);
+    fn deliver(&mut self, round: Round, Blocks(me, blocks): &Blocks) {
+        self.append(|log| log.head = Some(round));
+        let index = round.since(START) as usize - 1;
+        let (block, last) =
+            (&blocks[index][usize::from(self.sealed[index])], self.votes_through(round - 1));
+        let note = self.fence.on_block(block, last, *me);
         self.append(|log| log.entries.extend(note.map(entry)));
-        let is_greeted =
-            u64::from(self.sealed[round.since(START) as usize - 1]) == self.fence.nonce;
+        let is_greeted = u64::from(self.sealed[index]) == self.fence.nonce;
         assert!(self.fence.is_known() || !is_greeted, "stuck: it missed its own nonce");
     }
 
@@ -157,20 +156,15 @@ impl State {
     }
 
     /// As `Peer::new` and `Peer::recover`.
-    fn restart(&mut self, log: Arc<Log>, blocks: &Blocks) {
+    fn restart(&mut self, log: Arc<Log>) {
         let nonce = self.fence.nonce + 1;
         (self.fence, self.logs, self.voted_before) =
             (Fence::new(nonce), vec![log.clone()], self.voted);
         for &entry in &log.entries {
             match entry {
-                Entry::Block(round) => _ = self.show(round, blocks),
                 Entry::Memory(round) => self.fence.recover(&NoteKind::Memory(Round(round.into()))),
-                Entry::Nonce(nonce) => self.fence.recover(&NoteKind::Nonce(nonce.into())),
                 Entry::Copied => self.fence.recover(&NoteKind::Copied(true)),
             }
-        }
-        if log.head.is_some() && self.fence.is_blank() {
-            self.append(|log| log.entries.push(Entry::Nonce(nonce as Run)));
         }
     }
 
@@ -188,7 +182,7 @@ impl State {
                 Log { entries, is_old_copy: false, ..Log::clone(it) }.into()
             });
             let disks = disks.into_iter().chain(self.backup.clone()).chain(recognised);
-            next.extend(disks.map(|log| self.with(|it| it.restart(log, blocks))));
+            next.extend(disks.map(|log| self.with(|it| it.restart(log))));
         }
         next.extend(
             (0..=run).filter(|_| sealed < rounds).map(|of| self.with(|it| it.sealed.push(of))),
@@ -232,15 +226,23 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
 /// Searches until so many rounds are sealed, a whole window being open after each, and so many runs.
 fn every_vote_tells_the_truth(size: (u64, Run)) {
     let (fence, logs) = (Fence::new(1), vec![Arc::default()]);
-    let newcomer =
-        State { sealed: Vec::new(), fence, logs, backup: None, voted: 0, voted_before: 0 };
+    let newcomer = State {
+        sealed: Vec::new(),
+        is_shrinking: false,
+        fence,
+        logs,
+        backup: None,
+        voted: 0,
+        voted_before: 0,
+    };
     let founder = newcomer.with(|it| {
         it.fence.lift();
         it.write_checkpoint(START, 0);
     });
-    for is_joining in [false, true] {
+    for (is_joining, is_shrinking) in [(false, false), (false, true), (true, false), (true, true)] {
         let blocks = blocks(size, is_joining);
-        let mut queue = VecDeque::from([newcomer.clone(), founder.clone()]);
+        let mut queue =
+            VecDeque::from([&newcomer, &founder].map(|it| State { is_shrinking, ..it.clone() }));
         let mut seen = BTreeSet::from_iter(queue.iter().cloned());
         while let Some(state) = queue.pop_front() {
             state.check();

@@ -1,0 +1,116 @@
+//! Only members that have shown that they can vote get seats, and leavers hand over only to those.
+
+use murmuration_core::Phase;
+use murmuration_core::wire::{Frame, Header};
+
+use crate::village::Village;
+
+const HOST: usize = 0;
+
+fn quit(village: &mut Village, index: usize) {
+    village.with(index, |peer, now| peer.leave(now));
+}
+
+#[test]
+fn a_guest_that_quits_at_any_moment_leaves_a_lone_host_running() {
+    for tenths in (1..12).chain((12..120).step_by(3)) {
+        let mut village = Village::of(1);
+        let guest = village.add(HOST);
+        village.run(f64::from(tenths) / 10.0);
+        quit(&mut village, guest);
+        village.run(30.0);
+        assert!(village.houses[guest].left, "after {tenths} tenths of a second");
+        assert!(village.accepts(HOST, "alone again"), "after {tenths} tenths of a second");
+    }
+}
+
+#[test]
+fn guests_that_are_killed_while_they_join_leave_a_lone_host_running() {
+    for guests in [1, 11] {
+        for tenths in (1..).step_by(2) {
+            let mut village = Village::of(1);
+            let guests = Vec::from_iter((0..guests).map(|_| village.add(HOST)));
+            village.run(f64::from(tenths) / 10.0);
+            if guests.iter().any(|&guest| village.phase(guest) == Phase::Live) {
+                assert!(tenths > 30, "a join takes a window");
+                break;
+            }
+            guests.into_iter().for_each(|guest| village.cut_power(guest));
+            village.run(15.0);
+            assert!(village.accepts(HOST, "still here"), "after {tenths} tenths of a second");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_quits_while_its_guest_joins_hands_the_world_over() {
+    for tenths in (10..100).step_by(7) {
+        let mut village = Village::of(1);
+        let guest = village.add(HOST);
+        village.run(f64::from(tenths) / 10.0);
+        quit(&mut village, HOST);
+        village.run(20.0);
+        assert!(village.houses[HOST].left, "after {tenths} tenths of a second");
+        assert!(village.accepts(guest, "mine now"), "after {tenths} tenths of a second");
+    }
+}
+
+/// The log is lost before the others quit, while they listen, or after their leaves are sealed.
+#[test]
+fn two_of_three_quit_while_the_third_loses_its_log() {
+    for (phase, lost_after) in (0..8).flat_map(|it| [-1.0, 0.0, 1.0, 2.0].map(|s| (it, s))) {
+        let mut village = Village::of(3);
+        village.run(0.4 * f64::from(phase));
+        let lose_the_log = |village: &mut Village| {
+            village.swap_disk(2, Vec::new());
+            village.start(2, HOST);
+        };
+        if lost_after < 0.0 {
+            lose_the_log(&mut village);
+            village.run(-lost_after);
+        }
+        (0..2).for_each(|index| quit(&mut village, index));
+        if lost_after >= 0.0 {
+            village.run(lost_after);
+            lose_the_log(&mut village);
+        }
+        village.run(25.0);
+        assert!(village.houses[..2].iter().all(|house| house.left), "{phase}, {lost_after} s");
+        assert!(village.accepts(2, "alone"), "{phase}, {lost_after} s");
+    }
+}
+
+/// The third is heard all along, but nothing that it publishes gets through, so it finds no fence.
+#[test]
+fn leavers_wait_for_a_member_that_cannot_vote_yet() {
+    let mut village = Village::of(3);
+    village.swap_disk(2, Vec::new());
+    village.start(2, HOST);
+    village.censor = Some(Box::new(|_, _, datagram| {
+        let is_hello = |parcel| !Header::peek(parcel).unwrap().name.is_ordinary();
+        Frame::parse(datagram)
+            .any(|it| matches!(it, Ok(Frame::Ball(_, parcel)) if is_hello(parcel)))
+    }));
+    (0..2).for_each(|index| quit(&mut village, index));
+    village.run(10.0);
+    village.censor = None;
+    village.run(25.0);
+    assert!(village.houses[..2].iter().all(|house| house.left));
+    assert!(village.accepts(2, "alone"));
+}
+
+#[test]
+fn a_newcomer_that_restarts_again_and_again_has_a_log_that_counts_once_it_sits() {
+    let mut village = Village::of(1);
+    let guest = village.add(HOST);
+    for _ in 0..20 {
+        village.run(0.45);
+        village.cut_power(guest);
+        village.start(guest, HOST);
+    }
+    village.settle();
+    village.swap_disk(HOST, Vec::new());
+    village.start(HOST, guest);
+    village.settle();
+    assert!(village.accepts(HOST, "from the guest's log"));
+}
