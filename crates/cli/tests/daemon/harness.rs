@@ -103,11 +103,11 @@ impl World {
     }
 
     pub fn join_all<const N: usize>(&self, names: [&str; N], through: &Peer) -> [Peer; N] {
-        names.map(|name| self.start(name, &format!("--join {}", through.contact))).map(Peer::live)
+        names.map(|name| self.start(name, &format!("--join {}", through.contact))).map(Peer::seated)
     }
 
     pub fn join(&self, name: &str, through: &Peer) -> Peer {
-        self.start(name, &format!("--join {}", through.contact)).live()
+        self.start(name, &format!("--join {}", through.contact)).seated()
     }
 }
 
@@ -168,6 +168,12 @@ impl Peer {
     pub fn live(self) -> Self {
         eventually("the peer is live", || (self.status()["state"] == "live").then_some(()));
         self
+    }
+
+    /// A newcomer is live a few seconds before it has a seat.
+    pub fn seated(self) -> Self {
+        eventually("the peer sits", || (self.status()["council"]["seated"] == true).then_some(()));
+        self.live()
     }
 
     pub fn listen(&self) -> &str {

@@ -127,6 +127,11 @@ impl Peer {
         )
     }
 
+    /// Whether it has been live in this run.
+    pub fn has_been_live(&self) -> bool {
+        self.has_been_live
+    }
+
     /// Whether it has been live in this run, and is now being taken off the roster against its will.
     pub fn is_evicted(&self) -> bool {
         let me = self.replica.as_ref().and_then(|replica| replica.ledger.roster.find(self.me));

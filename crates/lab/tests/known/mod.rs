@@ -50,6 +50,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Trials("known/knocked-out-then-split", 4),
         FIXED,
     ),
+    ("two of three quit while the third loses its log", Trials("known/last-seat-blank", 12), FIXED),
     ("slow disks lose power", Trials("known/slow-disks-lose-power", 10), FIXED),
     ("a disk is emptied between two cuts", Trials("known/emptied-between-cuts", 10), FIXED),
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
