@@ -16,6 +16,7 @@ mod council;
 mod disks;
 mod evictions;
 mod gangs;
+mod histories;
 mod keys;
 mod liars;
 mod owner;
