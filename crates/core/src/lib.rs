@@ -52,7 +52,8 @@
 //!     median of the neighbours' (`net/clock.rs`). Accuse a neighbour that has long been silent
 //!     (`members/membership.rs`). Joins, leaves and accusations are sealed like events (`chain/roster.rs`).
 //! 14. *Upon delivering the last round of a term,* evict the accused who have not answered, and fix the
-//!     council of the term after next (`chain/draw.rs`). No timeout ever replaces a council.
+//!     council of the term after next, from the members that have said that they can vote
+//!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
 //!     nobody retains them, skip to a trusted checkpoint (`sync/trust.rs`) and report a lost [`Gap`].
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote

@@ -1,6 +1,7 @@
 //! Friends quit, move and come back, or do not.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::json;
 
@@ -111,4 +112,21 @@ fn two_who_leave_do_not_strand_the_last_player_with_a_dead_one() {
     drop(dead);
     quit([a, b]);
     accepted(&c, b"alone");
+}
+
+#[test]
+fn guests_that_quit_or_are_killed_while_they_join_leave_a_lone_host_running() {
+    let world = World::with("--round-ms 100");
+    let host = world.found("host");
+    for (name, signal, after_ms) in [("a", "TERM", 200), ("b", "KILL", 200), ("c", "KILL", 2000)] {
+        let mut guest = world.start(name, &format!("--join {}", host.contact));
+        thread::sleep(Duration::from_millis(after_ms));
+        guest.process.signal(signal);
+        guest.process.wait();
+    }
+    // A seat that any of them had got would have begun within 64 rounds.
+    let round = || host.status()["round"].as_u64().unwrap();
+    let later = round() + 3 * 32;
+    eventually("the world goes on", || (round() > later).then_some(()));
+    accepted(&host, b"alone");
 }

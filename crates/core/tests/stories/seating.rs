@@ -1,7 +1,7 @@
 //! Only members that have shown that they can vote get seats, and leavers hand over only to those.
 
-use murmuration_core::Phase;
 use murmuration_core::wire::{Frame, Header};
+use murmuration_core::{Gap, Phase};
 
 use crate::village::Village;
 
@@ -113,4 +113,46 @@ fn a_newcomer_that_restarts_again_and_again_has_a_log_that_counts_once_it_sits()
     village.start(HOST, guest);
     village.settle();
     assert!(village.accepts(HOST, "from the guest's log"));
+}
+
+#[test]
+fn a_live_newcomer_says_that_it_has_no_seat_yet() {
+    let mut village = Village::of(1);
+    let guest = village.add(HOST);
+    let mut seen = Vec::new();
+    for _ in 0..150 {
+        village.run(0.1);
+        let status = village.with(guest, |peer, now| peer.status(now));
+        let waits = status.reason.contains("waiting for its seat");
+        seen.extend((status.phase == Phase::Live).then_some((waits, status.council.seated)));
+    }
+    seen.dedup();
+    assert_eq!(seen, [(true, false), (false, true)]);
+}
+
+/// The third was evicted, and skips to a checkpoint on its return. The others quit at any moment of that.
+#[test]
+fn two_of_three_quit_while_the_third_skips_to_a_checkpoint() {
+    for tenths in (5..90).step_by(12) {
+        let mut village = Village::of(3);
+        village.cut_power(2);
+        village.run(20.0);
+        let checkpoint = |village: &mut Village| {
+            village.with(HOST, |peer, now| peer.status(now)).checkpoint.expect("it has one").round
+        };
+        let first = checkpoint(&mut village);
+        while checkpoint(&mut village) == first {
+            village.publish(HOST, vec![0; 4000]).ok();
+            village.run(0.1);
+        }
+        let last = checkpoint(&mut village);
+        village.houses[..2].iter_mut().for_each(|house| house.retains_from = last + 1);
+        village.start(2, HOST);
+        village.run(f64::from(tenths) / 10.0);
+        assert!(matches!(village.houses[2].gaps[..], [Gap::Lost { .. }]), "it has skipped");
+        (0..2).for_each(|index| quit(&mut village, index));
+        village.run(30.0);
+        assert!(village.houses[..2].iter().all(|house| house.left), "after {tenths} tenths");
+        assert!(village.accepts(2, "alone"), "after {tenths} tenths of a second");
+    }
 }
