@@ -24,6 +24,7 @@ mod reopening;
 mod seating;
 mod snapshots;
 mod village;
+mod waiting;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};
