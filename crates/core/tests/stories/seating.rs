@@ -133,7 +133,7 @@ fn a_live_newcomer_says_that_it_has_no_seat_yet() {
 /// The third was evicted, and skips to a checkpoint on its return. The others quit at any moment of that.
 #[test]
 fn two_of_three_quit_while_the_third_skips_to_a_checkpoint() {
-    for tenths in (5..90).step_by(12) {
+    for tenths in (0..90).step_by(12) {
         let mut village = Village::of(3);
         village.cut_power(2);
         village.run(20.0);
@@ -148,8 +148,12 @@ fn two_of_three_quit_while_the_third_skips_to_a_checkpoint() {
         let last = checkpoint(&mut village);
         village.houses[..2].iter_mut().for_each(|house| house.retains_from = last + 1);
         village.start(2, HOST);
+        let has_skipped = (0..100).any(|_| {
+            village.run(0.1);
+            matches!(village.houses[2].gaps[..], [Gap::Lost { .. }])
+        });
+        assert!(has_skipped, "{:?}", village.with(2, |peer, now| peer.status(now)));
         village.run(f64::from(tenths) / 10.0);
-        assert!(matches!(village.houses[2].gaps[..], [Gap::Lost { .. }]), "it has skipped");
         (0..2).for_each(|index| quit(&mut village, index));
         village.run(30.0);
         assert!(village.houses[..2].iter().all(|house| house.left), "after {tenths} tenths");
