@@ -1,0 +1,75 @@
+//! How long a player waits: for a first event after a restart, and to be gone after quitting.
+
+use murmuration_core::Phase;
+
+use crate::village::Village;
+
+/// Runs until something holds, and returns how many seconds that took.
+fn seconds_until(village: &mut Village, holds: impl Fn(&mut Village) -> bool) -> f64 {
+    let steps = (0..2000).take_while(|_| {
+        let waits = !holds(village);
+        village.run(if waits { 0.01 } else { 0.0 });
+        waits
+    });
+    steps.count() as f64 / 100.0
+}
+
+/// The least and the most that a story takes in a quiet village, over eight moments in a term.
+fn range(size: usize, story: impl Fn(&mut Village) -> f64) -> (f64, f64) {
+    let times = (0..8).map(|moment| {
+        let mut village = Village::of(size);
+        village.run(4.0 + 0.43 * f64::from(moment));
+        story(&mut village)
+    });
+    times.fold((f64::MAX, 0.0), |(least, most), time| (least.min(time), most.max(time)))
+}
+
+#[test]
+fn a_restarted_peer_has_its_first_event_accepted_within_four_seconds() {
+    let restart = |village: &mut Village| {
+        village.cut_power(0);
+        village.run(1.0);
+        village.start(0, 0);
+        let until_live = seconds_until(village, |it| it.phase(0) == Phase::Live);
+        let ticket = village.with(0, |peer, now| peer.broadcast(now, "back".into(), Some(b"key")));
+        let ticket = ticket.expect("it is live");
+        until_live
+            + seconds_until(village, |it| {
+                matches!(it.houses[0].answers.get(&ticket), Some(Some(_)))
+            })
+    };
+    let times = [1, 2, 3, 8].map(|size| (size, range(size, restart)));
+    println!("{times:.2?}");
+    assert!(times.iter().all(|(_, (_, most))| *most <= 4.0), "{times:.2?}");
+}
+
+#[test]
+fn one_of_two_friends_is_gone_within_three_seconds_of_quitting() {
+    for (leaver, stayer) in [(0, 1), (1, 0)] {
+        let (least, most) = range(2, |village| {
+            village.with(leaver, |peer, now| peer.leave(now));
+            let seconds = seconds_until(village, |it| it.houses[leaver].left);
+            assert!(village.houses[leaver].off_roster && village.accepts(stayer, "alone"));
+            seconds
+        });
+        println!("{least:.2} to {most:.2} s");
+        assert!(most <= 3.0, "{least:.2} to {most:.2} s");
+    }
+}
+
+#[test]
+fn one_of_three_or_more_that_quits_can_be_killed_after_two_seconds() {
+    for size in [3, 4, 8] {
+        range(size, |village| {
+            village.with(0, |peer, now| peer.leave(now));
+            village.run(2.0);
+            village.cut_power(0);
+            assert_eq!(village.with(1, |peer, now| peer.status(now)).members, size - 1);
+            for _ in 0..20 {
+                assert!(village.accepts(1, "still here"), "of {size}");
+                village.run(0.3);
+            }
+            0.0
+        });
+    }
+}
