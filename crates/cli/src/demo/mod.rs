@@ -81,7 +81,7 @@ async fn show(swarm: &Shared, peers: u8, listener: TcpListener) -> Result<()> {
     for _ in 0..peers {
         swarm.lock().add()?;
     }
-    while !swarm.lock().all_live()? {
+    while !swarm.lock().all_sit()? {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     swarm.lock().start_playing();

@@ -31,6 +31,8 @@ pub struct Report {
     id: PeerId,
     pub listening: SocketAddr,
     pub state: Phase,
+    /// Whether it sits on the council.
+    pub seated: bool,
     reason: String,
     note: Option<String>,
     position: Position,
@@ -119,6 +121,7 @@ impl News {
             id: node.id(),
             listening: node.local_addr(),
             state: status.phase,
+            seated: status.council.seated,
             reason: status.reason,
             note: self.note.clone(),
             position: economy.position(),

@@ -151,16 +151,16 @@ impl Swarm {
         peer.report = Some(report);
     }
 
-    /// Whether every peer is live. Fails if one has died, with the end of its log.
-    pub fn all_live(&self) -> Result<bool> {
+    /// Whether every peer is live and has its seat, so that the world can spare any of them. Fails if
+    /// one has died, with the end of its log.
+    pub fn all_sit(&self) -> Result<bool> {
         if let Some(dead) = self.peers.iter().find(|peer| peer.pid.is_none()) {
             let log = std::fs::read_to_string(dead.data.with_extension("log"))?;
             bail!("peer {} did not start:\n{log}", dead.name);
         }
-        Ok(self
-            .peers
-            .iter()
-            .all(|peer| peer.report.as_ref().is_some_and(|it| it.state == Phase::Live)))
+        Ok(self.peers.iter().all(|peer| {
+            peer.report.as_ref().is_some_and(|it| it.state == Phase::Live && it.seated)
+        }))
     }
 
     /// Lets the bots begin, together, so that the first has not settled the map alone.

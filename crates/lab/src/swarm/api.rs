@@ -55,6 +55,8 @@ struct Item<'a> {
 pub struct Status {
     /// What the peer is doing.
     pub state: Phase,
+    /// Why.
+    pub reason: String,
     /// The last position that it delivered.
     pub position: Position,
     /// Its counts since it started.

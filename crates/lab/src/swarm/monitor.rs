@@ -90,7 +90,9 @@ async fn watch(
             timeout(LIVE_POLL, ticks.recv()).await.ok().flatten()
         };
         let Ok(status) = api.status().await else { continue };
-        if status.state == Phase::Live && !std::mem::replace(&mut live, true) {
+        // A small world has not formed until its members sit, and could not bear a scenario's faults.
+        let is_in = status.state == Phase::Live && !status.reason.contains("waiting for its seat");
+        if is_in && !std::mem::replace(&mut live, true) {
             report.send(Sighting::Live).ok()?;
         }
         if status.state == Phase::Diverged && !std::mem::replace(&mut diverged, true) {
