@@ -50,7 +50,18 @@ Calculated, by a sum of log-gamma terms that shares no code with the core. [math
 `murmuration-lab sim scenarios/two-losses.toml --peers 100` (simulated, seed 1, before the scenario ended with newcomers) has a longest stall of 1,113 ms and a p99 of 2,481 ms. With E ignored they are 1,175 and 2,377 ms.
 
 **What is not met.** We wanted the second loss to stop a sampled council one time in 50 at most. The stalest council of 10,000 has 1.2%, but 6% if another 1% are dead, and
-that of 100,000 has 16%. Even a fresh one has 4% there, with the dead. Only more seats or a smaller f would help, and a proof of more seats does not fit a datagram. We keep the risk, and accept the stop.
+that of 100,000 has 16%. Even a fresh one has 4% there, with the dead. We looked for a cheap cure, by the same calculation. These are the chances for the stalest council of 100,000:
+
+| Change | Nobody else dead | 1% dead | Why not |
+|---|---|---|---|
+| None | 16% | 34% | |
+| Redraw when a 64th of the seats has gone, not a tenth | 1.5% | 6% | At 5% churn that is every 19 s, and a draw takes 10 s to sit, in which the council wears further. Each costs 2,048 seats their handshakes |
+| Allow liars 2⁶⁴ draws a year, not 2⁸⁰ | 7.5% | 20% | It weakens the bound, and is not enough |
+| 3,072 seats | 0.8% | 4.5% | Half as many votes again in each round |
+| 3,584 seats | 0.1% | 1.2% | Three quarters more. It is the least size tried that meets the aim with the dead, at a million members too (1.9%) |
+
+Only a larger council meets the aim. A plain proof of 3,584 seats would fit a datagram, but one with three memories and overlapping sums may not, and collectors are already the busiest peers.
+It was not built. We keep the risk, and accept the stop.
 
 ## A check that could not fail
 

@@ -26,10 +26,11 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
 | [72](72-the-council.md) | Why a council, which vote, and why no beacon | Yes |
 | [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | Yes |
-| [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
+| [71](71-the-council-for-users.md) | The council as users meet it, and its math | **In part.** Since 105 a newcomer is live before it sits |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
+| [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
 
 ## Gossip, load and cheaters
