@@ -21,8 +21,10 @@ mod keys;
 mod liars;
 mod owner;
 mod reopening;
+mod seating;
 mod snapshots;
 mod village;
+mod waiting;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};
