@@ -7,6 +7,8 @@
 //!    or   4 u8    | round u64 | after u64 | through u64 | note's start u32, end u32 | abridged block
 //! ```
 //!
+//! A block with no parcels has the kind 5, so that retention can tell it without decoding it.
+//!
 //! An abridged block leaves out the parcels of an earlier note in the same segment. A crash, a
 //! rollback and retention can each take the block without the note, but never the note alone.
 //!
@@ -28,9 +30,10 @@ pub const HEADER_BYTES: usize = 20;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
-/// Earlier formats have the same frames, but checkpoints that this version cannot read.
-const FORMAT: u32 = 5;
+/// Earlier formats have the same frames, but records that this version cannot read.
+const FORMAT: u32 = 6;
 const ABRIDGED: u8 = 4;
+const EMPTY_BLOCK: u8 = 5;
 
 pub fn header(salt: u32) -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &salt.to_le_bytes()].concat();
@@ -71,6 +74,8 @@ pub struct Label {
     /// The stream's position before the record and after it. Zero for a note.
     pub after: Position,
     pub through: Position,
+    /// Whether it is a block with no parcels.
+    pub is_empty: bool,
 }
 
 impl Label {
@@ -86,13 +91,15 @@ impl Label {
             Record::Gap(Gap::Late { after, .. }) => (Kind::Gap, Round(0), after, after),
             Record::Gap(Gap::Lost { after, through }) => (Kind::Gap, Round(0), after, through),
         };
-        Self { kind, round, after, through }
+        let is_empty = matches!(record, Record::Block(block) if block.is_empty());
+        Self { kind, round, after, through, is_empty }
     }
 
     /// Splits a frame's body into its label and the rest.
     pub fn split(body: &[u8]) -> Option<(Self, Contents<'_>)> {
         let (label, record) = body.split_first_chunk::<LABEL_BYTES>()?;
-        let kinds = [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block];
+        let kinds =
+            [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block, Kind::Block];
         let kind = *kinds.get(usize::from(label[0]))?;
         let [round, after, through] =
             [1, 9, 17].map(|at| u64::from(word(label, at)) | u64::from(word(label, at + 4)) << 32);
@@ -103,7 +110,7 @@ impl Label {
         } else {
             Contents::Whole(record)
         };
-        Some((Self { kind, round, after, through }, contents))
+        Some((Self { kind, round, after, through, is_empty: label[0] == EMPTY_BLOCK }, contents))
     }
 }
 
@@ -112,6 +119,16 @@ pub enum Contents<'a> {
     Whole(&'a [u8]),
     /// Where the note's frame is, and the block's own bytes.
     Abridged(Range<u64>, &'a [u8]),
+}
+
+impl Contents<'_> {
+    /// How much must be read to decode the record.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Whole(record) => record.len() as u64,
+            Self::Abridged(note, block) => note.end.saturating_sub(note.start) + block.len() as u64,
+        }
+    }
 }
 
 /// A note with parcels, and where its frame is in the last segment.
@@ -125,15 +142,17 @@ fn small(offset: u64) -> u32 {
 }
 
 fn write_body(record: &Record, source: Option<&Source>, out: &mut Vec<u8>) {
-    let Label { kind, round, after, through } = Label::of(record);
+    let Label { kind, round, after, through, is_empty } = Label::of(record);
     let label = [round.0, after.0, through.0].map(u64::to_le_bytes);
-    if let (Record::Block(block), Some(Source { note, bytes })) = (record, source) {
+    if let (Record::Block(block), Some(Source { note, bytes })) = (record, source)
+        && !is_empty
+    {
         out.push(ABRIDGED);
         out.extend(label.as_flattened());
         out.extend([bytes.start, bytes.end].map(|at| small(at).to_le_bytes()).as_flattened());
         block.abridge(note, out);
     } else {
-        out.push(kind as u8);
+        out.push(if is_empty { EMPTY_BLOCK } else { kind as u8 });
         out.extend(label.as_flattened());
         record.encode(out);
     }

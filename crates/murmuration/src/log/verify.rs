@@ -71,7 +71,7 @@ pub(crate) fn verify(disk: &mut dyn Disk) -> Result<LogSummary, LogError> {
     let scan = super::scan(disk)?;
     let mut audit = Audit::default();
     for (segment, span) in super::spans_from(&scan.segments, |_| false) {
-        for record in segment.read(disk, span.bytes.clone(), &|_| true)? {
+        for record in segment.read(disk, span.bytes.clone(), &mut |_, _| true)? {
             audit
                 .pass(&record)
                 .map_err(|problem| damage(segment.number, span.bytes.start, problem))?;
