@@ -14,6 +14,7 @@
 mod attacks;
 mod council;
 mod disks;
+mod excess;
 mod gangs;
 mod keys;
 mod liars;

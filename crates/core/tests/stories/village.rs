@@ -63,6 +63,10 @@ pub struct Village {
     pub censor: Option<Censor>,
     /// Rewrites what the liars say.
     pub forger: Option<Forger>,
+    /// The peer whose traffic the story handles itself. What it sends goes no further than `tapped`.
+    pub wiretap: Option<usize>,
+    /// The sender, the receiver and the bytes of each datagram from or to that peer.
+    pub tapped: Vec<(usize, usize, Bytes)>,
     /// The contacts that a peer is given besides the one that it joins through.
     pub more_contacts: Vec<usize>,
     /// Gives the peers other vote keys than their own, for a history that somebody has made up.
@@ -109,6 +113,8 @@ impl Village {
             cut: BTreeSet::new(),
             censor: None,
             forger: None,
+            wiretap: None,
+            tapped: Vec::new(),
             more_contacts: Vec::new(),
             counterfeit: false,
             followers: BTreeSet::new(),
@@ -198,6 +204,14 @@ impl Village {
         result
     }
 
+    /// Hands a peer a datagram at once, through any cut.
+    pub fn inject(&mut self, from: usize, to: usize, datagram: &[u8]) {
+        let from = *self.addresses.iter().find(|(_, index)| **index == from).expect("known").0;
+        if self.houses[to].peer.is_some() {
+            self.with(to, |peer, now| peer.handle_datagram(now, from, datagram));
+        }
+    }
+
     pub fn publish(&mut self, index: usize, payload: impl Into<Bytes>) -> Result<Ticket, Refused> {
         self.with(index, |peer, now| peer.broadcast(now, payload.into(), None))
     }
@@ -267,10 +281,9 @@ impl Village {
                 let (from, to, datagram) = entry.remove();
                 let is_lost = self.cut.contains(&(from, to))
                     || self.censor.as_mut().is_some_and(|censor| censor(self.now, to, &datagram));
-                if self.houses[to].peer.is_some() && !is_lost {
-                    let from =
-                        *self.addresses.iter().find(|(_, index)| **index == from).expect("known").0;
-                    self.with(to, |peer, now| peer.handle_datagram(now, from, &datagram));
+                if !is_lost {
+                    self.inject(from, to, &datagram);
+                    self.tapped.extend((self.wiretap == Some(to)).then_some((from, to, datagram)));
                 }
             }
             (0..self.houses.len()).for_each(|index| self.wake(index));
@@ -298,7 +311,11 @@ impl Village {
                         datagram =
                             rewrite(&datagram, |frame| forger(index, self.addresses[&to], frame));
                     }
-                    let to = self.addresses[&to];
+                    let Some(&to) = self.addresses.get(&to) else { continue };
+                    if self.wiretap == Some(index) {
+                        self.tapped.push((index, to, datagram));
+                        continue;
+                    }
                     let pair = (index.min(to), index.max(to));
                     if route == Some(contact(to, &self.moved)) {
                         self.connections.insert(pair);
