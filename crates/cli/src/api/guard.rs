@@ -18,6 +18,7 @@ use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 
 use super::{ApiError, page, request};
 use crate::RunArgs;
+use crate::server::Authenticated;
 
 pub(super) struct Guard {
     /// Hashes compare in constant time.
@@ -106,7 +107,11 @@ pub(super) async fn require_token(
     request: Request,
     next: Next,
 ) -> Response {
-    if request.uri().path() == "/healthz" || guard.admits(&request) {
+    let is_admitted = guard.admits(&request);
+    if is_admitted && let Some(connection) = request.extensions().get::<Authenticated>() {
+        connection.set();
+    }
+    if is_admitted || request.uri().path() == "/healthz" {
         return next.run(request).await;
     }
     let challenge = [(WWW_AUTHENTICATE, "Bearer")];

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use crate::harness::{World, eventually, payloads};
 
@@ -41,6 +42,27 @@ fn endless_headers_are_cut_off() {
     assert!((0..64).any(|_| stream.write_all(&[b'x'; 1 << 20]).is_err()));
     let _ = stream.read_to_end(&mut Vec::new());
     assert_eq!(peer.get("/healthz").status, 200);
+}
+
+#[test]
+fn a_process_without_the_token_cannot_hold_the_api() {
+    let world = World::new();
+    // With 256 files the peer takes 128 connections.
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n 256 && exec "$0" "$@""#, env!("CARGO_BIN_EXE_murmuration")]);
+    command.args(format!("run --world world --data a --found {ANY_PORTS}").split(' '));
+    command.current_dir(world.path(""));
+    let peer = world.start_with("a", command).live();
+    let mut events = peer.events(0);
+    let beginnings = ["", "GET / HTTP/1.1\r\nx: ", "GET /healthz HTTP/1.1\r\n\r\n"];
+    let hold = |beginning: &&str| {
+        let mut stream = TcpStream::connect(&peer.api).unwrap();
+        stream.write_all(beginning.as_bytes()).unwrap();
+        stream
+    };
+    let _held = Vec::from_iter(beginnings.iter().cycle().take(400).map(hold));
+    assert_eq!(peer.publish(b"first").ok()["position"], 1);
+    assert_eq!(events.next().unwrap()["position"], 1, "a reader with the token stays");
 }
 
 #[test]
