@@ -546,7 +546,7 @@ components:
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
-      enum: [joining, catching_up, live, holding, diverged]
+      enum: [joining, catching_up, live, holding, diverged, stopped]
 
     Error:
       type: object

@@ -51,7 +51,7 @@ export interface Snapshot {
 
 /** What the peer is doing, and why. */
 export interface Status {
-  state: "joining" | "catching_up" | "live" | "holding" | "diverged";
+  state: "joining" | "catching_up" | "live" | "holding" | "diverged" | "stopped";
   reason: string;
   contact: string;
   /** Its directory is a copy, and the world has not gone on with it yet. */

@@ -93,7 +93,7 @@ class Snapshot:
 class Status:
     """What the peer is doing, and why."""
 
-    state: Literal["joining", "catching_up", "live", "holding", "diverged"]
+    state: Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]
     reason: str
     contact: str
     is_copy: bool

@@ -120,6 +120,8 @@ pub enum State {
     Holding,
     /// Its history is not the world's. It has stopped delivering.
     Diverged,
+    /// It has left, was shut down or has failed. The reason says which.
+    Stopped,
 }
 
 /// A peer's account of itself.
@@ -159,6 +161,7 @@ impl From<murmuration::Status> for Status {
                 Phase::Live => State::Live,
                 Phase::Holding => State::Holding,
                 Phase::Diverged => State::Diverged,
+                Phase::Stopped => State::Stopped,
             },
             is_copy: status.is_copy,
             members: status.members as u64,

@@ -34,8 +34,14 @@ struct Scrape(Registry);
 
 impl Scrape {
     fn levels(&self, report: &Report) -> prometheus::Result<()> {
-        let phases =
-            [Phase::Joining, Phase::CatchingUp, Phase::Live, Phase::Holding, Phase::Diverged];
+        let phases = [
+            Phase::Joining,
+            Phase::CatchingUp,
+            Phase::Live,
+            Phase::Holding,
+            Phase::Diverged,
+            Phase::Stopped,
+        ];
         let states = phases.map(|phase| (phase, f64::from(phase == report.state)));
         self.labelled("state", "1 for the state that the peer is in.", "state", states)?;
         self.labelled("build_info", "The program's version.", "version", [(&report.version, 1.0)])?;

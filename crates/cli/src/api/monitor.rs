@@ -188,6 +188,8 @@ fn log_state(status: &Status) {
         }
         Phase::Holding => warn!(%state, position, members, "{reason}"),
         Phase::CatchingUp => info!(%state, position, rounds_behind, "{reason}"),
-        Phase::Joining | Phase::Live => info!(%state, position, members, "{reason}"),
+        Phase::Joining | Phase::Live | Phase::Stopped => {
+            info!(%state, position, members, "{reason}")
+        }
     }
 }

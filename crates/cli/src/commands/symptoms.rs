@@ -48,6 +48,7 @@ impl Watch<'_> {
             ),
             Phase::Joining => (Verdict::Warning, "Peers answer but have not let it in. Is the world holding?".into()),
             Phase::Holding => (Verdict::Problem, self.ways_out(silent)),
+            Phase::Stopped => (Verdict::Problem, "Start it again.".into()),
             Phase::Diverged => (
                 Verdict::Problem,
                 "Keep the data directory as evidence, and join again with an empty one.".into(),

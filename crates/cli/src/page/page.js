@@ -1,7 +1,7 @@
 // Polls the peer's API once a second and draws the answer. Text from the peer is never parsed as HTML.
 
 const $ = (id) => document.getElementById(id);
-const STATES = { joining: "Joining", catching_up: "Catching up", live: "Live", holding: "Holding", diverged: "Diverged", unreachable: "Unreachable" };
+const STATES = { joining: "Joining", catching_up: "Catching up", live: "Live", holding: "Holding", diverged: "Diverged", stopped: "Stopped", unreachable: "Unreachable" };
 const SVG_TAGS = ["svg", "path", "line", "text"];
 
 function element(tag, attributes, ...children) {

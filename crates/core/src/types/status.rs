@@ -77,6 +77,8 @@ pub enum Phase {
     Holding,
     /// Its history is not the world's. It has stopped delivering.
     Diverged,
+    /// It has left, was shut down or has failed. It does nothing until it is started again.
+    Stopped,
 }
 
 impl std::fmt::Display for Phase {
@@ -87,6 +89,7 @@ impl std::fmt::Display for Phase {
             Self::Live => "live",
             Self::Holding => "holding",
             Self::Diverged => "diverged",
+            Self::Stopped => "stopped",
         })
     }
 }
