@@ -47,10 +47,11 @@ pub enum LogError {
     /// The disk failed in another way.
     #[error("cannot read or write the log: {0}; check the disk, then start the peer again")]
     Io(io::Error),
-    /// Bytes that had been synced have changed since.
+    /// Bytes that had been synced have changed since. The peer must keep its keys, because a small
+    /// world may have no quorum without its seat.
     #[error(
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
-         move the data directory away and join again"
+         move the `log` folder out of the data directory, keep the rest, and start the peer with --join"
     )]
     Damaged {
         /// The segment's number, which is also its file name.
@@ -63,7 +64,7 @@ pub enum LogError {
     /// Another version of the program wrote the log.
     #[error(
         "the log has format {0}, which this program does not read; \
-         run the version that wrote it, or use a new data directory"
+         run the version that wrote it, or move the `log` folder away and start with --join"
     )]
     Version(u32),
     /// The protocol tried to record deliveries out of order. They were not written.

@@ -158,3 +158,22 @@ fn other_damage_is_an_error_that_changes_nothing() {
     world.fails("run --world world --data a --listen 127.0.0.1:0 --api 127.0.0.1:0", "damaged");
     assert_eq!(fs::read(&segment).unwrap(), bytes);
 }
+
+/// Both seats are needed, so the world would wait for ever for a peer that came back with new keys.
+#[test]
+fn the_advice_for_a_damaged_log_heals_a_world_of_two() {
+    let world = World::new();
+    let host = world.found("host");
+    let guest = world.join("guest", &host);
+    assert_eq!(guest.publish(&[b'0'; 400]).ok()["position"], 1);
+    drop(guest);
+    for segment in fs::read_dir(world.path("guest/log")).unwrap() {
+        let mut segment = File::options().write(true).open(segment.unwrap().path()).unwrap();
+        segment.write_all(b"rot").unwrap();
+    }
+    let run = "run --world world --data guest --listen 127.0.0.1:0 --api 127.0.0.1:0";
+    world.fails(run, "move the `log` folder out of the data directory, keep the rest");
+    fs::rename(world.path("guest/log"), world.path("damaged")).unwrap();
+    let guest = world.join("guest", &host);
+    assert_eq!(guest.publish(b"healed").ok()["position"], 2);
+}

@@ -43,7 +43,9 @@ pub enum RecoverError {
     #[error("this data belongs to another world; pass its world file, or use a new data directory")]
     WrongWorld,
     /// The log's records contradict each other.
-    #[error("the log is damaged ({0}); move the data directory away and join again")]
+    #[error(
+        "the log is damaged ({0}); move the `log` folder out of the data directory, keep the rest, and start the peer with --join"
+    )]
     Damaged(&'static str),
     /// The world would not let this peer in.
     #[error(transparent)]
