@@ -61,11 +61,18 @@ paths:
         the same peer with the same `Idempotency-Key`, and the event is delivered once. A peer
         remembers a key for at least ten minutes of the world's time, or 131,072 keys, even if it loses
         its log. Keys belong to its identity. After a restart, until it has seen what became of its
-        earlier calls, it answers 504 to a key that it does not know, and sends nothing.
+        earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
+        call says that the key is new.
       parameters:
         - name: Idempotency-Key
           in: header
           schema: { $ref: "#/components/schemas/IdempotencyKey" }
+        - name: Idempotency-Key-Is-New
+          in: header
+          description: |
+            `true` vouches that no earlier call with this key can have been taken, so a peer that is not
+            live can answer 503. Never send it after a 504 or a broken connection.
+          schema: { type: boolean }
       requestBody:
         description: The payload, as opaque bytes. At most 16,384; it may be empty.
         content:

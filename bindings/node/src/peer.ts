@@ -89,9 +89,10 @@ export class Peer {
    * these calls. A peer that is not live, or is over its share of a busy world, throws `Refused`.
    * Give a `key` of your own if the call might be repeated after this program restarts.
    */
-  async publish(payload: Uint8Array | string, key: string = randomUUID()): Promise<Receipt> {
+  async publish(payload: Uint8Array | string, key?: string): Promise<Receipt> {
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
-    return (await this.#call({ call: "publish", key }, data)).ok;
+    const keyed = { key: key ?? randomUUID(), is_key_new: key === undefined };
+    return (await this.#call({ call: "publish", ...keyed }, data)).ok;
   }
 
   /** What became of `key`, which was first used after position `after`. Publishes nothing. */

@@ -118,3 +118,15 @@ test("the owner goes on without the missing, embedded or through a daemon", asyn
   await peer.live();
   assert.equal((await peer.publish("alone")).position, 1);
 });
+
+test("a restarted peer that cannot publish refuses a new event", async (t) => {
+  const [world, dataDir] = [await newWorld(), newFolder()];
+  const before = await enter(t, world, dataDir);
+  await (await enter(t, world, newFolder(), (await before.status()).contact)).stop();
+  await before.stop();
+  assert.equal((await before.status()).state, "stopped");
+  const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0" });
+  t.after(() => peer.stop());
+  await assert.rejects(peer.publish("new"), { name: "Refused" });
+  await assert.rejects(peer.publish("perhaps a retry", "old"), { name: "Unknown" });
+});

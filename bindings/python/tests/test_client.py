@@ -133,3 +133,14 @@ def test_the_owner_goes_on_without_the_dead(peers: list[Daemon]) -> None:
     assert sorted(roll.missing) == sorted(peer.contact for peer in peers[1:])
     client.recover(roll, peers[0].data.parent / "world.toml.owner-key")
     assert client.publish("alone").result(120).position == 1
+
+
+def test_a_restarted_peer_that_cannot_publish_refuses_a_new_event(peers: list[Daemon]) -> None:
+    for peer in peers:
+        peer.kill()
+    peers[0].restart()
+    hasty = Client.from_data_dir(peers[0].data, timeout=3)
+    with pytest.raises(Refused, match="this peer is"):
+        hasty.publish("new").result()
+    with pytest.raises(Unknown):
+        hasty.publish("perhaps a retry", key="old").result()

@@ -17,6 +17,7 @@ from murmuration_peer import (
     Snapshot,
     StillPending,
     Stopped,
+    Unknown,
     create_world,
 )
 
@@ -186,3 +187,15 @@ def test_the_owner_goes_on_without_bob(tmp_path: Path) -> None:
     ann.wait_until_live(120)
     assert ann.publish("alone").result(120).position == 1
     ann.stop()
+
+
+def test_a_restarted_peer_that_cannot_publish_refuses_a_new_event(tmp_path: Path) -> None:
+    ann = enter(tmp_path, "ann")
+    enter(tmp_path, "bob", ann.status().contact).stop()
+    ann.stop()
+    assert ann.status().state == "stopped"
+    with Peer(tmp_path / "world.toml", tmp_path / "ann", listen=HERE) as ann:
+        with pytest.raises(Refused):
+            ann.publish("new").result(120)
+        with pytest.raises(Unknown):
+            ann.publish("perhaps a retry", key="old").result(120)

@@ -78,9 +78,12 @@ impl Bridge {
             }
             Request::Status => ready(status(&node?)).boxed(),
             Request::Live => node?.live().map(|live| ok(live?)).boxed(),
-            Request::Publish { key } => {
+            Request::Publish { key, is_key_new } => {
                 let node = node?;
-                let call = node.publish_with_key(data, key.as_bytes());
+                let call = match is_key_new {
+                    true => node.publish_with_new_key(data, key.as_bytes()),
+                    false => node.publish_with_key(data, key.as_bytes()),
+                };
                 call.map(move |it| ok(Accepted::from(it.map_err(|it| explained(&node, it))?)))
                     .boxed()
             }

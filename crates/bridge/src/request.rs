@@ -26,6 +26,9 @@ pub(crate) enum Request {
     Live,
     Publish {
         key: String,
+        /// The package has just made the key up.
+        #[serde(default)]
+        is_key_new: bool,
     },
     LookUp {
         key: String,

@@ -78,7 +78,34 @@ pub unsafe extern "C" fn murmuration_publish(
 ) -> Code {
     guard(|| unsafe {
         let key = optional_text(idempotency_key, "idempotency_key")?;
-        required(peer, "peer")?.as_ref().publish(array(payload, length, "payload")?, key, tag);
+        required(peer, "peer")?.as_ref().publish(
+            array(payload, length, "payload")?,
+            key,
+            false,
+            tag,
+        );
+        Ok(Code::Ok)
+    })
+}
+
+/// The same, for the first call with a key that has never been used, such as a random one. A peer
+/// that has just restarted can then refuse the event, where it would have answered "unknown".
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_publish_with_new_key(
+    peer: *mut Peer,
+    payload: *const u8,
+    length: usize,
+    idempotency_key: *const c_char,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let key = Some(text(idempotency_key, "idempotency_key")?);
+        required(peer, "peer")?.as_ref().publish(
+            array(payload, length, "payload")?,
+            key,
+            true,
+            tag,
+        );
         Ok(Code::Ok)
     })
 }

@@ -42,9 +42,10 @@ impl Peer {
         Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
     }
 
-    pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, tag: u64) {
+    pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, is_key_new: bool, tag: u64) {
         let payload = Bytes::copy_from_slice(payload);
         let call = match key {
+            Some(key) if is_key_new => self.node.publish_with_new_key(payload, key.as_bytes()),
             Some(key) => self.node.publish_with_key(payload, key.as_bytes()),
             None => self.node.publish(payload),
         };

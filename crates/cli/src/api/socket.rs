@@ -93,7 +93,7 @@ fn answer<'a>(api: &'a Api, call: &[u8]) -> impl Future<Output = Reply> + use<'a
     let (r#ref, queued) = match serde_json::from_slice(call) {
         Ok(Call::Publish { r#ref, event }) => {
             let key = event.idempotency_key.as_ref().map(String::as_bytes);
-            (Some(r#ref), api.publish(event.payload.0, key))
+            (Some(r#ref), api.publish(event.payload.0, key, false))
         }
         Err(error) => (None, Err(ApiError::bad_request(format!("not a publication: {error}")))),
     };

@@ -1,7 +1,7 @@
 //! A call with an idempotency key makes one event, and its game can find out which.
 
 use murmuration_core::{
-    Gap, KeyFate, MAX_PAYLOAD_BYTES, Position, Receipt, Record, Refused, Round,
+    Gap, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Receipt, Record, Refused, Round,
 };
 
 use crate::village::Village;
@@ -201,4 +201,19 @@ fn a_flood_of_keys_does_not_bloat_a_checkpoint() {
     let checkpoints = Vec::from_iter(village.houses[0].disk.iter().filter(is_checkpoint));
     checkpoints[1].encode(&mut bytes);
     assert!((50_000..250_000).contains(&bytes.len()), "{}", bytes.len());
+}
+
+#[test]
+fn a_restarted_peer_that_holds_refuses_a_new_key_but_not_one_that_may_be_in_flight() {
+    let mut village = Village::of(3);
+    village.call_and_crash(&["in flight".into()]);
+    village.isolate(&[CALLER]);
+    village.start(CALLER, 0);
+    village.run(5.0);
+    let new = village.with(CALLER, |it, now| it.broadcast_with_new_key(now, "new".into(), b"new"));
+    assert_eq!(new, Err(Refused::NotLive(Phase::Holding)));
+    assert_eq!(village.call("in flight"), None);
+    village.cut.clear();
+    village.settle();
+    assert_eq!(village.story(CALLER), ["in flight"]);
 }
