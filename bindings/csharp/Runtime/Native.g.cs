@@ -46,6 +46,13 @@ namespace Murmuration
         internal static extern Code murmuration_publish(void* peer, byte* payload, System.UIntPtr length, byte* idempotency_key, ulong tag);
 
         /// <summary>
+        ///  The same, for the first call with a key that has never been used, such as a random one. A peer
+        ///  that has just restarted can then refuse the event, where it would have answered "unknown".
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_publish_with_new_key", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_publish_with_new_key(void* peer, byte* payload, System.UIntPtr length, byte* idempotency_key, ulong tag);
+
+        /// <summary>
         ///  Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
         ///  delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
         ///  `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -366,6 +373,10 @@ namespace Murmuration
         ///  Its history is not the world's. It has stopped delivering.
         /// </summary>
         Diverged,
+        /// <summary>
+        ///  It has left, was shut down or has failed. The reason says which.
+        /// </summary>
+        Stopped,
     }
 
 

@@ -102,6 +102,8 @@ enum MurmurationState
   MURMURATION_STATE_HOLDING,
   // Its history is not the world's. It has stopped delivering.
   MURMURATION_STATE_DIVERGED,
+  // It has left, was shut down or has failed. The reason says which.
+  MURMURATION_STATE_STOPPED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -205,6 +207,14 @@ MurmurationCode murmuration_publish(MurmurationPeer *peer,
                                     size_t length,
                                     const char *idempotency_key,
                                     uint64_t tag);
+
+// The same, for the first call with a key that has never been used, such as a random one. A peer
+// that has just restarted can then refuse the event, where it would have answered "unknown".
+MurmurationCode murmuration_publish_with_new_key(MurmurationPeer *peer,
+                                                 const uint8_t *payload,
+                                                 size_t length,
+                                                 const char *idempotency_key,
+                                                 uint64_t tag);
 
 // Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 // delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
