@@ -6,6 +6,7 @@
 //! tell the same lie in the same round. They behave until they see the first event, so that the
 //! start of the attack falls within the measured load.
 
+mod cancelling;
 mod heartbeat;
 mod history;
 mod pen;
@@ -21,10 +22,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use murmuration_core::wire::VoteKey;
-use murmuration_core::wire::{Frame, Heartbeat};
+use murmuration_core::wire::{Anchor, Frame, Heartbeat};
 use murmuration_core::{
     Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
-    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, World,
+    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
 };
 
 use crate::report::Report;
@@ -45,6 +46,8 @@ struct Plot {
     /// The members that run as twins, and cheat in no other way.
     twins: BTreeSet<PeerId>,
     sides: Vec<twins::Sides>,
+    /// The members whose vote keys cancel in pairs.
+    cancelling: BTreeMap<PeerId, VoteSecret>,
     /// The honest peer that those who rejoin are after.
     victim: PeerId,
     /// A cheater that starts after this time sets to work at once.
@@ -71,6 +74,9 @@ impl Gang {
             // Each way gets its share of the gang.
             twins: twins.step_by(ways.len().max(1)).collect(),
             sides: twins::sides(schedule, &ids, micros(options.warm_up_s)),
+            cancelling: cancelling::secrets(
+                those(true).filter(|_| ways.contains(&Cheat::CancelKeys)),
+            ),
             victim: those(false).next().unwrap_or(ids[0]),
             ways,
             load_begins: micros(options.warm_up_s) + schedule.load.start,
@@ -92,6 +98,7 @@ impl Protocol for Gang {
         members: &[(Contact, VoteKey)],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
+        let members = &self.plot.with_cancelling_keys(members);
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));
         if !cheaters.is_empty() {
@@ -100,9 +107,12 @@ impl Protocol for Gang {
         Shipped.genesis(world, members, seed)
     }
 
-    fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
+    fn start(&self, mut boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
         if !self.hostile[boot.peer as usize] {
             return Shipped.start(boot);
+        }
+        if let Some(&secret) = self.plot.cancelling.get(&boot.config.identity.id()) {
+            boot.config.identity = boot.config.identity.with_vote_secret(Some(secret));
         }
         if self.plot.twins.contains(&boot.config.identity.id()) {
             return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
@@ -118,6 +128,7 @@ impl Protocol for Gang {
             at_work: self.plot.load_begins < at,
             forked: false,
             acted: Round(0),
+            anchor: Anchor::default(),
             heartbeats: BTreeMap::new(),
             pen: pen::Pen::default(),
             loot: relay::Loot::default(),
@@ -156,6 +167,8 @@ struct Cheater {
     forked: bool,
     /// The last round in which it took its turn.
     acted: Round,
+    /// That of the last vote that it overheard.
+    anchor: Anchor,
     /// What each link last said.
     heartbeats: BTreeMap<PeerId, Heartbeat>,
     pen: pen::Pen,
@@ -242,6 +255,7 @@ impl Cheater {
         self.pester(bearings, &victims);
         self.offer_false_snapshot(bearings);
         self.shop_for_seat(bearings);
+        self.frame_collectors(bearings.round);
     }
 }
 

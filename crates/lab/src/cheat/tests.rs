@@ -15,8 +15,9 @@ fn scenario(ways: &[Cheat]) -> Scenario {
 }
 
 fn simulate(scenario: &Scenario, cheating: bool) -> Report {
+    let real_signatures = scenario.cheaters.behaviours.contains(&Cheat::CancelKeys);
     let (schedule, options) =
-        (Schedule::new(scenario), Options { threads: 1, ..Options::default() });
+        (Schedule::new(scenario), Options { threads: 1, real_signatures, ..Options::default() });
     let gang = Gang::new(&schedule, &options);
     let mut recorder = recorder(&schedule);
     let protocol: &dyn Protocol = if cheating { &gang } else { &Shipped };
@@ -36,6 +37,14 @@ fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
     assert_eq!(report.failures, [""; 0]);
     assert_eq!(report.figures.misses, 0);
     assert!(report.counters["dropped_forged"] > 0);
+}
+
+#[test]
+fn two_vote_keys_that_cancel_do_not_make_honest_collectors_ban_each_other() {
+    let mut scenario = Scenario { peers: 9, seconds: 5.0, ..scenario(&[]) };
+    scenario.world.council = murmuration_core::CouncilSettings::bearing(25);
+    (scenario.cheaters.share, scenario.cheaters.behaviours) = (2.0 / 9.0, vec![Cheat::CancelKeys]);
+    assert_eq!(simulate(&scenario, true).failures, [""; 0]);
 }
 
 #[test]

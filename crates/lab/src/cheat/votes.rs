@@ -53,6 +53,7 @@ impl Cheater {
         if sum.statement.round > self.pen.closed.0 && sum.statement.step == Step::Prevote {
             self.pen.closed = (sum.statement.round, self.acted);
         }
+        self.anchor = sum.statement.anchor;
         if let Message::Proof(proof) = message {
             self.note_sealed(proof.statement);
         }

@@ -34,6 +34,12 @@ pub fn scenario(seed: u64) -> Scenario {
     }
 }
 
+/// Whether votes are signed with BLS, which shows faults that its stand-in cannot. It is slow, so only
+/// small worlds use it, for one seed in a hundred.
+pub fn has_real_signatures(scenario: &Scenario) -> bool {
+    scenario.seed % 100 == 41 && scenario.peers <= 12
+}
+
 /// A few busy peers, and several faults within a second. A vote or a change of the roster is open to
 /// attack only that long, and faults spread over a whole run seldom meet in it.
 pub fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {

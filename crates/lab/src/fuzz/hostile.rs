@@ -5,7 +5,7 @@ use murmuration_core::CouncilSettings;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::draw::{Dice, ambush};
+use super::draw::{Dice, ambush, has_real_signatures};
 use crate::scenario::{
     Amount, Cheat, Cheaters, Direction, Fault, FaultKind, Scenario, Scramble, Split, Tactic, Target,
 };
@@ -21,6 +21,11 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     let is_ambush = dice.odds(0.6);
     let mut scenario = if is_ambush { ambush(medley, dice) } else { medley };
     scenario.peers = dice.size(&SIZES);
+    // Every other seed with real signatures has the smallest world that bears a pair of liars.
+    let has_pair = has_real_signatures(&scenario) && (scenario.seed / 100).is_multiple_of(2);
+    if has_pair {
+        scenario.peers = 8;
+    }
     let round_s = f64::from(scenario.world.round_ms()) / 1e3;
     if !is_ambush {
         scenario.stretch(scenario.seconds.min((MOST_ROUNDS * round_s).max(5.0)));
@@ -28,15 +33,16 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     // An adversary often does best in a world with nothing else wrong.
     let kept = dice.one_of([0.0, 0.5, 1.0, 1.0]);
     scenario.faults.retain(|_| dice.odds(kept));
-    let liars_percent = dice.one_of([0, 10, 10, 25, 25]);
+    let liars_percent = if has_pair { 25 } else { dice.one_of([0, 10, 10, 25, 25]) };
     let liars = scenario.peers * u32::from(liars_percent) / 100;
     scenario.world.council = CouncilSettings::bearing(liars_percent);
     if dice.odds(0.6) {
         shrink_council(&mut scenario, liars, dice);
     }
-    if liars > 0 && dice.odds(0.7) {
+    if has_pair || (liars > 0 && dice.odds(0.7)) {
         let share = f64::from(liars) / f64::from(scenario.peers);
-        scenario.cheaters = Cheaters { share, behaviours: ways(dice) };
+        let behaviours = if has_pair { vec![Cheat::CancelKeys] } else { ways(dice) };
+        scenario.cheaters = Cheaters { share, behaviours };
         // Whoever founds a world decides all of it.
         scenario.grow_s = None;
     }
@@ -77,6 +83,7 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     // A flood costs a hundred times what a seed otherwise does.
     let mut ways = Cheat::value_variants().to_vec();
     ways.retain(|way| ![Cheat::FloodEvents, Cheat::FloodQuietly].contains(way));
+    ways.retain(|&way| way != Cheat::CancelKeys);
     let count = dice.0.random_range(1..=4);
     ways.choose_multiple(&mut dice.0, count).copied().collect()
 }

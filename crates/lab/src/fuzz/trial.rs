@@ -48,7 +48,9 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     // A third of the worlds forget so quickly that peers come back from beyond retention.
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
     let warm_up_s = 0.075 * f64::from(scenario.world.round_ms().max(50));
-    let options = Options { threads: 1, warm_up_s, retained_blocks, ..Options::default() };
+    let real_signatures = super::draw::has_real_signatures(scenario);
+    let options =
+        Options { threads: 1, warm_up_s, retained_blocks, real_signatures, ..Options::default() };
     let gang = Gang::new(&schedule, &options);
     let mut trial = Trial {
         simulation: Simulation::new(&schedule, &options, &gang),

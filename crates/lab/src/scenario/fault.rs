@@ -285,6 +285,9 @@ pub enum Cheat {
     Rejoin,
     /// Run twice under one identity, and show each side of the world one twin.
     Twins,
+    /// Have pairs of vote keys that cancel, and make honest collectors pass on sums of those alone.
+    /// Keys cancel only with real signatures.
+    CancelKeys,
 }
 
 impl Amount {
@@ -302,6 +305,7 @@ impl Default for Cheaters {
         let mut behaviours = <Cheat as clap::ValueEnum>::value_variants().to_vec();
         behaviours.retain(|way| {
             !matches!(way, Cheat::Twins | Cheat::LyingContact | Cheat::Rejoin | Cheat::Resign)
+                && *way != Cheat::CancelKeys
         });
         Self { share: 0.0, behaviours }
     }
