@@ -45,7 +45,7 @@ impl Forge {
     /// Remembers the postcard form of a true `T`, and of all its fields.
     pub fn learn<T: Deserialize<'static>>(&mut self, packed: Vec<u8>) {
         let (bytes, fields) = self.walk::<T>(packed, None);
-        for (name, place) in fields.into_iter().filter(|(name, _)| *name != "u8") {
+        for (name, place) in fields {
             let (seen, value) = (self.seen.entry(name).or_default(), &bytes[place]);
             seen.retain(|it| it != value);
             seen.push_front(value.to_vec());
@@ -143,7 +143,11 @@ impl Walk<'_> {
             let among = if self.forge.rng.bool() { 1 } else { seen.len() };
             self.bytes.extend(&seen[self.forge.rng.usize(..among)]);
         }
-        let value = read(self);
+        let (before, value) = (self.fields.len(), read(self));
+        // A hash's bytes would crowd out the fields that are one byte each.
+        if name.starts_with("[u8;") {
+            self.fields.truncate(before);
+        }
         self.fields.push((name, start..self.at));
         self.bytes.extend(rest);
         value
