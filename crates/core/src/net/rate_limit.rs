@@ -18,8 +18,10 @@ const BURST: Duration = Duration::from_secs(1);
 const MOST_DEBT: Duration = Duration::from_secs(3);
 
 pub(crate) struct RateLimits {
-    /// For all that it asks for. A listener may need the whole stream from one source.
+    /// For all that it asks for but history. A listener may need the whole stream from one source.
     pub requests: RateLimit,
+    /// For history, which must reach a peer that is so far behind that its other requests are refused.
+    pub history: RateLimit,
     /// For the parcels that it gets even when the uplink is busy. Few listeners need more.
     pub urgent: RateLimit,
     /// For the pushes that it asks of the world. A busy publisher's links hand on the most.
@@ -67,11 +69,13 @@ impl RateLimits {
         let rate_limit = |streams| RateLimit { streams, bytes_per_s: 0.0, debts: Debts::default() };
         let (requests, urgent, pushes) = (rate_limit(1.5), rate_limit(0.5), rate_limit(3.0));
         let (replies, heartbeats, forgeries) = Default::default();
-        Self { requests, urgent, pushes, replies, heartbeats, forgeries }
+        Self { requests, history: rate_limit(1.5), urgent, pushes, replies, heartbeats, forgeries }
     }
 
     pub fn review(&mut self, net: &Net, stream_bytes_per_s: f64) {
-        for rate_limit in [&mut self.requests, &mut self.urgent, &mut self.pushes] {
+        for rate_limit in
+            [&mut self.requests, &mut self.history, &mut self.urgent, &mut self.pushes]
+        {
             rate_limit.bytes_per_s = (rate_limit.streams * stream_bytes_per_s)
                 .min(MOST_SHARE * net.uplink.bytes_per_s());
             rate_limit.debts.review(net.now);
