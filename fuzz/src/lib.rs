@@ -9,7 +9,6 @@
 #![forbid(unsafe_code)]
 
 mod api;
-mod cheat;
 mod edit;
 mod files;
 mod formats;
@@ -26,7 +25,6 @@ pub fn run(target: &str, input: &[u8]) {
         "log" => log::segments(input),
         "records" => swarm::from_edited_records(input),
         "skyreach" => formats::skyreach(input),
-        "swarm" => swarm::with_a_cheater(input),
         "text" => formats::text(input),
         "transport" => transport::packets(input),
         _ => panic!("there is no fuzz target {target}; each has a file in fuzz/corpus"),

@@ -17,7 +17,10 @@ use std::panic::catch_unwind;
 
 use fastrand::Rng;
 use murmuration_core::wire::Frame;
-use murmuration_core::{Manifest, Peer, Phase, Position, Record, Round, Snapshot};
+use murmuration_core::{
+    Date, Manifest, OwnerCommand, Peer, PeerId, Phase, Position, Record, Recovery, Round, Snapshot,
+    Time,
+};
 
 use crate::forge::Forge;
 use crate::liar::Liar;
@@ -35,6 +38,7 @@ struct Run {
     village: Village,
     liar: Liar,
     rng: Rng,
+    stranger: PeerId,
     snapshot: Snapshot,
     leavers: Vec<usize>,
 }
@@ -45,7 +49,14 @@ impl Run {
         village.wiretap = Some(LIAR);
         let liar = Liar::new(Forge::new(rng.fork()), identity(LIAR), village.world.id());
         let snapshot = Snapshot { position: Position(1), bytes: vec![9; 300_000].into() };
-        let mut run = Self { village, liar, rng, snapshot, leavers: Vec::new() };
+        let mut run = Self {
+            village,
+            liar,
+            rng,
+            stranger: identity(254).id(),
+            snapshot,
+            leavers: Vec::new(),
+        };
         (0..size).for_each(|index| run.furnish(index));
         run
     }
@@ -66,7 +77,7 @@ impl Run {
             .collect()
     }
 
-    fn with(&mut self, index: usize, call: impl FnOnce(&mut Peer, murmuration_core::Time)) {
+    fn with(&mut self, index: usize, call: impl FnOnce(&mut Peer, Time)) {
         if self.village.houses[index].peer.is_some() {
             self.village.with(index, call);
         }
@@ -86,12 +97,16 @@ impl Run {
 
     /// Runs for a round. The liar's datagrams take no time, and pass through any cut.
     fn run_round(&mut self) {
-        let Self { village, liar, .. } = self;
+        let Self { village, liar, rng, stranger, .. } = self;
         for _ in 0..50 {
             let allocated = allocation_counter::measure(|| {
-                liar.outbox
-                    .drain(..)
-                    .for_each(|(to, datagram)| village.inject(LIAR, to, &datagram));
+                for (to, datagram) in liar.outbox.drain(..) {
+                    village.inject(LIAR, to, &datagram);
+                    // Some of it comes from a key that is not on the roster, too.
+                    if rng.u8(..32) == 0 && village.houses[to].peer.is_some() {
+                        village.with(to, |it, now| it.handle_datagram(now, *stranger, &datagram));
+                    }
+                }
                 village.run(0.002);
             });
             assert!(allocated.bytes_max < MAX_BYTES as u64, "one step took {allocated:?}");
@@ -111,7 +126,7 @@ impl Run {
         let honest = self.honest();
         let index = honest[self.rng.usize(1..honest.len()).min(honest.len() - 1)];
         let all_run = honest.iter().all(|&it| self.village.houses[it].peer.is_some());
-        match self.rng.u8(..13) {
+        match self.rng.u8(..14) {
             0 | 1 => self.restart(index),
             2 if all_run => self.stop(index),
             3 => {
@@ -134,6 +149,18 @@ impl Run {
             }
             10 => self.with(index, |peer, now| peer.fetch_snapshot(now, Position(0))),
             11 => self.with(index, |peer, now| _ = peer.call_roll(now)),
+            // A recovery may give events up, so only the worlds that are not judged have any.
+            12 if self.village.houses.len() < LARGE_WORLD => {
+                self.with(index, |peer, now| _ = peer.call_roll(now));
+                (0..30).for_each(|_| self.run_round());
+                let world = self.village.world.clone();
+                self.with(index, |peer, now| {
+                    let sign = |roll| Recovery::sign(&world, &identity(255), roll, Date(now.0));
+                    if let Some(recovery) = peer.roll().map(sign) {
+                        _ = peer.enact(now, &OwnerCommand::Recovery(recovery));
+                    }
+                });
+            }
             _ => {
                 let checkpoint = self.village.houses[0].disk.iter().rev().find_map(|it| match it {
                     Record::Checkpoint(checkpoint) => Some(checkpoint.round()),
