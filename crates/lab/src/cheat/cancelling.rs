@@ -15,8 +15,8 @@ use crate::scenario::Cheat;
 
 /// The cheaters strike in this round of each term, when the votes that they overhear have its anchor.
 const STRIKE: u64 = OPEN_ROUNDS / 2;
-/// They vote on a round that stays open for long enough.
-const AHEAD: u64 = 6;
+/// They vote again this many rounds later, when both votes have come and the round is still open.
+const AGAIN: u64 = 2;
 
 /// Pairs these cheaters off, and gives each its vote secret.
 pub fn secrets(cheaters: impl Iterator<Item = PeerId>) -> BTreeMap<PeerId, VoteSecret> {
@@ -36,13 +36,13 @@ impl Plot {
 }
 
 impl Cheater {
-    /// Votes in one round, and in the next says that it got no answer, which has the sum passed on.
+    /// Votes for the next round, and later says that it got no answer, which has the sum passed on.
     pub(super) fn frame_collectors(&mut self, now: Round) {
         let turn = (now.0 % OPEN_ROUNDS).wrapping_sub(STRIKE);
-        if turn > 1 || !self.plot.cancelling.contains_key(&self.identity.id()) {
+        if ![0, AGAIN].contains(&turn) || !self.plot.cancelling.contains_key(&self.identity.id()) {
             return;
         }
-        let round = now + AHEAD - turn;
+        let round = now + 1 - turn;
         let mut honest = self.peer.collectors(round);
         honest.retain(|it| !self.plot.members.contains(it));
         for (place, &framed) in honest.iter().enumerate() {
@@ -59,7 +59,7 @@ impl Cheater {
                     &[Frame::Message(Message::Sum(bait.into()))],
                 );
             }
-            let vote = Message::Vote { vote: vote.into(), again: turn == 1 };
+            let vote = Message::Vote { vote: vote.into(), again: turn == AGAIN };
             self.attack(Cheat::CancelKeys, &[framed], &[Frame::Message(vote)]);
         }
     }
