@@ -14,8 +14,10 @@
 mod attacks;
 mod council;
 mod disks;
+mod evictions;
 mod excess;
 mod gangs;
+mod histories;
 mod keys;
 mod liars;
 mod owner;
