@@ -17,7 +17,7 @@ const LATEST_WEIGHT: f64 = 0.8;
 const OVERFULL: f64 = 1.25;
 /// Up to about one small event a round, a publisher does not give way to heavy ones, who may be
 /// cheaters that will never give way themselves (journal 18).
-const LIGHT_USAGE: f64 = 4000.0;
+pub(crate) const LIGHT_USAGE: f64 = 4000.0;
 /// A publisher is greedy at this many times its share (journal 18), and a few small events at least.
 const GREED: f64 = 8.0;
 const LEAST_GREEDY_USAGE: f64 = 5.0 * SMALL_EVENT_BYTES;
