@@ -44,6 +44,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [87](87-after-a-cut.md) | Being usable after a cut: rejoining while replaying, and a stall that renewed itself | Yes |
 | [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
 | [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
+| [109](109-one-member-against-all.md) | False lists, junk, cancelling keys, and a hostile member in CI | Yes |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 
@@ -90,7 +91,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [62](62-side-by-side.md) | Being fair to JGroups and NATS | Yes |
 | [63](63-price-of-order.md) | Being fair to unordered gossip | Yes |
 | [64](64-a-thousand-real-peers.md) | A thousand real peers | As history |
-| [66](66-fuzzing.md) | Fuzzing the decoders | Yes |
+| [66](66-fuzzing.md) | Fuzzing the decoders | Yes. 109 replaces its target `swarm` |
 | [67](67-benchmarks-of-the-sampled-vote.md) | Every benchmark of the sampled vote, and the comparisons with other systems | As history |
 | [80](80-audit.md) | An audit from the documents alone | Yes |
 | [81](81-what-the-lab-missed.md) | Seven failures that the lab had passed | Yes |
