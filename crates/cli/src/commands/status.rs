@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use murmuration::Phase;
-use murmuration_cli::{ClientError, CouncilReport, Report};
+use murmuration_cli::{ClientError, CouncilReport, Report, SnapshotReport};
 use tokio::time::{sleep, timeout};
 
 use super::{Output, Peer};
@@ -91,19 +91,16 @@ impl Args {
     }
 }
 
+fn describe_snapshot(SnapshotReport { position, bytes, hash }: &SnapshotReport) -> String {
+    format!("{} at position {position}, hash {hash:.16}", HumanBytes((*bytes).into()))
+}
+
 fn describe(report: &Report) -> String {
     let Report { state, reason, contact, members, position, round, rounds_behind, .. } = report;
     let alive = report.links.iter().filter(|link| link.alive).count();
     let (size, after) = (HumanBytes(report.retained_bytes), report.retained_after);
     let uptime = HumanDuration(Duration::from_secs(report.uptime_s));
-    let snapshot = report.snapshots.last().map_or("none".into(), |newest| {
-        format!(
-            "{} at position {}, hash {:.16}",
-            HumanBytes(newest.bytes.into()),
-            newest.position,
-            newest.hash
-        )
-    });
+    let snapshot = report.snapshots.last().map_or("none".into(), describe_snapshot);
     let CouncilReport { seats, liars, quorum, seated, equivocators, .. } = &report.council;
     let part = if *seated { "sits" } else { "follows" };
     let council = format!("seats {seats}, quorum {quorum}, liars borne {liars}; this peer {part}");
@@ -118,9 +115,11 @@ fn describe(report: &Report) -> String {
         ("checkpoint", report.checkpoint.clone().unwrap_or("none".into())),
         ("log", format!("{size}, with everything after position {after}")),
         ("snapshot", snapshot),
+        ("sealed", report.sealed_snapshot.as_ref().map_or("no snapshot".into(), describe_snapshot)),
         ("uptime", uptime.to_string()),
     ];
+    let desync = report.desync.as_ref().map(|desync| ("desync", desync.message.clone()));
     let equivocators = equivocators.iter().map(|id| ("equivocator", id.clone()));
-    let lines = lines.into_iter().chain(equivocators);
+    let lines = lines.into_iter().chain(desync).chain(equivocators);
     Vec::from_iter(lines.map(|(name, text)| format!("{name:12}{text}"))).join("\n")
 }
