@@ -2,7 +2,7 @@
 
 **The problem.** Two reviews found five ways in which one or two members, well within the bound, could crash or stop the rest. None touched the vote.
 In each, a peer let another's input choose a size or a cost. The lab had missed them because its cheaters tell only the lies that we had thought of, and its signatures are fake.
-Three had been given a narrow cure with no test. Two findings of [the audit](../audit/findings.md) were also open, and a stopped peer still said `live`.
+Three had since been given a narrow cure, but no test of the attack. Two findings of [the audit](../audit/findings.md) were also open, and a stopped peer still said `live`.
 
 ## Causes and cures
 
@@ -56,9 +56,18 @@ All 14 kept the audit's promises, since a stall breaks one only if a peer has sa
 
 ## Finding 5: one large event shut out the small ones
 
-A calm peer had answered 429 to every call for 2 s. **The wrong guess** was that starvation had lowered its estimate of its uplink: that stayed at 16 MB/s throughout.
-On idle cores `starved` has no refusal by admission at all. With the whole trial on one core (`taskset`), a trace of each refusal showed the cause.
+A calm peer had answered 429 to every call for 2 s. **The wrong guess** was that starvation had lowered its estimate of its uplink: that stayed at 16 MB/s in two runs, one of them on a single core.
+With all cores, admission refused nothing in three runs of `starved`. With the whole trial on one core (`taskset`), a trace of each refusal showed the cause.
 A peer admits a 16 KiB event, which takes its usage to 15,000 or 20,000 bytes. Then processors run short, and its share falls towards 4,000. Usage fades by a factor of e in 32 rounds, so even a call of 100 bytes was told to wait up to 44 rounds.
 
 A small event in a crowded world is now also admitted if the peer's small events alone are within a light publisher's share. Large ones are still refused then, as they should be.
+A story fails without this. On real processes the gain is within the noise: `taskset -c 30 audit/run BINARY --only starved --seed SEED`, one run each, all of which kept the promises.
+
+| Seed | Calls refused, of about 8,700: before | After | Longest span in which a peer refused every call at once: before | After |
+|---|---|---|---|---|
+| 30 | 167 | 150 | 2.0 s | 1.1 s |
+| 32 | 318 | 143 | 0.6 s | 0.6 s |
+
+Calls that expire while the world stalls are refused as before. `stampede` passes before and after (simulated, seed 9109).
+Before this change, two trials that shared one core with a busy loop each refused a third of their calls and broke promises, as in the audit's finding 6. They were not run again.
 The original run's trace does not exist, so this is the only cause found that fits, and is not proven to be that run's.
