@@ -18,6 +18,7 @@ from murmuration_peer import (
     Snapshot,
     StillPending,
     Stopped,
+    Unknown,
     create_world,
     repair,
 )
@@ -215,3 +216,15 @@ def test_a_game_whose_events_were_given_up_is_told_and_repairs_its_folder(tmp_pa
     assert next(item for item in bob.events() if isinstance(item, Event)).payload == b"ann"
     bob.stop()
     peer.stop()
+
+
+def test_a_restarted_peer_that_cannot_publish_refuses_a_new_event(tmp_path: Path) -> None:
+    ann = enter(tmp_path, "ann")
+    enter(tmp_path, "bob", ann.status().contact).stop()
+    ann.stop()
+    assert ann.status().state == "stopped"
+    with Peer(tmp_path / "world.toml", tmp_path / "ann", listen=HERE) as ann:
+        with pytest.raises(Refused):
+            ann.publish("new").result(120)
+        with pytest.raises(Unknown):
+            ann.publish("perhaps a retry", key="old").result(120)

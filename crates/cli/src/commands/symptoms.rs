@@ -52,6 +52,7 @@ impl Watch<'_> {
                 Verdict::Problem,
                 "Stop the peer, run `murmuration repair --data DIR`, and start it again.".into(),
             ),
+            Phase::Stopped => (Verdict::Problem, "Start it again.".into()),
             Phase::Diverged => (
                 Verdict::Problem,
                 "Keep the data directory as evidence, and join again with an empty one.".into(),

@@ -15,6 +15,7 @@ mod attacks;
 mod council;
 mod disks;
 mod evictions;
+mod excess;
 mod gangs;
 mod histories;
 mod keys;
