@@ -26,10 +26,11 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
 | [72](72-the-council.md) | Why a council, which vote, and why no beacon | Yes |
 | [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | Yes |
-| [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
+| [71](71-the-council-for-users.md) | The council as users meet it, and its math | **In part.** Since 105 a newcomer is live before it sits |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
+| [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
 
 ## Gossip, load and cheaters
@@ -44,6 +45,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [87](87-after-a-cut.md) | Being usable after a cut: rejoining while replaying, and a stall that renewed itself | Yes |
 | [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
 | [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
+| [109](109-one-member-against-all.md) | False lists, junk, cancelling keys, and a hostile member in CI | Yes |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 
@@ -54,7 +56,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
 | [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
 | [40](40-log.md) | Our own log, or an embedded store | Yes |
-| [46](46-snapshots.md) | The game's snapshots | Yes |
+| [46](46-snapshots.md) | The game's snapshots | **In part.** 103 replaced the survey |
 | [48](48-parcels-once.md) | Writing each parcel once | Yes. Now only seats write parcels before the block |
 | [51](51-owner.md) | The owner's recovery, and certificates without a wall clock | **In part.** Certificates do. 97 replaced the recovery |
 | [94](94-keys.md) | Idempotency keys that outlast the disk | Yes |
@@ -62,13 +64,15 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [96](96-retention.md) | What a log may drop | Yes |
 | [97](97-recovery.md) | A recovery from any former member's folder | Yes |
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
+| [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 
 ## Transport, API and code
 
 | Entry | About | Holds? |
 |---|---|---|
 | [41](41-transport.md) | From iroh to plain QUIC | Yes |
-| [42](42-home-routers.md) | Getting through home routers | Yes |
+| [42](42-home-routers.md) | Getting through home routers | **In part.** Since 107 a relay no longer tells a peer its address |
+| [107](107-knocks-and-witnesses.md) | Knocks and witnesses: what one member could do to the transport | Yes |
 | [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
@@ -90,7 +94,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [62](62-side-by-side.md) | Being fair to JGroups and NATS | Yes |
 | [63](63-price-of-order.md) | Being fair to unordered gossip | Yes |
 | [64](64-a-thousand-real-peers.md) | A thousand real peers | As history |
-| [66](66-fuzzing.md) | Fuzzing the decoders | Yes |
+| [66](66-fuzzing.md) | Fuzzing the decoders | Yes. 109 replaces its target `swarm` |
 | [67](67-benchmarks-of-the-sampled-vote.md) | Every benchmark of the sampled vote, and the comparisons with other systems | As history |
 | [80](80-audit.md) | An audit from the documents alone | Yes |
 | [81](81-what-the-lab-missed.md) | Seven failures that the lab had passed | Yes |

@@ -19,6 +19,9 @@ pub(crate) enum Request {
         path: PathBuf,
         settings: Map<String, Value>,
     },
+    Repair {
+        data_dir: PathBuf,
+    },
     Start {
         options: Start,
     },
@@ -26,6 +29,9 @@ pub(crate) enum Request {
     Live,
     Publish {
         key: String,
+        /// The package has just made the key up.
+        #[serde(default)]
+        is_key_new: bool,
     },
     LookUp {
         key: String,
@@ -35,6 +41,7 @@ pub(crate) enum Request {
     Read {
         stream: u64,
         after: u64,
+        history: Option<u64>,
     },
     Forget {
         stream: u64,

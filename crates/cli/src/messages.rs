@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use murmuration::{CouncilStatus, Offer, Phase};
+use murmuration::{Bookmark, CouncilStatus, HistoryId, Offer, Phase, Position};
 pub use murmuration_bridge::{
     Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
 };
@@ -60,6 +60,15 @@ pub struct Cursor {
     pub name: String,
     /// The last position that it has dealt with.
     pub position: u64,
+    /// The history of that position, unless the peer could not tell.
+    pub history: Option<u64>,
+}
+
+impl Cursor {
+    /// Its place in the stream.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { position: Position(self.position), history: self.history.map(HistoryId) }
+    }
 }
 
 /// The answer to `GET /v1/status`.
@@ -83,6 +92,10 @@ pub struct Report {
     pub checkpoint: Option<String>,
     /// The last position that it delivered.
     pub position: u64,
+    /// The history that it is in. That changes only when the owner recovers the world.
+    pub history: u64,
+    /// The last position that stands, if a recovery has given up the end of its log.
+    pub stands_through: Option<u64>,
     /// A stream can start after this position, or any later one, without a `lost` gap.
     pub retained_after: u64,
     /// The size of its log.
@@ -103,6 +116,10 @@ pub struct Report {
     pub gaps: Vec<GapItem>,
     /// The snapshots that it holds, oldest first.
     pub snapshots: Vec<SnapshotReport>,
+    /// The newest snapshot whose hash the world has sealed.
+    pub sealed_snapshot: Option<SnapshotReport>,
+    /// Set while the game's state differs from the world's.
+    pub desync: Option<DesyncReport>,
     /// Counts since it started, named as in `/metrics` without the prefix and `_total`.
     pub totals: BTreeMap<String, u64>,
     /// How long it has run.
@@ -169,5 +186,22 @@ pub struct SnapshotReport {
 impl From<Offer> for SnapshotReport {
     fn from(offer: Offer) -> Self {
         Self { position: offer.position.0, bytes: offer.bytes, hash: hex::encode(offer.hash) }
+    }
+}
+
+/// A snapshot of the game that differs from the sealed one at its position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DesyncReport {
+    /// The game's own.
+    pub own: SnapshotReport,
+    /// The world's.
+    pub sealed: SnapshotReport,
+    /// What to do, for people.
+    pub message: String,
+}
+
+impl From<murmuration::Desync> for DesyncReport {
+    fn from(desync: murmuration::Desync) -> Self {
+        Self { own: desync.own.into(), sealed: desync.sealed.into(), message: desync.to_string() }
     }
 }

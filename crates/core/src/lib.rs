@@ -52,7 +52,8 @@
 //!     median of the neighbours' (`net/clock.rs`). Accuse a neighbour that has long been silent
 //!     (`members/membership.rs`). Joins, leaves and accusations are sealed like events (`chain/roster.rs`).
 //! 14. *Upon delivering the last round of a term,* evict the accused who have not answered, and fix the
-//!     council of the term after next (`chain/draw.rs`). No timeout ever replaces a council.
+//!     council of the term after next, from the members that have said that they can vote
+//!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
 //!     nobody retains them, skip to a trusted checkpoint (`sync/trust.rs`) and report a lost [`Gap`].
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
@@ -108,6 +109,8 @@
 //! | fence | The first round that no earlier run of a peer can have voted in | |
 //! | note | A log record for the peer's own use, such as its votes | write-ahead record |
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
+//! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
+//! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
 //! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
@@ -192,13 +195,15 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
+pub use store::rewind::rewind;
 pub use sync::trust::Trust;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{
     Branch, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
-    Event, EventId, Gap, HistoryId, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE,
-    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
-    ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll, Round, Shortfall,
-    Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity, VoteSecret, World,
+    Desync, Event, EventId, Gap, HistoryId, Identity, KeyFate, LinkStatus, LogIndex,
+    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
+    Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll,
+    Round, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity,
+    VoteSecret, World,
 };

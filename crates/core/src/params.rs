@@ -132,6 +132,10 @@ pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
 pub const ALL_COLLECT: usize = 64;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
+/// How many roots the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
+pub const ROOTS: usize = 32;
+/// For each root, about this many members may be a root's child if their lines are strong.
+pub(crate) const ROOT_FOLLOWERS: usize = 16;
 /// How many of its nearest hubs a publisher hands each parcel to. One of them is enough.
 pub const INGRESS_HUBS: usize = 5;
 /// A parcel that reaches a seat this many rounds before its own round ends is *early*. No draft may

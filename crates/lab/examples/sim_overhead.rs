@@ -89,9 +89,12 @@ impl Node for Chatterer {
     fn status(&self, _: Time) -> Status {
         Status {
             history: Default::default(),
+            stands_through: None,
             is_copy: false,
             council: Default::default(),
             checkpoint: None,
+            sealed_snapshot: None,
+            desync: None,
             phase: Phase::Live,
             reason: String::new(),
             contact: self.links[0],

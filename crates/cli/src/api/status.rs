@@ -34,6 +34,7 @@ pub(super) const TOTALS: &[Total] = &[
     ("throttles", "Floods that made this peer limit every publisher.", |c, _| c.throttles),
     ("muted_rounds", "Rounds for which this peer was muted for flooding.", |c, _| c.muted_rounds),
     ("snapshots_fetched", "Snapshots fetched from other peers.", |c, _| c.snapshots_fetched),
+    ("snapshot_reports", "Snapshot hashes reported for sealing.", |c, _| c.snapshot_reports),
     ("log_written_bytes", "Bytes appended to the log.", |_, s| s.log.bytes_written),
     ("log_syncs", "Syncs of the log.", |_, s| s.log.syncs),
     (SYNC_MICROS, "Time spent syncing the log.", |_, s| s.log.sync_micros),
@@ -54,6 +55,8 @@ impl Api {
             TOTALS.iter().map(|(name, _, of)| (name.to_string(), of(&status.counters, &stats)));
         Report {
             state: status.phase,
+            history: status.history.0,
+            stands_through: status.stands_through.map(|position| position.0),
             is_copy: status.is_copy,
             contact: status.contact.to_string(),
             shortfall: status.shortfall.as_ref().map(Into::into),
@@ -69,8 +72,10 @@ impl Api {
             clock_error_us: status.clock_error_us,
             uplink_bytes_per_s: status.uplink_bytes_per_s,
             links: links.collect(),
-            gaps: self.monitor.gaps().into_iter().map(Into::into).collect(),
+            gaps: self.monitor.gaps(),
             snapshots: self.node.snapshots().into_iter().map(Into::into).collect(),
+            sealed_snapshot: status.sealed_snapshot.map(Into::into),
+            desync: status.desync.map(Into::into),
             totals: totals.collect(),
             uptime_s: self.monitor.started.elapsed().as_secs(),
             version: env!("CARGO_PKG_VERSION").to_owned(),

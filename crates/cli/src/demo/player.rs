@@ -31,6 +31,8 @@ pub struct Report {
     id: PeerId,
     pub listening: SocketAddr,
     pub state: Phase,
+    /// Whether it sits on the council.
+    pub seated: bool,
     reason: String,
     note: Option<String>,
     position: Position,
@@ -102,7 +104,7 @@ impl News {
                 self.moves.push_front(Move { position: event.position, player, action, rejected });
                 self.moves.truncate(MOVES_SHOWN);
             }
-            Step::Behind => {
+            Step::Behind | Step::Desynced(_) => {
                 self.note = Some("needs a snapshot".to_owned());
                 return;
             }
@@ -119,6 +121,7 @@ impl News {
             id: node.id(),
             listening: node.local_addr(),
             state: status.phase,
+            seated: status.council.seated,
             reason: status.reason,
             note: self.note.clone(),
             position: economy.position(),

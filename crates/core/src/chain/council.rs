@@ -29,8 +29,11 @@ pub(crate) struct Council {
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
- /// The weakest line among the hubs when the council was drawn.
- hub_line: Line, }
+    #[serde(skip)]
+    root_ids: Vec<PeerId>,
+    /// The weakest line among the hubs when the council was drawn.
+    hub_line: Line,
+}
 
 /// A member's place in a lot. The lowest come first.
 pub(crate) fn rank(seed: &Hash, member: PeerId) -> u128 {
@@ -56,10 +59,14 @@ impl Council {
             (Reverse(line), rank(&seed, member.contact.id))
         });
         hubs.truncate(2 * params::hubs(slots.len()));
-        let lines = hubs.iter().take(params::hubs(slots.len())).filter_map(|&seat| roster.member(slots[usize::from(seat)]));
-let hub_line = lines.map(|member| member.line).min().unwrap_or(Line::Weak);
-let (members, hub_ids) = Default::default();
-        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, hub_line };
+        let lines = hubs
+            .iter()
+            .take(params::hubs(slots.len()))
+            .filter_map(|&seat| roster.member(slots[usize::from(seat)]));
+        let hub_line = lines.map(|member| member.line).min().unwrap_or(Line::Weak);
+        let (members, hub_ids, root_ids) = Default::default();
+        let mut council =
+            Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, root_ids, hub_line };
         council.index(roster).expect("a council has members, who have vote keys");
         council
     }
@@ -79,6 +86,8 @@ let (members, hub_ids) = Default::default();
         }
         self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
         self.hub_ids.sort_unstable();
+        self.root_ids = self.roots().collect();
+        self.root_ids.sort_unstable();
         Ok(())
     }
 
@@ -109,6 +118,15 @@ let (members, hub_ids) = Default::default();
         &self.hubs[params::hubs(self.len())..]
     }
 
+    /// The standbys from which the [trees](crate::gossip::tree) grow.
+    pub fn roots(&self) -> impl Iterator<Item = PeerId> {
+        self.standbys().iter().take(x!("roots", params::ROOTS) as usize).map(|&seat| self.id(seat))
+    }
+
+    pub fn is_root(&self, member: PeerId) -> bool {
+        self.root_ids.binary_search(&member).is_ok()
+    }
+
     /// The seats with which a seat swaps sums: the hubs or the standbys, if it is one of them.
     pub fn crew_of(&self, seat: u16) -> &[u16] {
         [self.hubs(), self.standbys()].into_iter().find(|it| it.contains(&seat)).unwrap_or_default()
@@ -118,9 +136,11 @@ let (members, hub_ids) = Default::default();
         self.hub_ids.iter().copied()
     }
 
-    pub fn hub_line(&self) -> Line { self.hub_line }
+    pub fn hub_line(&self) -> Line {
+        self.hub_line
+    }
 
-pub fn is_hub(&self, member: PeerId) -> bool {
+    pub fn is_hub(&self, member: PeerId) -> bool {
         self.hub_ids.binary_search(&member).is_ok()
     }
 

@@ -1,12 +1,13 @@
-//! The trees that carry parcels from a large council's hubs to everyone, one copy each.
+//! The trees that carry parcels to everyone in a world with a large council, one copy each.
 //!
-//! This is an epidemic broadcast tree (Leitão, Pereira and Rodrigues, SRDS 2007). A peer's *parent*
-//! pushes it every new parcel. Names still go by gossip, so the peer asks elsewhere for whatever its
-//! parent is late with, and no promise rests on the tree.
+//! Hubs pass each parcel that they admit to a few dozen *roots*. From there it follows an epidemic
+//! broadcast tree (Leitão, Pereira and Rodrigues, SRDS 2007): a peer's *parent* pushes it every new
+//! parcel. Names still go by gossip, and the peer asks elsewhere for whatever its parent has not
+//! pushed in time, so no promise rests on the tree.
 //!
-//! Each heartbeat carries its sender's *lag*: the time that a parcel takes from a hub to the sender.
+//! Each heartbeat carries its sender's *lag*: the time that a parcel takes from a root to the sender.
 //! A peer's parent is the link with room that gives it the least lag. A peer takes as many children
-//! as its share of its uplink carries.
+//! as it has uplink for.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -14,59 +15,74 @@ use std::time::Duration;
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Parcel;
-use crate::chain::roster::Member;
+use crate::gossip::push::ANSWER_BACKLOG;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::net::link::{Link, LinkId};
+use crate::net::uplink::pack_rate;
 use crate::params::WINDOW;
 use crate::types::{PeerId, Round};
 use crate::wire::Frame;
 
-/// A heartbeat gives the lag in this unit, and zero for a peer that no tree reaches.
+/// A heartbeat gives the lag in this unit, counted from one. Zero says that no tree reaches the peer.
 const LAG_UNIT: Duration = Duration::from_millis(2);
-/// About this many members for each hub may ask a hub to be their parent.
-const CHILDREN_PER_HUB: usize = 8;
 /// The most children of any peer, so that the last is not kept waiting by the others.
 const MAX_CHILDREN: usize = 8;
-/// A child gives way to one whose uplink is this many steps faster, which is twice as fast.
+/// A child gives way to a peer whose packed uplink is this much higher, which is twice as fast.
 const FASTER_STEPS: u8 = 8;
+/// How many of its nearest roots a peer links to, if it may be a root's child.
+const LINKED_ROOTS: usize = 3;
 /// What a parent costs, in rounds, if its child has to ask elsewhere for every parcel.
 const FAILURE_ROUNDS: u32 = 3;
+/// A parent is judged by about this many of the latest parcels.
+const REMEMBERED_PARCELS: f32 = 400.0;
+/// A peer finds a parent for the next council this many rounds before that council sits.
+const HANDOVER_ROUNDS: u64 = 12;
 
 #[derive(Default)]
 pub(crate) struct Tree {
     children: Vec<LinkId>,
-    /// The least uplink that a new child must have, as heartbeats give it.
-    least_uplink: u8,
-    /// Whether this peer is a hub of some council. It then feeds only the rounds that it is a hub of.
+    /// The least uplink that a new child must have, packed as in a heartbeat.
+    pub least_uplink: u8,
+    /// Whether this peer is a root of any council. It then pushes only that council's rounds.
     is_root: bool,
-    /// How many parcels have come since the last review, and how many of those from a parent.
+    /// Whether hubs or a parent push parcels to this peer.
+    pub is_fed: bool,
+    /// How many parcels have come since the last review, and how many of those not from a parent.
     arrivals: (u32, u32),
 }
 
-/// Whether the lot lets a member be a hub's child. Liars cannot take all of those few places, and
-/// the same members have them under every council, so a handover leaves the rest of the tree alone.
-fn may_follow_hubs(ledger: &Ledger, council: &Council, member: &Member) -> bool {
-    let places = x!("perhub", CHILDREN_PER_HUB) as usize * council.hubs().len();
-    member.line >= council.hub_line() && member.lot() / (u64::MAX / ledger.members() as u64) < places as u64
+/// A peer's lag, as its heartbeats give it.
+pub(crate) fn pack_lag(lag: Option<Duration>) -> u8 {
+    lag.and_then(|lag| (lag.div_duration_f64(LAG_UNIT) as u64 + 1).try_into().ok()).unwrap_or(0)
 }
 
-/// The lag that a link says it has.
-pub(crate) fn lag_of(link: &Link) -> Option<Duration> {
-    link.heartbeat.lag.checked_sub(1).map(|units| LAG_UNIT * units.into())
+fn unpack_lag(packed: u8) -> Option<Duration> {
+    packed.checked_sub(1).map(|units| LAG_UNIT * units.into())
+}
+
+/// A link that is a parent of this peer, or could be.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Offer {
+    /// The lag through the link, plus an allowance for the parcels that it has failed to push.
+    cost: Duration,
+    lag: Duration,
+    link: LinkId,
+    is_feeding: bool,
 }
 
 impl Tree {
-    /// The lag and the least uplink of a new child, as a heartbeat gives them.
-    pub fn advertised(&self, net: &Net) -> (u8, u8) {
-        let units = net.lag.map(|lag| lag.div_duration_f64(LAG_UNIT) as u64 + 1);
-        (units.and_then(|it| it.try_into().ok()).unwrap_or(0), self.least_uplink)
-    }
-
-    /// Pushes a parcel that is new here to the children that may lack it. It came `from` that link.
-    pub fn feed(&mut self, net: &mut Net, parcel: &Parcel, is_hub: bool, from: Option<LinkId>, holders: &[LinkId]) { let is_fed = from.is_some_and(|id| net[id].parent);
-        self.arrivals = (self.arrivals.0 + 1, self.arrivals.1 + u32::from(is_fed));
-        if (is_hub || !self.is_root) && net.backlog() < super::push::ANSWER_BACKLOG {
+    /// Pushes a parcel that is new here to the children that are not among its `holders`.
+    pub fn feed(
+        &mut self,
+        net: &mut Net,
+        (parcel, is_its_root): (&Parcel, bool),
+        from: Option<LinkId>,
+        holders: &[LinkId],
+    ) {
+        self.arrivals.0 += 1;
+        self.arrivals.1 += u32::from(from.is_none_or(|id| !net[id].parent));
+        if (is_its_root || !self.is_root) && net.backlog() < ANSWER_BACKLOG {
             for &id in self.children.iter().filter(|id| !holders.contains(id)) {
                 net.post(id, &Frame::Ball(0, &parcel.bytes));
                 net[id].urgent = true;
@@ -74,8 +90,8 @@ impl Tree {
         }
     }
 
-    /// Chooses parents and children. Call this once a round, after closing links. `level` are the
-    /// live links that follow the world, and `streams` is how many copies of it this peer can give.
+    /// Chooses parents and children in `round`. Call this once a round, after closing links. `level`
+    /// are the live links that follow the world, and this peer has uplink for so many `streams`.
     pub fn review(
         &mut self,
         net: &mut Net,
@@ -83,88 +99,134 @@ impl Tree {
         (me, round): (PeerId, Round),
         (level, streams): (&[LinkId], f64),
     ) {
-        let (all, fed) = std::mem::take(&mut self.arrivals);
-        for link in net.links_mut() {
-            let is_judged = link.parent && link.heartbeat.flags.feeding;
-            let weight = if is_judged { (all as f32 / 400.0).min(0.25) } else { 0.0 };
-            link.unfed += (1.0 - fed as f32 / all.max(1) as f32 - link.unfed) * weight;
-            link.unfed *= 0.995;
-        }
-        // A parent for the rounds that are about to begin is found before the present one is lost.
-        let rounds = [round - 2, round + 12].map(|it| it.clamp(ledger.head + 1, ledger.head + WINDOW));
-        let councils = rounds.map(|round| &*ledger.term(round).council);
-        let is_root = |id| ledger.councils().any(|it| it.is_large() && it.is_hub(id));
-        self.is_root = is_root(me);
-        let own = ledger.roster.find(me).filter(|_| !self.is_root);
-        let mut parents = Vec::new();
-        if own.is_some_and(|(_, own)| may_follow_hubs(ledger, councils[0], own)) {
-            for (_, hub) in hubs.chosen().filter(|&id| is_root(id)).filter_map(|id| ledger.roster.find(id)) {
-                let (id, until) = (net.open(hub.contact.id), net.now + net.round * 2);
-                (net[id].route, net[id].kept_until) = (Some(hub.contact), until);
-                parents.push(id);
+        let (all, unfed) = self.arrivals;
+        let kids = self.children.clone();
+        self.judge_parents(net);
+        self.is_root = ledger.is_root(me);
+        let may_follow_roots = ledger.may_follow_roots(me);
+        let rounds = [round - 2, round + HANDOVER_ROUNDS];
+        let councils =
+            rounds.map(|it| &*ledger.term(it.clamp(ledger.head + 1, ledger.head + WINDOW)).council);
+        let (mut parents, mut lags) = (Vec::new(), Vec::new());
+        for council in councils.into_iter().filter(|it| it.is_large()) {
+            if council.is_root(me) {
+                lags.push(Some(Duration::ZERO));
+                continue;
             }
-        }
-        let mut lags = Vec::new();
-        for council in councils.into_iter().filter(|it| it.is_large() && x!("tree", 1) > 0.0) {
-            lags.push(if council.is_hub(me) {
-                Some(Duration::ZERO)
-            } else {
-                choose_parent(net, council, level, &mut parents)
-            });
+            let is_open = |&id: &LinkId| may_follow_roots || !council.is_root(net[id].peer);
+            let offers = level.iter().copied().filter(is_open);
+            let offers = Vec::from_iter(offers.filter_map(|id| offer(net, ledger, council, id)));
+            let best = |is_feeding| offers.iter().filter(|it| it.is_feeding == is_feeding).min();
+            // A peer keeps its parent until one that is clearly better has agreed to feed it.
+            let (present, margin) = (best(true), net.round.mul_f64(x!("margin", 0.35)));
+            let better =
+                best(false).filter(|it| present.is_none_or(|now| it.cost + margin < now.cost));
+            parents.extend(present.into_iter().chain(better).map(|it| it.link));
+            // An orphan still gets parcels by asking, so its children need not all leave at once.
+            let orphaned =
+                net.lag.map(|lag| lag + net.round / 8).filter(|&it| pack_lag(Some(it)) > 0);
+            lags.push(present.map(|it| it.lag).or(orphaned));
         }
         net.lag = lags.into_iter().reduce(|a, b| Some(a?.max(b?))).flatten();
-        if net.dbg { crate::x::hist("7parents", Duration::from_millis(parents.iter().collect::<std::collections::BTreeSet<_>>().len() as u64)); crate::x::hist("8fed", Duration::from_millis((100*fed/all.max(1)).into())); crate::x::hist("9kids", Duration::from_millis(self.children.len() as u64));}
-net.links_mut().for_each(|link| link.parent = false);
+        if net.dbg {
+            crate::x::hist(
+                "7parents",
+                Duration::from_millis(
+                    parents.iter().collect::<std::collections::BTreeSet<_>>().len() as u64,
+                ),
+            );
+        }
+        net.links_mut().for_each(|link| link.parent = false);
+        self.is_fed =
+            councils[0].is_root(me) || parents.iter().any(|&id| net[id].heartbeat.flags.feeding);
         parents.into_iter().for_each(|id| net[id].parent = true);
+        for council in ledger.councils().filter(|it| may_follow_roots && it.is_large()) {
+            for root in hubs.nearest_roots(council).take(LINKED_ROOTS) {
+                let (id, until) = (net.open(root), net.now + net.round * 2);
+                (net[id].route, net[id].kept_until) = (ledger.roster.address(root), until);
+            }
+        }
+        self.admit_children(net, ledger, level, streams);
+        let np = net.links().filter(|(_, l)| l.parent && l.heartbeat.flags.feeding).count();
+        let b = |x: bool| if x { 100.0 } else { 0.0 };
+        if round.0 >= 40 {
+            crate::x::series(
+                round.0,
+                &[
+                    ("all", all as f64),
+                    ("unfed", unfed as f64),
+                    ("orphan", b(np == 0)),
+                    ("two", b(np > 1)),
+                    ("lag", net.lag.map_or(999.0, |l| l.as_millis() as f64)),
+                    ("congested", b(net.uplink.is_congested)),
+                    ("streams", streams * 10.0),
+                    (
+                        "dropped",
+                        1000.0
+                            * kids
+                                .iter()
+                                .filter(|k| {
+                                    !self.children.contains(k)
+                                        && net
+                                            .get(**k)
+                                            .is_some_and(|l| l.heartbeat.flags.wants_feed)
+                                })
+                                .count() as f64,
+                    ),
+                    ("council", councils[0].len() as f64),
+                    ("seed", councils[0].seed[0] as f64),
+                    ("r0", councils[0].roots().map(|r| r.0[0] as f64).sum::<f64>()),
+                ],
+            );
+        }
+    }
 
-        let may_ask = |link: &Link| {
-            let member = || ledger.roster.find(link.peer);
-            !self.is_root || member().is_some_and(|(_, it)| may_follow_hubs(ledger, councils[0], it))
-        };
+    fn judge_parents(&mut self, net: &mut Net) {
+        let (all, unfed) = std::mem::take(&mut self.arrivals);
+        if net.dbg && all > 30 {
+            crate::x::hist("8unfed", Duration::from_millis((100 * unfed / all).into()));
+        }
+        for link in net.links_mut() {
+            if link.parent && link.heartbeat.flags.feeding && all > 0 {
+                let weight = (all as f32 / REMEMBERED_PARCELS).min(0.25);
+                link.unfed += (unfed as f32 / all as f32 - link.unfed) * weight;
+            }
+            link.unfed *= 0.995;
+        }
+    }
+
+    /// Fast uplinks get the places first, since they can have children of their own.
+    fn admit_children(&mut self, net: &mut Net, ledger: &Ledger, level: &[LinkId], streams: f64) {
+        let may_ask = |link: &Link| !self.is_root || ledger.may_follow_roots(link.peer);
         let asks = |id: &LinkId| net[*id].heartbeat.flags.wants_feed && may_ask(&net[*id]);
-        let mut asking = Vec::from_iter(level.iter().copied().filter(asks));
-        let claim = |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));
-        asking.sort_by_key(|&id| (Reverse(claim(&net[id])), net[id].distance()));
-        let room = if self.is_root { x!("hubkids", 3) as usize } else { self.children.len().clamp(streams as usize, (streams + 0.7) as usize).min(MAX_CHILDREN) };
-        asking.truncate(room);
+        let claim =
+            |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));
+        // The stream's rate wavers, and that must not cost a child its place.
+        let room =
+            self.children.len().clamp(streams as usize, (streams + 0.7) as usize).min(MAX_CHILDREN);
+        self.children = level.iter().copied().filter(asks).collect();
+        self.children.sort_by_key(|&id| (Reverse(claim(&net[id])), net[id].distance()));
+        self.children.truncate(room);
         net.links_mut().for_each(|link| link.child = false);
-        asking.iter().for_each(|&id| net[id].child = true);
-        let weakest = asking.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
-        self.least_uplink = match asking.len() < room && !self.is_root {
-            true => 0,
-            false => weakest.filter(|_| !self.is_root).unwrap_or(u8::MAX),
-        };
-        self.children = asking;
+        self.children.iter().for_each(|&id| net[id].child = true);
+        let weakest = self.children.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
+        self.least_uplink = if self.children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
     }
 }
 
-/// Adds to `parents` the link that feeds this peer best in a council's rounds, and one that would do
-/// clearly better if it agreed to. Returns the lag through the first.
-fn choose_parent(
-    net: &Net,
-    council: &Council,
-    level: &[LinkId],
-    parents: &mut Vec<LinkId>,
-) -> Option<Duration> {
-    let uplink = crate::net::uplink::pack_rate(net.uplink.bytes_per_s());
-    let lag_through = |&id: &LinkId| {
-        let link = &net[id];
-        let is_open = link.heartbeat.least_uplink <= uplink;
-        let lag = match link.heartbeat.least_uplink {
-            u8::MAX => council.is_hub(link.peer).then_some(Duration::ZERO)?,
-            _ => lag_of(link)?,
-        };
-        // A hop also takes a tick, jitter, and the time to send to the other children.
-        let hop = link.distance() / 2 + net.round / 8;
-        let (lag, doubt) = (lag + hop, (net.round * FAILURE_ROUNDS).mul_f32(link.unfed));
-        let feeds = link.parent && link.heartbeat.flags.feeding;
-        // A link that is no nearer to a hub than this peer may be its descendant.
-let is_above = net.lag.is_none_or(|own| lag - hop < own || link.heartbeat.least_uplink == u8::MAX);
-(feeds || (is_open && is_above && !link.child)).then_some((feeds, lag + doubt, id, lag))
+/// What a link offers as a parent in a council's rounds, if anything.
+fn offer(net: &Net, ledger: &Ledger, council: &Council, id: LinkId) -> Option<Offer> {
+    let link = &net[id];
+    let is_feeding = link.parent && link.heartbeat.flags.feeding;
+    let has_room = link.heartbeat.least_uplink <= pack_rate(net.uplink.bytes_per_s());
+    let its_lag = match (is_feeding || has_room).then(|| ledger.is_root(link.peer))? {
+        true => council.is_root(link.peer).then_some(Duration::ZERO)?,
+        false => unpack_lag(link.heartbeat.lag)?,
     };
-    let offers = level.iter().filter_map(lag_through);
-    let best = |feeds| offers.clone().filter(|it| it.0 == feeds).map(|(_, cost, id, lag)| (cost, id, lag)).min();
-    let (present, margin) = (best(true), net.round.mul_f64(x!("margin", 0.2)));
-    let better = best(false).filter(|&(lag, ..)| present.is_none_or(|(now, ..)| lag + margin < now));
-    parents.extend(present.into_iter().chain(better).map(|(_, id, _)| id)); present.map(|(.., lag)| lag)
+    // A link with as much lag as this peer may be its descendant.
+    let is_above = its_lag.is_zero() || (!link.child && net.lag.is_none_or(|own| its_lag < own));
+    // A hop also takes a tick, jitter, and the time to send to the other children.
+    let lag = its_lag + link.distance() / 2 + net.round / 8;
+    let cost = lag + (net.round * FAILURE_ROUNDS).mul_f32(link.unfed);
+    (is_feeding || is_above).then_some(Offer { cost, lag, link: id, is_feeding })
 }

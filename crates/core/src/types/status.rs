@@ -9,6 +9,7 @@ use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
 use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
+use crate::types::snapshot::{Desync, Offer};
 use crate::types::units::{HistoryId, Position, Round};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
@@ -77,6 +78,8 @@ pub enum Phase {
     Holding,
     /// Its history is not the world's. It has stopped delivering.
     Diverged,
+    /// It has left, was shut down or has failed. It does nothing until it is started again.
+    Stopped,
 }
 
 impl std::fmt::Display for Phase {
@@ -87,6 +90,7 @@ impl std::fmt::Display for Phase {
             Self::Live => "live",
             Self::Holding => "holding",
             Self::Diverged => "diverged",
+            Self::Stopped => "stopped",
         })
     }
 }
@@ -112,8 +116,14 @@ pub struct Status {
     pub shortfall: Option<Shortfall>,
     /// Its latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
+    /// The newest snapshot whose hash the world has sealed.
+    pub sealed_snapshot: Option<Offer>,
+    /// Set while the game's last snapshot that could be compared differs from the sealed one.
+    pub desync: Option<Desync>,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: HistoryId,
+    /// The last position that stands, if a recovery has given up the end of its log.
+    pub stands_through: Option<Position>,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.
@@ -205,4 +215,6 @@ pub struct Counters {
     pub muted_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
+    /// Snapshot hashes that it reported for sealing.
+    pub snapshot_reports: u64,
 }

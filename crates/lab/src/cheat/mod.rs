@@ -6,8 +6,10 @@
 //! tell the same lie in the same round. They behave until they see the first event, so that the
 //! start of the attack falls within the measured load.
 
+mod cancelling;
 mod heartbeat;
 mod history;
+mod hub;
 mod pen;
 mod rejoin;
 mod relay;
@@ -20,15 +22,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use murmuration_core::wire::VoteKey;
-use murmuration_core::wire::{Frame, Heartbeat};
+
+use murmuration_core::wire::{Anchor, Frame, Heartbeat};
 use murmuration_core::{
     Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
-    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, World,
+    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
 };
 
-use crate::report::Report;
-use crate::scenario::{Cheat, Scenario};
+use crate::report::{Report, Verdict};
+use crate::scenario::{Cheat, Scenario, Scope};
 use crate::schedule::{Micros, PeerPlan, Schedule, micros};
 use crate::sim::{Boot, Node, Options, Protocol, Shipped};
 
@@ -46,6 +48,8 @@ struct Plot {
     /// The members that run as twins, and cheat in no other way.
     twins: BTreeSet<PeerId>,
     sides: Vec<twins::Sides>,
+    /// The members whose vote keys cancel in pairs.
+    cancelling: BTreeMap<PeerId, VoteSecret>,
     /// The honest peer that those who rejoin are after.
     victim: PeerId,
     /// A cheater that starts after this time sets to work at once.
@@ -76,6 +80,9 @@ impl Gang {
             // Each way gets its share of the gang.
             twins: twins.step_by(ways.len().max(1)).collect(),
             sides: twins::sides(schedule, &ids, micros(options.warm_up_s)),
+            cancelling: cancelling::secrets(
+                those(true).filter(|_| ways.contains(&Cheat::CancelKeys)),
+            ),
             victim: those(false).next().unwrap_or(ids[0]),
             ways,
             load_begins: micros(options.warm_up_s) + schedule.load.start,
@@ -101,6 +108,7 @@ impl Protocol for Gang {
         members: &[murmuration_core::Founder],
         seed: [u8; 32],
     ) -> Vec<Vec<Record>> {
+        let members = &self.plot.with_cancelling_keys(members);
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));
         if !cheaters.is_empty() {
@@ -109,10 +117,13 @@ impl Protocol for Gang {
         Shipped.genesis(world, members, seed)
     }
 
-    fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
+    fn start(&self, mut boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
         let Some(cheats_from) = self.hostile[boot.peer as usize] else {
             return Shipped.start(boot);
         };
+        if let Some(&secret) = self.plot.cancelling.get(&boot.config.identity.id()) {
+            boot.config.identity = boot.config.identity.with_vote_secret(Some(secret));
+        }
         if self.plot.twins.contains(&boot.config.identity.id()) {
             return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
         }
@@ -128,6 +139,7 @@ impl Protocol for Gang {
             at_work: self.plot.load_begins.max(cheats_from) < at,
             forked: false,
             acted: Round(0),
+            anchor: Anchor::default(),
             heartbeats: BTreeMap::new(),
             pen: pen::Pen::default(),
             loot: relay::Loot::default(),
@@ -142,10 +154,14 @@ pub fn demand_deeds(scenario: &Scenario, report: &mut Report) {
     let cheaters = &scenario.cheaters;
     for name in cheaters.behaviours.iter().filter(|_| scenario.has_cheaters()).map(|&w| counter(w))
     {
-        if report.counters.get(&name).is_none_or(|&count| count == 0) {
-            report.failures.push(format!("{name} is 0: no honest peer met that way of cheating"));
-            report.passed = false;
-        }
+        let count = report.counters.get(&name).copied().unwrap_or(0);
+        report.demand(Verdict {
+            key: name,
+            scope: Scope::default().to_string(),
+            value: Some(count as f64),
+            limit: "at least 1, or no honest peer met that way of cheating".into(),
+            passed: count > 0,
+        });
     }
 }
 
@@ -168,6 +184,8 @@ struct Cheater {
     forked: bool,
     /// The last round in which it took its turn.
     acted: Round,
+    /// That of the last vote that it overheard.
+    anchor: Anchor,
     /// What each link last said.
     heartbeats: BTreeMap<PeerId, Heartbeat>,
     pen: pen::Pen,
@@ -240,7 +258,7 @@ impl Cheater {
                 _ => {}
             }
             if !self.gives_away(&frame) && !self.suggest_falsely(to, &frame) {
-                frames.extend(self.mistreat(frame));
+                frames.extend(self.abuse_role(to, frame).and_then(|frame| self.mistreat(frame)));
             }
         }
         self.send(to, route, &frames);
@@ -252,8 +270,10 @@ impl Cheater {
         let victims = self.victims();
         self.write(bearings, &victims);
         self.pester(bearings, &victims);
-        self.offer_false_snapshot(bearings);
+        self.report_false_snapshot(bearings);
         self.shop_for_seat(bearings);
+        self.frame_collectors(bearings.round);
+        self.report_falsely(bearings.round);
     }
 }
 
@@ -269,6 +289,9 @@ impl Node for Cheater {
 
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
         for frame in Frame::parse(bytes).flatten() {
+            if self.swallow_submission(from, &frame) {
+                return;
+            }
             match frame {
                 Frame::Heartbeat(heartbeat) => _ = self.heartbeats.insert(from, heartbeat),
                 Frame::Ball(pen::FOR_ACCOMPLICE, parcel) => self.push_for_accomplice(parcel),
@@ -337,6 +360,7 @@ impl Node for Cheater {
         // The report's `muted_rounds` are then the honest peers' alone.
         let mut status = self.peer.status(now);
         status.counters.muted_rounds = 0;
+        status.counters.restamped_events = 0;
         status
     }
 

@@ -53,6 +53,7 @@ impl Cheater {
         if sum.statement.round > self.pen.closed.0 && sum.statement.step == Step::Prevote {
             self.pen.closed = (sum.statement.round, self.acted);
         }
+        self.anchor = sum.statement.anchor;
         if let Message::Proof(proof) = message {
             self.note_sealed(proof.statement);
         }
@@ -63,7 +64,7 @@ impl Cheater {
             self.flatter(from, sum.statement);
         }
         if self.does(Cheat::ForgeProofs)
-            && (is_certificate || self.peer.collectors(sum.statement.round).contains(&from))
+            && (is_certificate || self.peer.hubs(sum.statement.round).contains(&from))
             && self.rng.u32(..FORGE_ONE_IN) == 0
             && let Some(proof) = self.forge_proof(sum)
         {
@@ -80,7 +81,7 @@ impl Cheater {
     /// Tells a seat that it is right: votes for its set in both steps, whatever the cheater has
     /// told others or is locked on, and says at once that the attempt has taken too long.
     fn flatter(&mut self, to: PeerId, theirs: Statement) {
-        let collects = self.peer.collectors(theirs.round).contains(&self.identity.id());
+        let collects = self.peer.hubs(theirs.round).contains(&self.identity.id());
         let timeout = Statement { step: Step::Timeout, digest: EMPTY, ..theirs };
         let votes = [Step::Prevote, Step::Precommit].map(|step| Statement { step, ..theirs });
         let votes = votes.into_iter().filter(|_| theirs.step != Step::Timeout).chain([timeout]);

@@ -209,6 +209,7 @@ impl Node for Peer {
         let link = |peer: Contact| LinkStatus { peer: peer.id, round_trip: None, alive: true };
         Status {
             history: Default::default(),
+            stands_through: None,
             is_copy: false,
             phase,
             reason: reason.into(),
@@ -217,6 +218,8 @@ impl Node for Peer {
             shortfall: None,
             council: Default::default(),
             checkpoint: None,
+            sealed_snapshot: None,
+            desync: None,
             position: self.delivered.1,
             round: self.delivered.0,
             rounds_behind: 0,
