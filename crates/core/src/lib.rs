@@ -152,8 +152,6 @@
 
 #![forbid(unsafe_code)]
 
-#[macro_use]
-pub mod x;
 mod chain;
 mod council;
 pub mod forecast;

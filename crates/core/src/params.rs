@@ -23,8 +23,10 @@ pub const NEIGHBOURS: usize = 32;
 pub const FULL_MESH: usize = 48;
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
-/// A leaf listens to this many near sources instead.
-pub const LEAF_SOURCES: usize = 4;
+/// A leaf, and a peer that a tree feeds, listen to this many near sources instead.
+pub const FEW_SOURCES: usize = 3;
+/// The most of its uplink that a peer plans to give to others.
+pub const GIVEN_SHARE: f64 = 0.5;
 /// A ball with no more reach than this is on its last push, which goes to the nearest links.
 pub const LAST_REACH: usize = 10;
 /// A link relays pushed parcels if its uplink carries this many times the world's stream.
@@ -136,6 +138,10 @@ const LEAST_HUBS: usize = 16;
 pub const ROOTS: usize = 32;
 /// For each root, about this many members may be a root's child if their lines are strong.
 pub(crate) const ROOT_FOLLOWERS: usize = 16;
+/// How many of the hubs that admit a parcel pass it to each root.
+pub(crate) const ROOT_COPIES: usize = 2;
+/// Hubs also push each parcel by gossip, to one member in this many, so that it needs no root.
+pub(crate) const GOSSIPED_ONE_IN: usize = 50;
 /// How many of its nearest hubs a publisher hands each parcel to. One of them is enough.
 pub const INGRESS_HUBS: usize = 5;
 /// A parcel that reaches a seat this many rounds before its own round ends is *early*. No draft may
@@ -145,7 +151,7 @@ pub const EARLY_ROUNDS: u32 = 2;
 /// How long after a round's end hubs still admit its parcels. This allows for jitter and for the
 /// error of two clocks.
 pub fn cutoff(round: Duration) -> Duration {
-    round.mul_f64(x!("cutoff", 0.12))
+    round * 3 / 25
 }
 
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Contact, Counters, LogIndex, Output, PeerId, Phase, Position, Record, RecoverError,
-    Refused, Round, Status, Ticket, Time, World,
+    ClockJump, Contact, Counters, Founder, LogIndex, Output, PeerId, Phase, Position, Record,
+    RecoverError, Refused, Round, Status, Ticket, Time, World,
 };
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::schedule::{SECOND, Schedule};
@@ -51,12 +51,7 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Protocol for Chatter {
-    fn genesis(
-        &self,
-        _: &World,
-        members: &[murmuration_core::Founder],
-        _: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, _: &World, members: &[Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
         self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
         Vec::new()
     }

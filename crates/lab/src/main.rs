@@ -74,9 +74,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Sim(args) => {
             keep_freed_memory();
-            let r = args.run();
-            murmuration_core::x::dump();
-            r
+            args.run()
         }
         Command::Suite(args) => args.run(),
         Command::Fuzz(args) => args.run(),

@@ -15,8 +15,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Contact, Identity, LogIndex, Output, PeerId, Position, Record, RecoverError,
-    Refused, Status, Ticket, Time, World,
+    ClockJump, Contact, Founder, Identity, LogIndex, Output, PeerId, Position, Record,
+    RecoverError, Refused, Status, Ticket, Time, World,
 };
 use serde::{Deserialize, Serialize};
 
@@ -141,12 +141,7 @@ struct Taping {
 }
 
 impl Protocol for Taping {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[murmuration_core::Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)
     }
 

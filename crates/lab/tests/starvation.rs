@@ -11,8 +11,8 @@ use bytes::Bytes;
 use murmuration_core::wire::Frame;
 use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
-    Time, World,
+    ClockJump, Contact, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status,
+    Ticket, Time, World,
 };
 use murmuration_lab::check::judge;
 use murmuration_lab::history::History;
@@ -41,12 +41,7 @@ const FAMINE_S: Range<u64> = 11..41;
 struct Famine(f64);
 
 impl Protocol for Famine {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[murmuration_core::Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)
     }
 

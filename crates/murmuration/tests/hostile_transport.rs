@@ -140,7 +140,7 @@ impl Rogue {
 
     /// Tells each peer that it is at `contact`, and has it answer a ping there.
     fn claim(&mut self, peers: &[Contact], contact: Contact) {
-        for message in [Message::AddressHints(vec![contact]), Message::Ping(0)] {
+        for message in [Message::AddressHints(vec![contact]), Message::Ping(Default::default())] {
             peers.iter().for_each(|&to| self.send(to, datagram([Frame::Message(message.clone())])));
             self.wait(0.5);
         }
@@ -264,7 +264,7 @@ fn a_member_can_aim_only_a_few_knocks_at_a_bystander() {
             let heartbeat = Frame::Heartbeat(Heartbeat { flags, number, ..Heartbeat::default() });
             let hint = Frame::Message(Message::AddressHints(vec![contact]));
             // Sixteen unanswered pongs make the connection count as silent after a second.
-            let pings = vec![Frame::Message(Message::Ping(0)); 16];
+            let pings = vec![Frame::Message(Message::Ping(Default::default())); 16];
             let bait = datagram([hint, heartbeat].into_iter().chain(pings));
             peers.iter().for_each(|&to| rogue.send(to, bait.clone()));
         }

@@ -29,6 +29,7 @@ pub(crate) struct Council {
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
+    /// The keys of the roots, in order.
     #[serde(skip)]
     root_ids: Vec<PeerId>,
     /// The weakest line among the hubs when the council was drawn.
@@ -120,7 +121,7 @@ impl Council {
 
     /// The standbys from which the [trees](crate::gossip::tree) grow.
     pub fn roots(&self) -> impl Iterator<Item = PeerId> {
-        self.standbys().iter().take(x!("roots", params::ROOTS) as usize).map(|&seat| self.id(seat))
+        self.standbys().iter().take(params::ROOTS).map(|&seat| self.id(seat))
     }
 
     pub fn is_root(&self, member: PeerId) -> bool {

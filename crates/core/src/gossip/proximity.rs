@@ -52,7 +52,7 @@ impl Proximity {
             link.kept_until = now + TRIAL;
         }
         // A peer that is replaying needs its uplink for other things.
-        if now < self.due || behind || net.is_leaf() {
+        if now < self.due || behind || net.is_leaf {
             return;
         }
         let distances = net.links().filter_map(|(_, link)| link.round_trip.filter(|_| link.alive));

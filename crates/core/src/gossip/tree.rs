@@ -34,6 +34,8 @@ const FASTER_STEPS: u8 = 8;
 const LINKED_ROOTS: usize = 3;
 /// What a parent costs, in rounds, if its child has to ask elsewhere for every parcel.
 const FAILURE_ROUNDS: u32 = 3;
+/// A new parent must save this much lag, in rounds. With less, peers keep changing parents.
+const MARGIN_ROUNDS: f64 = 0.35;
 /// A parent is judged by about this many of the latest parcels.
 const REMEMBERED_PARCELS: f32 = 400.0;
 /// A peer finds a parent for the next council this many rounds before that council sits.
@@ -47,7 +49,7 @@ pub(crate) struct Tree {
     /// Whether this peer is a root of any council. It then pushes only that council's rounds.
     is_root: bool,
     /// Whether hubs or a parent push parcels to this peer.
-    pub is_fed: bool,
+    is_fed: bool,
     /// How many parcels have come since the last review, and how many of those not from a parent.
     arrivals: (u32, u32),
 }
@@ -72,6 +74,12 @@ struct Offer {
 }
 
 impl Tree {
+    /// How long after it reaches a root a parcel should be pushed to this peer, if anyone pushes to it.
+    /// A parent can claim any lag, so the wait has a bound.
+    pub fn lag_if_fed(&self, net: &Net) -> Option<Duration> {
+        net.lag.filter(|_| self.is_fed).map(|lag| lag.min(2 * net.round))
+    }
+
     /// Pushes a parcel that is new here to the children that are not among its `holders`.
     pub fn feed(
         &mut self,
@@ -99,8 +107,6 @@ impl Tree {
         (me, round): (PeerId, Round),
         (level, streams): (&[LinkId], f64),
     ) {
-        let (all, unfed) = self.arrivals;
-        let kids = self.children.clone();
         self.judge_parents(net);
         self.is_root = ledger.is_root(me);
         let may_follow_roots = ledger.may_follow_roots(me);
@@ -118,7 +124,7 @@ impl Tree {
             let offers = Vec::from_iter(offers.filter_map(|id| offer(net, ledger, council, id)));
             let best = |is_feeding| offers.iter().filter(|it| it.is_feeding == is_feeding).min();
             // A peer keeps its parent until one that is clearly better has agreed to feed it.
-            let (present, margin) = (best(true), net.round.mul_f64(x!("margin", 0.35)));
+            let (present, margin) = (best(true), net.round.mul_f64(MARGIN_ROUNDS));
             let better =
                 best(false).filter(|it| present.is_none_or(|now| it.cost + margin < now.cost));
             parents.extend(present.into_iter().chain(better).map(|it| it.link));
@@ -128,14 +134,6 @@ impl Tree {
             lags.push(present.map(|it| it.lag).or(orphaned));
         }
         net.lag = lags.into_iter().reduce(|a, b| Some(a?.max(b?))).flatten();
-        if net.dbg {
-            crate::x::hist(
-                "7parents",
-                Duration::from_millis(
-                    parents.iter().collect::<std::collections::BTreeSet<_>>().len() as u64,
-                ),
-            );
-        }
         net.links_mut().for_each(|link| link.parent = false);
         self.is_fed =
             councils[0].is_root(me) || parents.iter().any(|&id| net[id].heartbeat.flags.feeding);
@@ -147,45 +145,11 @@ impl Tree {
             }
         }
         self.admit_children(net, ledger, level, streams);
-        let np = net.links().filter(|(_, l)| l.parent && l.heartbeat.flags.feeding).count();
-        let b = |x: bool| if x { 100.0 } else { 0.0 };
-        if round.0 >= 40 {
-            crate::x::series(
-                round.0,
-                &[
-                    ("all", all as f64),
-                    ("unfed", unfed as f64),
-                    ("orphan", b(np == 0)),
-                    ("two", b(np > 1)),
-                    ("lag", net.lag.map_or(999.0, |l| l.as_millis() as f64)),
-                    ("congested", b(net.uplink.is_congested)),
-                    ("streams", streams * 10.0),
-                    (
-                        "dropped",
-                        1000.0
-                            * kids
-                                .iter()
-                                .filter(|k| {
-                                    !self.children.contains(k)
-                                        && net
-                                            .get(**k)
-                                            .is_some_and(|l| l.heartbeat.flags.wants_feed)
-                                })
-                                .count() as f64,
-                    ),
-                    ("council", councils[0].len() as f64),
-                    ("seed", councils[0].seed[0] as f64),
-                    ("r0", councils[0].roots().map(|r| r.0[0] as f64).sum::<f64>()),
-                ],
-            );
-        }
     }
 
+    /// Charges each parent for the parcels that came from elsewhere.
     fn judge_parents(&mut self, net: &mut Net) {
         let (all, unfed) = std::mem::take(&mut self.arrivals);
-        if net.dbg && all > 30 {
-            crate::x::hist("8unfed", Duration::from_millis((100 * unfed / all).into()));
-        }
         for link in net.links_mut() {
             if link.parent && link.heartbeat.flags.feeding && all > 0 {
                 let weight = (all as f32 / REMEMBERED_PARCELS).min(0.25);

@@ -122,8 +122,8 @@ impl Liar {
             }
             ..20 => {
                 // A frame's first byte in postcard, which says that it is a message.
-                let message =
-                    &variant(&Frame::Message(Message::Ping(0)))[..self.forge.pick(&[0, 1, 1])];
+                let message = &variant(&Frame::Message(Message::Ping(Default::default())))
+                    [..self.forge.pick(&[0, 1, 1])];
                 let (frame, to) =
                     (self.forge.invent::<Frame>(message), self.forge.rng.usize(..self.peers));
                 if postcard::from_bytes(&frame).is_ok_and(|it| self.lies_in(&it)) {

@@ -1,7 +1,7 @@
 //! What a cheater does in the roles that carry parcels: as a hub, and as a parent in a tree.
 
-use murmuration_core::PeerId;
 use murmuration_core::wire::{Frame, Header, Heartbeat, Message, ParcelId};
+use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
 use super::heartbeat::AMPLE_UPLINK;
@@ -20,7 +20,7 @@ impl Cheater {
     }
 
     /// Tells half of the other hubs of a parcel that does not exist, which divides their drafts.
-    pub(super) fn report_falsely(&mut self, round: murmuration_core::Round) {
+    pub(super) fn report_falsely(&mut self, round: Round) {
         let (me, mut hubs) = (self.identity.id(), self.peer.hubs(round));
         if let Some(slot) = self.peer.slot_of(me)
             && self.does(Cheat::LieAsHub)

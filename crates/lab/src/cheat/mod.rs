@@ -25,8 +25,8 @@ use bytes::Bytes;
 
 use murmuration_core::wire::{Anchor, Frame, Heartbeat};
 use murmuration_core::{
-    Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
-    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
+    Bearings, ClockJump, Contact, Founder, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer,
+    PeerId, Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
 };
 
 use crate::report::{Report, Verdict};
@@ -102,12 +102,7 @@ impl Gang {
 }
 
 impl Protocol for Gang {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[murmuration_core::Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         let members = &self.plot.with_cancelling_keys(members);
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Config, Contact, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
-    Shared, Status, Ticket, Time, World,
+    ClockJump, Config, Contact, Founder, LogIndex, Output, Peer, PeerId, Record, RecoverError,
+    Refused, Shared, Status, Ticket, Time, World,
 };
 
 use super::processor::reported_work_us;
@@ -15,12 +15,7 @@ use crate::schedule::{Micros, PeerIx};
 /// Makes the nodes of one simulation.
 pub trait Protocol: Sync {
     /// The logs of a world that already has these members.
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[murmuration_core::Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>>;
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>>;
 
     /// Starts a node, as [`Peer::new`] does.
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError>;
@@ -157,12 +152,7 @@ forward_node!(
 pub struct Shipped;
 
 impl Protocol for Shipped {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[murmuration_core::Founder],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         Peer::genesis(world, members, seed)
     }
 

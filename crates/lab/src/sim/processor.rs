@@ -39,10 +39,10 @@ mod tests {
     use std::collections::VecDeque;
 
     use bytes::Bytes;
-    use murmuration_core::wire::VoteKey;
+
     use murmuration_core::{
-        ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status,
-        Ticket, Time, World,
+        ClockJump, Contact, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused,
+        Status, Ticket, Time, World,
     };
 
     use super::*;
@@ -64,12 +64,7 @@ mod tests {
     struct Echoes(std::sync::OnceLock<Vec<Contact>>);
 
     impl Protocol for Echoes {
-        fn genesis(
-            &self,
-            world: &World,
-            members: &[murmuration_core::Founder],
-            seed: [u8; 32],
-        ) -> Vec<Vec<Record>> {
+        fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
             self.0.get_or_init(|| members.iter().map(|member| member.0).collect());
             Shipped.genesis(world, members, seed)
         }

@@ -27,7 +27,7 @@ use std::sync::{Mutex, OnceLock};
 
 use fastrand::Rng;
 use murmuration_core::wire::VoteKey;
-use murmuration_core::{Contact, PeerId, Record, RecoverError, World};
+use murmuration_core::{Contact, Founder, PeerId, Record, RecoverError, World};
 
 use crate::sim::{Boot, Node, Protocol};
 
@@ -51,12 +51,7 @@ impl Textbook {
 }
 
 impl Protocol for Textbook {
-    fn genesis(
-        &self,
-        _: &World,
-        members: &[murmuration_core::Founder],
-        _: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, _: &World, members: &[Founder], _: [u8; 32]) -> Vec<Vec<Record>> {
         let members = Vec::from_iter(members.iter().map(|member| member.0));
         self.first_members.get_or_init(|| members.clone());
         self.unstarted().extend(members.iter().map(|member| member.id));
