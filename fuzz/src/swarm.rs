@@ -221,9 +221,8 @@ impl<'a> Swarm<'a> {
             identity: self.identities[index].clone(),
             addr: self.contacts[index].addr,
             relay: None,
-            contacts: self.contacts[..1].to_vec(),
+            roots: Roots { contacts: self.contacts[..1].to_vec(), ..Roots::default() },
             found: false,
-            trust: Trust::default(),
         };
         let host = &mut self.hosts[index];
         let start = host.log.iter().rposition(|record| matches!(record, Record::Checkpoint(_)));

@@ -86,7 +86,7 @@ impl Start {
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
         options.follow_only = self.follow_only;
-        options.trust = self.trust.map_or(Ok(options.trust), |it| parse("trust", &it))?;
+        options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
-use murmuration::{Contact, Options, Trust, WorldFile};
+use murmuration::{CheckpointId, NamedContact, Options, WorldFile};
 
 /// A peer's settings.
 #[derive(Args, Clone, Debug)]
@@ -42,16 +42,16 @@ pub struct RunArgs {
     #[arg(conflicts_with = "join")]
     pub found: bool,
 
-    /// Join through these peers, as `murmuration status` prints them; one live peer is enough
+    /// Join through these peers, as `murmuration status` prints them, or as KEY@HOST:PORT; in a world
+    /// with no lasting contacts, more than half of them must be running
     #[arg(long, value_name = "CONTACT", env = "MURMURATION_JOIN")]
     #[arg(num_args = 1.., value_delimiter = ',')]
-    pub join: Vec<Contact>,
+    pub join: Vec<NamedContact>,
 
-    /// Whom to believe about a history that this peer cannot follow from its own log: a checkpoint
-    /// from a live peer's `murmuration status --checkpoint`; `contacts`; or `members`, which is the
-    /// members that it knew, or its contacts if it is new
-    #[arg(long, value_name = "WHOM", env = "MURMURATION_TRUST", default_value = "members")]
-    pub trust: Trust,
+    /// Start from this checkpoint if the history cannot be followed from this peer's own log; take it
+    /// from `murmuration status --checkpoint` at a peer that you trust
+    #[arg(long, value_name = "CHECKPOINT", env = "MURMURATION_TRUST")]
+    pub trust: Option<CheckpointId>,
 
     /// Publish and deliver, but never sit on the council: for a weak line or machine
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]

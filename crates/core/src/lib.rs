@@ -54,7 +54,8 @@
 //! 14. *Upon delivering the last round of a term,* evict the accused who have not answered, and fix the
 //!     council of the term after next (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
-//!     nobody retains them, skip to a trusted checkpoint (`sync/trust.rs`) and report a lost [`Gap`].
+//!     nobody retains them, skip to a checkpoint that one of its [`Roots`] names (`sync/trust.rs`) and
+//!     report a lost [`Gap`]. With no root, wait and say so.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
 //!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
 //!
@@ -108,6 +109,8 @@
 //! | fence | The first round that no earlier run of a peer can have voted in | |
 //! | note | A log record for the peer's own use, such as its votes | write-ahead record |
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
+//! | root, witness | What a peer believes without a proof; a peer whose word on a checkpoint it counts | trust anchor |
+//! | lasting contact | A peer that the owner lists as honest and as keeping its address | seed node |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
 //! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
@@ -188,7 +191,7 @@ pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::Bearings;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
-pub use sync::trust::Trust;
+pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{

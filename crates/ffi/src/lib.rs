@@ -50,7 +50,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
             options.join.push(parse(contact, "join")?);
         }
         if let Some(trust) = optional_text(given.trust, "trust")? {
-            options.trust = parse(trust, "trust")?;
+            options.trust = Some(parse(trust, "trust")?);
         }
         let certificate = optional_text(given.certificate, "certificate")?;
         options.certificate = certificate.map(|text| parse(text, "certificate")).transpose()?;

@@ -26,7 +26,7 @@ use anyhow::{Context, Result, bail, ensure};
 use murmuration::lab::{self, LogThread};
 use murmuration::seam::Transport;
 use murmuration::{Bytes, Contact, Options, World};
-use murmuration_core::{Config, Identity, Output, Peer, Scheme, Shared, Ticket, Time, Trust};
+use murmuration_core::{Config, Identity, Output, Peer, Scheme, Shared, Ticket, Time};
 use murmuration_lab::recording::{self, Input};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -149,16 +149,15 @@ async fn measure(path: &Path) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?);
     let mut child = child.arg(path).arg("child").stdin(Stdio::piped()).spawn()?;
     let (Contact { addr, relay, .. }, identity) = (contact, Identity::from_secret(secret));
-    let (contacts, shared) = (Vec::new(), Shared::unshared(Scheme::Insecure));
+    let shared = Shared::unshared(Scheme::Insecure);
     let config = Config {
         never_ran: false,
         world,
         identity,
         addr,
         relay,
-        contacts,
+        roots: Default::default(),
         found: false,
-        trust: Trust::default(),
     };
     let mut peer = Peer::simulated(config, shared, recovered, seed, start)?;
     peer.assume_first_run();

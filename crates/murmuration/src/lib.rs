@@ -42,6 +42,7 @@ mod node;
 mod options;
 mod owner;
 mod pending;
+mod roots;
 pub mod seam;
 mod secret_file;
 mod snapshot_store;
@@ -55,8 +56,7 @@ pub use murmuration_core::{
     Barred, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
     Event, EventId, Gap, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES,
     MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Receipt, Refused,
-    Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor, Timestamp, Trust, Validity,
-    World,
+    Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor, Timestamp, Validity, World,
 };
 
 pub use data_dir::{peer_id, verify_log};
@@ -67,6 +67,7 @@ pub use node::{Node, Stats};
 pub use options::Options;
 pub use owner::describe_recovery;
 pub use pending::Pending;
+pub use roots::{NamedContact, NewRoots};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use snapshots::SnapshotError;

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{Certificate, Contact, Trust, WorldFile};
+use crate::{Certificate, CheckpointId, NamedContact, WorldFile};
 
 /// How to run a peer. Start from [`Options::new`], and set `found` or `join` on a first run.
 #[derive(Clone, Debug)]
@@ -28,12 +28,13 @@ pub struct Options {
     /// Start the world, as its first peer. Ignored on a restart. The world's file is marked with the
     /// founder, and no other can then use it or a copy of it to start a second history.
     pub found: bool,
-    /// Members to join through. A restart needs none.
-    pub join: Vec<Contact>,
-    /// Whom to believe about where history stands, when no proofs lead there from this peer's own
-    /// log: on a first run, or after an absence longer than anyone's log. A checkpoint comes from
-    /// the [`Status`](crate::Status) of a peer that you trust.
-    pub trust: Trust,
+    /// Members to join through. A restart needs none, and nor does a world with lasting contacts. In
+    /// a world without those, a new peer believes a majority of these about where history stands.
+    pub join: Vec<NamedContact>,
+    /// A checkpoint to start from when no proofs lead on from this peer's own log: on a first run, or
+    /// after an absence longer than anyone's log. Take it from the [`Status`](crate::Status) of a peer
+    /// that you trust.
+    pub trust: Option<CheckpointId>,
     /// Publish and deliver, but never sit on the council: for a weak line or machine. Such a peer
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
@@ -64,7 +65,7 @@ impl Options {
             relay_bytes_per_s: None,
             found: false,
             join: Vec::new(),
-            trust: Trust::default(),
+            trust: None,
             follow_only: false,
             trust_folder: false,
             counter_file: None,

@@ -8,13 +8,22 @@ use crate::FileError;
 
 /// Writes a new file with mode 0600. After a crash it is either whole or absent.
 pub fn write_secret(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    write_whole(path, contents, false)
+}
+
+/// The same, but it replaces an old file if `may_replace`. After a crash that is then the old or the new.
+pub(crate) fn write_whole(
+    path: &Path,
+    contents: &[u8],
+    may_replace: bool,
+) -> Result<(), FileError> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
         // Temporary files are created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
+        if may_replace { file.persist(path) } else { file.persist_noclobber(path) }?;
         sync_dir(dir)
     };
     write().map_err(|error| match error.kind() {

@@ -38,7 +38,7 @@ fn a_follower_joins_from_the_checkpoint_that_it_trusts_and_from_no_other() {
     let council = "seats 1, quorum 1, liars borne 0; this peer";
     assert!(world.succeeds("status --data a").contains(&format!("{council} sits")));
     assert!(world.succeeds("status --data c").contains(&format!("{council} follows")));
-    world.fails("run --world world --data d --trust everyone", "`contacts`");
+    world.fails("run --world world --data d --trust everyone", "checkpoint");
     let founder = "--found --follow-only --listen 127.0.0.1:0 --api 127.0.0.1:0";
     world.fails(&format!("run --world world --data d {founder}"), "only follows");
 }

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use crate::chain::gate::Barred;
-use crate::sync::trust::Trust;
-use crate::types::{Contact, Identity, World};
+use crate::sync::trust::Roots;
+use crate::types::{Identity, World};
 
 /// A peer's settings.
 #[derive(Clone)]
@@ -17,14 +17,12 @@ pub struct Config {
     pub addr: SocketAddr,
     /// A relay that reaches it when `addr` does not.
     pub relay: Option<SocketAddr>,
-    /// Peers to join through. May be empty on a restart.
-    pub contacts: Vec<Contact>,
+    /// Whom it joins through, and whom it believes about a checkpoint. May be empty on a restart.
+    pub roots: Roots,
     /// Whether it starts the world. Ignored when it recovers a log.
     pub found: bool,
     /// Whether its key is known never to have run before, so that no call of its can be a retry.
     pub never_ran: bool,
-    /// Whom it believes about a checkpoint, if it cannot follow the proofs up to one.
-    pub trust: Trust,
 }
 
 /// Why a peer cannot start.

@@ -16,8 +16,8 @@ use crate::net::Net;
 use crate::types::codec::pack;
 use crate::wire::{Frame, Message, Object};
 use crate::{
-    Checkpoint, CheckpointId, Contact, Identity, Output, PeerId, Record, Round, Scheme, Ticket,
-    Time, Trust, World,
+    Checkpoint, CheckpointId, Contact, Identity, Output, PeerId, Record, Roots, Round, Scheme,
+    Ticket, Time, World,
 };
 
 fn contact(number: usize) -> Contact {
@@ -75,7 +75,7 @@ fn fetch(truth: &Ledger, servers: &[Option<&Arc<Ledger>>]) -> (usize, usize) {
         net[link].alive = true;
     }
     let id = CheckpointId { round: truth.head, position: truth.position, hash: truth.base };
-    let mut catchup = Catchup::new(contact(0).id, Vec::new(), Trust::Checkpoint(id));
+    let mut catchup = Catchup::new(contact(0), Roots { checkpoint: Some(id), ..Roots::default() });
     let mut notary = Notary::new(truth.world, Scheme::Bls);
     let (mut round_trips, mut asked) = (0, BTreeSet::new());
     for _ in 0..50 {

@@ -20,10 +20,18 @@ pub struct Contact {
     pub relay: Option<SocketAddr>,
 }
 
+impl Contact {
+    /// A peer whose address is not known. It can be reached only over a connection that is open.
+    pub fn unresolved(id: PeerId) -> Self {
+        Self { id, addr: ([0; 4], 0).into(), relay: None }
+    }
+}
+
 impl FromStr for Contact {
     type Err = ParseError;
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let error = || ParseError("a contact like KEY@IP:PORT, as `murmuration status` prints it");
+        let error =
+            || ParseError("a contact like KEY@HOST:PORT, as `murmuration status` prints it");
         let (id, route) = text.split_once('@').ok_or_else(error)?;
         let (addr, relay) = route.split_once('~').map_or((route, None), |(a, r)| (a, Some(r)));
         Ok(Self {

@@ -57,6 +57,7 @@ impl Village {
     }
 
     fn come_back(&mut self) {
+        self.lasting_contacts = vec![0];
         self.start(CALLER, 0);
         self.settle();
     }

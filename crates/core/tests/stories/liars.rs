@@ -1,7 +1,7 @@
 //! History is believed on proof, never on a contact's word.
 
 use murmuration_core::wire::{Chunk, Frame, Message, Object};
-use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round, Trust};
+use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round};
 
 use crate::village::Village;
 
@@ -65,7 +65,7 @@ fn a_newcomer_that_was_given_a_checkpoint_believes_no_other_start() {
     let checkpoint = village.with(1, |peer, now| peer.status(now).checkpoint).unwrap();
     village.swap_disk(LIAR, counterfeit_disk());
     village.start(LIAR, LIAR);
-    village.trusts.insert(SIZE, Trust::Checkpoint(checkpoint.to_string().parse().unwrap()));
+    village.trusts.insert(SIZE, checkpoint.to_string().parse().unwrap());
     let newcomer = village.add(LIAR);
     village.run(20.0);
     assert!(village.story(newcomer).iter().all(|payload| payload == "the true world"));
@@ -94,7 +94,7 @@ fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
     assert!(status.phase == Phase::Holding && status.reason.contains("checkpoint"), "{status:?}");
 
     let checkpoint = village.with(newcomer, |peer, now| peer.status(now).checkpoint).unwrap();
-    village.trusts.insert(2, Trust::Checkpoint(checkpoint));
+    village.trusts.insert(2, checkpoint);
     village.cut_power(2);
     village.start(2, newcomer);
     village.settle();
@@ -115,10 +115,10 @@ fn urge_the_newest_checkpoint(village: &mut Village) {
     let start = village.with(LIAR, |peer, now| peer.status(now).checkpoint).unwrap();
     assert!(start.round > Round(0));
     village.houses[LIAR].retains_from = start.round + 1;
-    village.forger = Some(Box::new(move |from, _, frame| {
-        if let (LIAR, Frame::Message(Message::Bootstrap(info))) = (from, frame) {
-            (info.start, info.peers) = (start, Vec::new());
-        }
+    village.forger = Some(Box::new(move |from, _, frame| match (from, frame) {
+        (LIAR, Frame::Message(Message::Bootstrap(info))) => info.peers.clear(),
+        (LIAR, Frame::Message(Message::Checkpoint(_, named))) => *named = start,
+        _ => {}
     }));
 }
 
@@ -203,19 +203,25 @@ fn a_server_cannot_put_events_in_a_members_mouth() {
     let mut village = Village::of(SIZE);
     assert!(village.accepts(1, "I keep my gold"));
     village.run(10.0);
-    // Whoever serves the event first is the liar. It keeps the round's true proof.
-    let mut liar = None;
-    village.forger = Some(Box::new(move |from, _, frame| {
-        if let Frame::Message(Message::Chunk(chunk)) = frame
-            && let Chunk { object: Object::Sets(..), bytes, version, count: 1, .. } = chunk
-            && let Some(at) = bytes.windows(6).position(|it| it == b"I keep")
-            && *liar.get_or_insert(from) == from
-        {
-            *bytes = [&bytes[..at], b"I give", &bytes[at + 6..]].concat().into();
-            *version = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
+    // Every server lies, with the round's true proof, until the newcomer has caught one.
+    let reword = |village: &mut Village, old: &[u8; 6], new: &[u8; 6]| {
+        let records = village.houses[..SIZE].iter_mut().flat_map(|house| &mut house.disk);
+        for record in records.filter(|it| matches!(it, Record::Block(_))) {
+            let mut bytes = Vec::new();
+            record.encode(&mut bytes);
+            if let Some(at) = bytes.windows(6).position(|it| it == old) {
+                bytes[at..at + 6].copy_from_slice(new);
+                *record = Record::decode(&bytes).unwrap();
+            }
         }
-    }));
+    };
+    reword(&mut village, b"I keep", b"I give");
     let newcomer = village.add(1);
+    (0..1000).find(|_| {
+        village.run(0.01);
+        village.with(newcomer, |peer, now| peer.status(now).counters.dropped_forged) > 0
+    });
+    reword(&mut village, b"I give", b"I keep");
     village.run(20.0);
     assert_eq!(village.story(newcomer), ["I keep my gold"]);
     assert!(village.with(newcomer, |peer, now| peer.status(now).counters.dropped_forged) > 0);

@@ -19,6 +19,7 @@ mod keys;
 mod liars;
 mod owner;
 mod reopening;
+mod roots;
 mod snapshots;
 mod village;
 
@@ -32,6 +33,7 @@ fn assert_one_story(village: &Village, expected: &[&str]) {
 }
 
 /// Cuts a peer's power, and brings it back once the others retain nothing before `retains_from`.
+/// The founder is its lasting contact.
 fn stay_away_past_retention(village: &mut Village, index: usize, retains_from: Round) {
     village.cut_power(index);
     for _ in 0..100 {
@@ -39,6 +41,7 @@ fn stay_away_past_retention(village: &mut Village, index: usize, retains_from: R
         village.run(0.3);
     }
     village.houses.iter_mut().for_each(|house| house.retains_from = retains_from);
+    village.lasting_contacts = vec![0];
     village.start(index, index);
     village.settle();
 }
@@ -316,7 +319,7 @@ fn history_past_retention_is_one_explicit_gap() {
 #[test]
 fn a_peer_that_was_cut_off_past_retention_skips_promptly_whenever_the_cut_heals() {
     for tenths in (0..30).step_by(3) {
-        let mut village = Village::of(5);
+        let mut village = Village::of(5).listing(&[0, 1, 2]);
         village.isolate(&[4]);
         for _ in 0..100 {
             village.publish(0, vec![b'x'; MAX_PAYLOAD_BYTES]).unwrap();

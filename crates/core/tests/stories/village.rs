@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
 use murmuration_core::{
-    Certificate, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer, PeerId, Phase,
-    Read, Receipt, Record, Refused, Round, Scheme, Shared, Snapshot, Ticket, Time, Trust,
-    VoteSecret, World,
+    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
+    PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
+    Time, VoteSecret, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -56,7 +56,10 @@ pub struct Village {
     pub houses: Vec<House>,
     /// What each peer shows when it next starts.
     pub certificates: BTreeMap<usize, Certificate>,
-    pub trusts: BTreeMap<usize, Trust>,
+    /// The checkpoint that each peer is given when it next starts.
+    pub trusts: BTreeMap<usize, CheckpointId>,
+    /// The peers that the world file lists as lasting contacts.
+    pub lasting_contacts: Vec<usize>,
     /// Pairs of a sender and a receiver whose datagrams are lost.
     pub cut: BTreeSet<(usize, usize)>,
     /// A network that reads each datagram, and loses those for which this says so.
@@ -106,6 +109,7 @@ impl Village {
             houses: Vec::new(),
             certificates: BTreeMap::new(),
             trusts: BTreeMap::new(),
+            lasting_contacts: Vec::new(),
             cut: BTreeSet::new(),
             censor: None,
             forger: None,
@@ -149,14 +153,9 @@ impl Village {
             identity,
             addr: contact(index, &self.moved).addr,
             relay: None,
-            contacts: [via]
-                .iter()
-                .chain(&self.more_contacts)
-                .map(|&it| contact(it, &self.moved))
-                .collect(),
+            roots: self.roots(index, via),
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
-            trust: self.trusts.get(&index).copied().unwrap_or_default(),
         };
         self.serial += 1;
         self.connections.retain(|&(a, b)| a != index && b != index);
@@ -176,6 +175,29 @@ impl Village {
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);
+    }
+
+    /// What a peer that joins through `via` is told to rely on.
+    fn roots(&self, index: usize, via: usize) -> Roots {
+        let contact = |&it: &usize| contact(it, &self.moved);
+        Roots {
+            checkpoint: self.trusts.get(&index).copied(),
+            lasting_contacts: self.lasting_contacts.iter().map(contact).collect(),
+            contacts: [via].iter().chain(&self.more_contacts).map(contact).collect(),
+        }
+    }
+
+    /// Gives a running peer the roots that it would get if it started now.
+    pub fn renew_roots(&mut self, index: usize, via: usize) {
+        let roots = self.roots(index, via);
+        self.with(index, |peer, now| peer.set_roots(now, roots));
+    }
+
+    /// Lists these peers as lasting contacts, and gives everyone the new world file.
+    pub fn listing(mut self, lasting_contacts: &[usize]) -> Self {
+        self.lasting_contacts = lasting_contacts.to_vec();
+        (0..self.houses.len()).for_each(|index| self.renew_roots(index, 0));
+        self
     }
 
     pub fn cut_power(&mut self, index: usize) {

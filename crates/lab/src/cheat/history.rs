@@ -55,15 +55,14 @@ impl Cheater {
 
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
         match message {
-            // It names nobody who could contradict it, and offers a world of cheaters to start from.
+            // It names nobody who could contradict it.
             Message::Bootstrap(info) if self.forked => {
                 info.peers.clear();
-                info.start = self.false_checkpoint().unwrap_or(info.start);
                 self.count(Cheat::LyingContact);
             }
-            Message::Checkpoint(testimony) if self.forked || self.does(Cheat::FalseHistory) => {
-                testimony.hash = self.false_checkpoint().map(|it| it.hash);
-                testimony.is_known = true;
+            // It offers a world of cheaters to start from.
+            Message::Checkpoint(_, named) if self.forked || self.does(Cheat::FalseHistory) => {
+                *named = self.false_checkpoint().unwrap_or(*named);
                 self.count(if self.forked { Cheat::LyingContact } else { Cheat::FalseHistory });
             }
             Message::Chunk(_) | Message::Snapshots(_) if self.does(Cheat::FalseHistory) => {

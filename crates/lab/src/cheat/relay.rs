@@ -136,7 +136,7 @@ impl Cheater {
             Message::Fetch(Object::Checkpoint(checkpoint, 0), 0, u128::MAX),
             Message::AskProofs(bearings.head - 16, u16::MAX),
             Message::AskCheckpoint(checkpoint, checkpoint),
-            Message::AskBootstrap(Round(0)),
+            Message::AskBootstrap(self.peer.status(self.now).contact),
             Message::AskSnapshots,
         ];
         lists.chain(others).map(Frame::Message).chain([Frame::Want(round, names)]).collect()

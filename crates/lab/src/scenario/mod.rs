@@ -37,6 +37,8 @@ pub struct Scenario {
     pub grow_s: Option<f64>,
     /// No loss excuses the largest side: it counts as healthy however few it is.
     pub must_carry_on: bool,
+    /// How many lasting contacts the world's file lists, if so many of the first peers are fit to be one.
+    pub lasting_contacts: u32,
     /// The settings that all peers share.
     pub world: WorldSettings,
     /// What is published.
@@ -316,6 +318,7 @@ impl Default for Scenario {
             calm_s: 8.0,
             grow_s: None,
             must_carry_on: false,
+            lasting_contacts: 3,
             world: WorldSettings::default(),
             load: Load::default(),
             network: Network::default(),

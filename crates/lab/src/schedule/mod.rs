@@ -8,6 +8,7 @@ mod conditions;
 mod expand;
 mod health;
 mod homes;
+mod lasting;
 mod payload;
 #[cfg(test)]
 mod tests;
@@ -186,6 +187,7 @@ impl Schedule {
     pub fn new(scenario: &Scenario) -> Self {
         let mut schedule = expand::expand(scenario);
         homes::add_homes(&mut schedule);
+        lasting::choose(&mut schedule);
         schedule
     }
 

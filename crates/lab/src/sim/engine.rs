@@ -2,7 +2,7 @@
 
 use std::iter::Peekable;
 
-use murmuration_core::{CheckpointId, Identity, Peer, PeerId, Phase, Round, Shared, Status, Trust};
+use murmuration_core::{Identity, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -15,7 +15,6 @@ use super::totals::Totals;
 use super::transport::first_contact;
 use crate::council::{Council, Size};
 use crate::history::{Observation, What};
-use crate::scenario::Cheat;
 use crate::schedule::Micros;
 use crate::schedule::{Action, Call, Disk, PeerIx, SECOND, Schedule, Step};
 
@@ -40,8 +39,6 @@ pub struct Simulation<'a> {
     /// How often the sitting one has changed.
     handovers: u64,
     ports: Vec<u16>,
-    /// The checkpoint that an honest peer last had for newcomers, if contacts lie.
-    ticket: Option<CheckpointId>,
     now: Micros,
     indexes: FxHashMap<PeerId, PeerIx>,
     /// The councils that were last reported.
@@ -79,7 +76,6 @@ impl<'a> Simulation<'a> {
             calls: calls.peekable(),
             ports: vec![1; schedule.peers.len()],
             handovers: 0,
-            ticket: None,
             now: 0,
         }
     }
@@ -203,14 +199,6 @@ impl<'a> Simulation<'a> {
     }
 
     fn hand_out_step(&mut self, at: Micros, action: &Action) {
-        let Schedule { scenario, peers, .. } = self.stage.schedule;
-        if scenario.cheaters.share > 0.0
-            && scenario.cheaters.behaviours.contains(&Cheat::LyingContact)
-        {
-            let honest = self.statuses().filter(|(peer, _)| !peers[*peer as usize].cheater);
-            let live = honest.map(|(_, status)| status).find(|it| it.phase == Phase::Live);
-            self.ticket = live.and_then(|status| status.checkpoint).or(self.ticket);
-        }
         match action {
             &Action::Start { peer, disk, new_address, ref contacts } => {
                 self.ports[peer as usize] += u16::from(new_address);
@@ -222,11 +210,10 @@ impl<'a> Simulation<'a> {
                     )
                 };
                 let listed = contacts.iter().filter_map(contact).collect();
-                let trust = self.trust(contacts);
                 self.order(
                     peer,
                     at,
-                    Order::Start { disk, port: self.ports[peer as usize], contacts: listed, trust },
+                    Order::Start { disk, port: self.ports[peer as usize], contacts: listed },
                 );
             }
             &Action::Stop { peer, how } => self.order(peer, at, Order::Stop(how)),
@@ -241,15 +228,6 @@ impl<'a> Simulation<'a> {
                 }
             }
         }
-    }
-
-    /// A newcomer believes most of the contacts that answer it. Where lying contacts may be most of
-    /// those, it is promised nothing without a checkpoint, and so is given one as in a ticket.
-    fn trust(&self, contacts: &[PeerIx]) -> Trust {
-        let Schedule { scenario, peers, .. } = self.stage.schedule;
-        let liars = contacts.iter().filter(|&&it| peers[it as usize].cheater).count();
-        let may_prevail = 2 * liars >= contacts.len() || !scenario.faults.is_empty();
-        self.ticket.filter(|_| liars > 0 && may_prevail).map_or(Trust::Members, Trust::Checkpoint)
     }
 
     fn order(&mut self, peer: PeerIx, at: Micros, order: Order) {
@@ -282,15 +260,8 @@ fn hosts<'a>(stage: &'a Stage) -> impl Iterator<Item = Host> + 'a {
         let mut host = Host::new(stage, peer, logs.next().unwrap_or_default(), rolls_back);
         if peer < schedule.initial {
             let at = STAGGER_US.min(stage.origin) * u64::from(peer) / u64::from(schedule.initial);
-            host.agenda.push_back((
-                at,
-                Order::Start {
-                    disk: Disk::Same,
-                    port: 1,
-                    contacts: Vec::new(),
-                    trust: Trust::Members,
-                },
-            ));
+            host.agenda
+                .push_back((at, Order::Start { disk: Disk::Same, port: 1, contacts: Vec::new() }));
         }
         host
     })

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use super::transport::first_contact;
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Refused, Status,
-    Ticket, Time, Trust,
+    ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Refused, Roots,
+    Status, Ticket, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -41,7 +42,6 @@ pub enum Order {
         disk: schedule::Disk,
         port: u16,
         contacts: Vec<Contact>,
-        trust: Trust,
     },
     Stop(Exit),
     JumpClock(ClockJump),
@@ -347,10 +347,10 @@ impl Host {
 
     fn obey(&mut self, now: Micros, order: Order, outside: &mut Outside) {
         match order {
-            Order::Start { disk, port, contacts, trust } => {
+            Order::Start { disk, port, contacts } => {
                 self.stop(now, Exit::Crash, outside);
                 self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
-                self.start(now, disk, (contacts, trust), outside);
+                self.start(now, disk, contacts, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
@@ -397,7 +397,7 @@ impl Host {
         &mut self,
         now: Micros,
         disk: schedule::Disk,
-        (contacts, trust): (Vec<Contact>, Trust),
+        contacts: Vec<Contact>,
         outside: &mut Outside,
     ) {
         let (stage, peer) = (outside.stage, self.peer);
@@ -408,6 +408,8 @@ impl Host {
         for what in self.game.resume(&self.disk) {
             outside.observe(now, peer, what);
         }
+        let lasting_contacts = stage.schedule.lasting_contacts().iter();
+        let lasting_contacts = lasting_contacts.map(|&it| first_contact(stage, it)).collect();
         let config = Config {
             world: stage.world.clone(),
             identity: Identity::from_secret(stage.schedule.peers[peer as usize].secret),
@@ -415,8 +417,7 @@ impl Host {
             relay,
             found: peer == 0 && self.stopped_at == 0,
             never_ran: self.stopped_at == 0,
-            contacts,
-            trust,
+            roots: Roots { checkpoint: None, lasting_contacts, contacts },
         };
         self.interceptor.defer(now);
         self.timer.restart(now, Time(self.rng.random_range(0..1 << 40)));

@@ -65,7 +65,9 @@ impl Conductor {
     /// Gives this machine's initial peers the logs of a world that all initial peers are in.
     pub fn write_genesis(&self) -> anyhow::Result<()> {
         let Stage { schedule, folders, .. } = &*self.stage;
-        let world = WorldFile::load(&folders.world())?;
+        let lasting = schedule.lasting_contacts().iter().map(|&it| self.layout.contact(it).into());
+        let world =
+            WorldFile::edit_lasting_contacts(&folders.world(), |it| *it = lasting.collect())?;
         let member = |peer: PeerIx| {
             let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
             let secret = identity.vote_secret().expect("it follows from the secret");

@@ -62,9 +62,9 @@ impl Protocol for Textbook {
         let seed = boot.seed.first_chunk().expect("a seed has 32 bytes");
         let mut rng = Rng::with_seed(u64::from_le_bytes(*seed));
         let first = self.unstarted().remove(&boot.config.identity.id()) || boot.config.found;
-        if boot.config.contacts.is_empty() {
+        if boot.config.roots.contacts.is_empty() {
             let members = self.first_members.get().into_iter().flatten().copied();
-            boot.config.contacts = rng.choose_multiple(members, view::VIEW_SIZE);
+            boot.config.roots.contacts = rng.choose_multiple(members, view::VIEW_SIZE);
         }
         Ok(Box::new(peer::Peer::new(boot, self.population, first, rng)))
     }

@@ -67,7 +67,7 @@ impl Peer {
         // No log holds more blocks than records, so rounds still rise.
         let round = Round(recovered.len() as u64);
         Self {
-            view: View::new(config.identity.id(), &config.contacts),
+            view: View::new(config.identity.id(), &config.roots.contacts),
             // Each run numbers its events from a random point, so a lost disk repeats no ID.
             dissemination: Dissemination::new(clock, rng.u64(..1 << 48)),
             ordering: Ordering::new(frontier),

@@ -79,7 +79,9 @@ impl Socket {
         let _ = udp.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
         let (bound, now) = (socket.local_addr()?, Instant::now());
         let roams = bound.ip().is_unspecified() && options.advertise.is_none();
-        let roaming = roams.then(|| Roaming::new(now, bound, &options.join));
+        let contacts = options.join.iter().chain(&options.world.lasting_contacts);
+        let contacts = Vec::from_iter(contacts.filter_map(crate::NamedContact::literal));
+        let roaming = roams.then(|| Roaming::new(now, bound, &contacts));
         let loopback = match bound {
             SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::LOCALHOST, bound.port())),
             SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::LOCALHOST, bound.port())),

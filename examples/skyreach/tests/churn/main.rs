@@ -77,7 +77,9 @@ impl World {
         options.listen = ([127, 0, 0, 1], 0).into();
         match self.contacts.get(&name) {
             Some(contact) => options.listen = contact.addr,
-            None => options.join = self.players.keys().map(|name| self.contacts[name]).collect(),
+            None => {
+                options.join = self.players.keys().map(|name| self.contacts[name].into()).collect()
+            }
         }
         let powered = Arc::new(AtomicBool::new(true));
         let plug = powered.clone();
