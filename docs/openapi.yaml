@@ -366,6 +366,30 @@ paths:
           headers: *retry_after
           content: *error
 
+  /v1/roots:
+    post:
+      operationId: setRoots
+      summary: Give the peer a checkpoint to trust, or other contacts
+      description: >-
+        A peer that needs one of these says so in its status. Each field that is set replaces what the
+        peer had, until it stops. Contacts are written KEY@HOST:PORT.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                trust: { type: [string, "null"], description: "A `checkpoint` from the status of a peer that you trust." }
+                join: { type: [array, "null"], items: { type: string } }
+                lasting_contacts: { type: [array, "null"], items: { type: string } }
+      responses:
+        "204":
+          description: The peer has taken them.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
   /v1/roll-call:
     post:
       operationId: callRoll

@@ -16,7 +16,7 @@ namespace Murmuration
         public bool TrustFolder { get; set; }
         /// <summary>The <see cref="Status.Contact"/> of some members.</summary>
         public string[] Join { get; set; }
-        /// <summary>A member's <see cref="Status.Checkpoint"/>, to believe no other history; or "members" (the default) or "contacts".</summary>
+        /// <summary>A member's <see cref="Status.Checkpoint"/>, to start from if this peer cannot follow the history.</summary>
         public string Trust { get; set; }
         /// <summary>Publish and deliver, but never sit on the council: for a weak line or machine.</summary>
         public bool FollowOnly { get; set; }

@@ -20,7 +20,7 @@ export interface PeerOptions {
   trustFolder?: boolean;
   /** A small file on another volume, by which to notice that `dataDir` was rolled back. */
   counterFile?: string;
-  /** A member's `checkpoint`, to believe no other history; or `members` (the default) or `contacts`. */
+  /** A member's `checkpoint`, to start from if this peer cannot follow the history. */
   trust?: string;
   /** Publish and deliver, but never sit on the council: for a weak line or machine. */
   followOnly?: boolean;
@@ -133,6 +133,12 @@ export class Peer {
   async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
     return ok === null ? undefined : { position: ok, data };
+  }
+
+  /** Gives the running peer other contacts, or a checkpoint to trust, when its status asks for one. */
+  async setRoots(roots: { join?: string[]; trust?: string; lastingContacts?: string[] }): Promise<void> {
+    const { join, trust, lastingContacts } = roots;
+    await this.#call({ call: "set_roots", roots: { join, trust, lasting_contacts: lastingContacts } });
   }
 
   /** Asks who is there and what a recovery would lose. It takes a few seconds. */

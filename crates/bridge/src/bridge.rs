@@ -106,6 +106,10 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::SetRoots { roots } => {
+                node?.set_roots(roots);
+                ready(ok(())).boxed()
+            }
             Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
             Request::Recover { roll, owner_key } => {
                 let node = node?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Options, World, WorldFile};
+use murmuration::{NewRoots, Options, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -44,6 +44,9 @@ pub(crate) enum Request {
     },
     Snapshot {
         at_least: u64,
+    },
+    SetRoots {
+        roots: NewRoots,
     },
     CallRoll,
     Recover {

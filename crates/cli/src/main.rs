@@ -13,7 +13,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
 use murmuration_cli::{Daemon, LogFormat, RunArgs, init_logging};
 
-use crate::commands::{Output, doctor, id, log, lookup, plan, publish, status, tail, world};
+use crate::commands::{Output, doctor, id, join, log, lookup, plan, publish, status, tail, world};
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
@@ -47,6 +47,8 @@ enum Command {
     Run(Box<RunArgs>),
     /// Print a peer's public key, which a world's owner needs to certify it
     Id(id::Args),
+    /// Give a running peer other contacts, or a checkpoint to trust
+    Join(join::Args),
     /// Publish events through a running peer
     Publish(publish::Args),
     /// Say what became of an idempotency key, without publishing
@@ -98,6 +100,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::World(command) => command.run(output).await,
         Command::Id(args) => args.run(output),
         Command::Run(args) => run(*args, output).await,
+        Command::Join(args) => args.run(output).await,
         Command::Publish(args) => args.run(output).await,
         Command::Lookup(args) => args.run(output).await,
         Command::Tail(args) => args.run(output).await,

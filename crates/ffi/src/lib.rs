@@ -175,6 +175,24 @@ pub unsafe extern "C" fn murmuration_status(peer: *mut Peer, status: *mut Status
     })
 }
 
+/// Gives a running peer other contacts, with spaces between, or a checkpoint to trust. Either may be
+/// NULL, which keeps what the peer has.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_set_roots(
+    peer: *mut Peer,
+    join: *const c_char,
+    trust: *const c_char,
+) -> Code {
+    guard(|| unsafe {
+        let contacts = |all: &str| all.split_whitespace().map(|it| parse(it, "join")).collect();
+        let join = optional_text(join, "join")?.map(contacts).transpose()?;
+        let trust = optional_text(trust, "trust")?.map(|it| parse(it, "trust")).transpose()?;
+        let roots = murmuration::NewRoots { join, trust, lasting_contacts: None };
+        required(peer, "peer")?.as_ref().node.set_roots(roots);
+        Ok(Code::Ok)
+    })
+}
+
 /// Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {

@@ -33,7 +33,7 @@ pub struct Options {
     pub listen: *const c_char,
     /// Contacts of peers in the world, with spaces between. A restart needs none.
     pub join: *const c_char,
-    /// A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+    /// A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
     pub trust: *const c_char,
     /// The owner's certificate for this peer's key, if the world asks for one.
     pub certificate: *const c_char,

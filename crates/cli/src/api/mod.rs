@@ -9,6 +9,7 @@ mod owner;
 mod page;
 mod publish;
 mod request;
+mod roots;
 mod snapshots;
 mod socket;
 mod status;
@@ -73,6 +74,7 @@ impl Api {
             )
             .route("/v1/snapshot", get(snapshots::get))
             .route("/v1/snapshots/{position}", put(snapshots::put))
+            .route("/v1/roots", post(roots::set))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))
             .route("/v1/commands", post(owner::enact))

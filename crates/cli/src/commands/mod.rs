@@ -2,6 +2,7 @@
 
 pub mod doctor;
 pub mod id;
+pub mod join;
 pub mod log;
 pub mod lookup;
 mod owner;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::value_parser;
-use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, World, WorldFile};
+use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile};
 use murmuration_core::forecast::check_council;
 use serde_json::json;
 
@@ -17,6 +17,8 @@ const MIN_BYTES_PER_S: i64 = 2 * MAX_PAYLOAD_BYTES as i64;
 pub enum Command {
     /// Write the file that lets a peer into a new world, and the owner's key beside it
     New(New),
+    /// Print or change the lasting contacts in a world's file
+    Contacts(Contacts),
     /// Print a certificate for a player, to be saved as `certificate` in its data directory
     Certify(owner::Certify),
     /// Throw a player out, through any live peer
@@ -47,8 +49,54 @@ pub struct New {
     #[arg(long)]
     certified: bool,
 
+    /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
+    /// changes these later
+    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
+    lasting_contact: Vec<NamedContact>,
+
     #[command(flatten)]
     council: Council,
+}
+
+#[derive(clap::Args)]
+pub struct Contacts {
+    /// The world's file
+    #[arg(long, value_name = "FILE", env = "MURMURATION_WORLD")]
+    world: PathBuf,
+
+    /// List these peers, as KEY@HOST:PORT; a key that is listed already gets the new address
+    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
+    add: Vec<NamedContact>,
+
+    /// Take these keys off the list
+    #[arg(long, value_name = "KEY", num_args = 1.., value_delimiter = ',')]
+    remove: Vec<PeerId>,
+}
+
+impl Contacts {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let mut list = WorldFile::load(&self.world)?.lasting_contacts;
+        for key in &self.remove {
+            ensure!(list.iter().any(|it| it.id() == *key), "{key} is not a lasting contact");
+        }
+        let mut advice = "";
+        if !self.add.is_empty() || !self.remove.is_empty() {
+            list.retain(|it| !self.remove.contains(&it.id()));
+            for contact in self.add {
+                list.retain(|it| it.id() != contact.id());
+                list.push(contact);
+            }
+            WorldFile::edit_lasting_contacts(&self.world, |old| old.clone_from(&list))?;
+            advice = " Give your players the new file.";
+        }
+        let lines = String::from_iter(list.iter().map(|contact| format!("{contact}\n")));
+        let summary = match list.len() {
+            0 => "The file lists no lasting contacts.".to_owned(),
+            all => format!("A newcomer needs {} of these {all} to be running.", all / 2 + 1),
+        };
+        let value = json!({ "lasting_contacts": list });
+        Ok(output.print(&value, format_args!("{lines}{summary}{advice}"))?)
+    }
 }
 
 /// The council's settings, as `world new` and `plan` take them.
@@ -89,6 +137,7 @@ impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::New(new) => new.run(output),
+            Self::Contacts(contacts) => contacts.run(output),
             Self::Certify(certify) => certify.run(output),
             Self::Revoke(revoke) => revoke.run(output).await,
             Self::Recover(recover) => recover.run(output).await,
@@ -108,6 +157,14 @@ impl New {
         }
         check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
         let file = WorldFile::create(&self.out, |world| self.adjust(world))?;
+        WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
+        let hosts = match self.lasting_contact.len() {
+            0 => "",
+            _ => {
+                "\nStart each other lasting contact with --join and the first peer's contact, and \
+                  with\n--trust and the checkpoint that `murmuration status --checkpoint` prints there."
+            }
+        };
         let owner_key = WorldFile::owner_key_path(&self.out);
         let (out, key) = (self.out.display(), owner_key.display());
         let certify = if self.certified {
@@ -124,7 +181,7 @@ impl New {
             format_args!(
                 "Wrote {out}. Whoever holds it can join, so give it to your players alone.\n\
                  Wrote {key}, the owner's key. No peer needs it: move it offline.\n\n\
-                 {certify}Start the first peer with:\n  murmuration run --world {out} --data DIR --found"
+                 {certify}Start the first peer with:\n  murmuration run --world {out} --data DIR --found{hosts}"
             ),
         )?;
         Ok(())

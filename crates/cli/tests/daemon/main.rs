@@ -17,4 +17,5 @@ mod operating;
 mod owner;
 mod refusals;
 mod reopening;
+mod roots;
 mod snapshots;

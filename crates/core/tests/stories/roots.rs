@@ -65,7 +65,8 @@ fn turn_liar(village: &mut Village, index: usize, (log, checkpoint): &(Vec<Recor
 /// A tenth of the members ask to leave, and then offer a made-up history while `side` is cut off from
 /// the other honest peers.
 fn attack_during_a_cut(size: usize, lasting_contacts: &[usize], side: &[usize], seconds: f64) {
-    let (mut village, liars, log) = (Village::of(size).listing(lasting_contacts), 0..size / 10, made_up_log());
+    let (mut village, liars, log) =
+        (Village::of(size).listing(lasting_contacts), 0..size / 10, made_up_log());
     assert!(village.accepts(size - 1, "true"));
     for liar in liars.clone() {
         village.with(liar, |peer, now| peer.publish_change(now, Change::Leave));

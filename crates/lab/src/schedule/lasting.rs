@@ -1,6 +1,6 @@
 //! Which peers the world's file lists as lasting contacts.
 //!
-//! An owner lists machines that can be dialled, keep their addresses and come back when they stop.
+//! An owner lists machines that can be dialled, keep their addresses and disks, and come back when they stop.
 //! So they are chosen among the first peers to which the schedule does no worse. Nothing is drawn and no
 //! fault is spared them, so the rest of the schedule is the same with or without them.
 
@@ -12,24 +12,22 @@ const GROUP: &str = "lasting-contacts";
 pub(super) fn choose(schedule: &mut Schedule) {
     let Schedule { scenario, peers, steps, initial, groups, .. } = schedule;
     let first = *initial as usize;
-    let (mut runs, mut moves, mut forgets) =
-        (vec![true; first], vec![false; first], vec![false; first]);
+    let (mut runs, mut changes) = (vec![true; first], vec![false; first]);
     for step in steps {
         match step.action {
             Action::Stop { peer, .. } if peer < *initial => runs[peer as usize] = false,
             Action::Start { peer, disk, new_address, .. } if peer < *initial => {
                 runs[peer as usize] = true;
-                moves[peer as usize] |= new_address;
-                forgets[peer as usize] |= disk == Disk::Empty;
+                changes[peer as usize] |= new_address || disk == Disk::Empty;
             }
             _ => {}
         }
     }
     let can_be_dialled = |it: usize| matches!(peers[it].reach, Reach::Open | Reach::Relay);
     let mut fit =
-        Vec::from_iter((0..first).filter(|&it| runs[it] && !moves[it] && can_be_dialled(it)));
+        Vec::from_iter((0..first).filter(|&it| runs[it] && !changes[it] && can_be_dialled(it)));
     let uplink = |it: usize| scenario.network.links[peers[it].link].up_mbit_s;
-    fit.sort_by(|&a, &b| forgets[a].cmp(&forgets[b]).then(uplink(b).total_cmp(&uplink(a))));
+    fit.sort_by(|&a, &b| uplink(b).total_cmp(&uplink(a)));
     // The promises assume that fewer than half lie. As many lie as that allows.
     let (liars, honest): (Vec<_>, Vec<_>) = fit.into_iter().partition(|&it| peers[it].cheater);
     let count = scenario.lasting_contacts as usize;

@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use murmuration::seam::Seams;
-use murmuration::{Contact, EventId, MAX_PAYLOAD_BYTES, Node, Options, Position, WorldFile};
+use murmuration::{
+    CheckpointId, Contact, EventId, MAX_PAYLOAD_BYTES, Node, Options, Position, WorldFile,
+};
 use skyreach::{Bot, EVENTS_PER_SNAPSHOT, Game, GameOver, Step};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -70,6 +72,12 @@ impl World {
 
     /// A newcomer joins through those who are playing. Anyone else has only its directory.
     async fn start(&mut self, name: u8) {
+        let playing = self.players.keys().map(|name| self.contacts[name]).collect();
+        self.start_with(name, (playing, None)).await
+    }
+
+    /// A newcomer has these contacts, and perhaps a checkpoint.
+    async fn start_with(&mut self, name: u8, invitation: (Vec<Contact>, Option<CheckpointId>)) {
         let mut options =
             Options::new(self.file.clone(), self.folder.path().join(name.to_string()));
         options.retention_bytes = 4 << 20;
@@ -78,7 +86,8 @@ impl World {
         match self.contacts.get(&name) {
             Some(contact) => options.listen = contact.addr,
             None => {
-                options.join = self.players.keys().map(|name| self.contacts[name].into()).collect()
+                options.join = invitation.0.into_iter().map(Into::into).collect();
+                options.trust = invitation.1;
             }
         }
         let powered = Arc::new(AtomicBool::new(true));
@@ -182,6 +191,8 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
         world.start(name).await;
     }
     world.play_on(EVENTS_PER_SNAPSHOT, "at the start").await;
+    world.file.lasting_contacts = [3, 4, 5].map(|name| world.contacts[&name].into()).into();
+    let invitation = (vec![world.contacts[&1]], world.players[&1].node.status().checkpoint);
 
     world.cut_power(&[0]).await;
     world.play_on(200, "without the founder").await;
@@ -194,6 +205,10 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     world.play_on(200, "with a newcomer, a leaver and the founder back").await;
     leaving.await.unwrap();
     assert!(world.used_a_snapshot(0) && world.used_a_snapshot(6));
+
+    world.start_with(8, invitation).await;
+    world.play_on(200, "with a newcomer whose inviter and checkpoint are gone").await;
+    assert!(world.used_a_snapshot(8));
 
     world.players.remove(&2).unwrap().node.stop().await;
     world.cut_power(&[3]).await;

@@ -1,0 +1,41 @@
+//! `murmuration join`.
+
+use std::path::PathBuf;
+
+use murmuration::{CheckpointId, NamedContact, NewRoots, WorldFile};
+use serde_json::json;
+
+use super::{Output, Peer};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("roots").required(true).multiple(true))]
+pub struct Args {
+    /// Peers to join through, in place of those that it has
+    #[arg(value_name = "CONTACT", value_delimiter = ',', group = "roots")]
+    contacts: Vec<NamedContact>,
+
+    /// A checkpoint to start from, from `murmuration status --checkpoint` at a peer that you trust
+    #[arg(long, value_name = "CHECKPOINT", group = "roots")]
+    trust: Option<CheckpointId>,
+
+    /// A newer copy of the world's file, whose lasting contacts replace those that it has
+    #[arg(long, value_name = "FILE", group = "roots")]
+    lasting_contacts_of: Option<PathBuf>,
+
+    #[command(flatten)]
+    peer: Peer,
+}
+
+impl Args {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let file = self.lasting_contacts_of.as_deref().map(WorldFile::load).transpose()?;
+        let roots = NewRoots {
+            trust: self.trust,
+            join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
+            lasting_contacts: file.map(|file| file.lasting_contacts),
+        };
+        self.peer.client()?.set_roots(&roots).await?;
+        let text = "The peer has taken them. `murmuration status` says how it gets on.";
+        Ok(output.print(&json!({}), text)?)
+    }
+}

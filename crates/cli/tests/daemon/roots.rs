@@ -1,0 +1,48 @@
+//! Lasting contacts, host names, and giving a root to a peer that waits for one.
+
+use crate::harness::{Peer, World, eventually};
+
+/// A peer's contact with a host name in place of its address.
+fn by_name(peer: &Peer) -> String {
+    peer.contact.replace("127.0.0.1", "localhost")
+}
+
+#[test]
+fn a_newcomer_needs_only_a_world_file_that_lists_a_lasting_contact_by_name() {
+    let world = World::new();
+    let a = world.found("a");
+    let key = world.succeeds("id --data a");
+    let listed = world.succeeds(&format!("world contacts --world world --add {}", by_name(&a)));
+    assert!(listed.contains(&by_name(&a)), "{listed}");
+    world.start("b", "").live().publish(b"found it").ok();
+
+    world.succeeds(&format!("world contacts --world world --remove {key}"));
+    world.fails("run --world world --data c --listen 127.0.0.1:0 --api 127.0.0.1:0", "way in");
+    world.start("c", &format!("--join {}", by_name(&a))).live();
+    world.fails("world new --out other --lasting-contact nobody", "KEY@HOST:PORT");
+    world.succeeds(&format!("world new --out other --lasting-contact {}", by_name(&a)));
+    assert!(world.succeeds("world contacts --world other").contains(&by_name(&a)));
+}
+
+#[test]
+fn a_peer_that_waits_for_a_root_says_so_and_takes_one_while_it_runs() {
+    let world = World::new();
+    let a = world.found("a");
+    let gone = format!("{}@127.0.0.1:9", world.succeeds("id --data gone"));
+    std::fs::copy(world.path("world"), world.path("newer")).unwrap();
+    world.succeeds(&format!("world contacts --world newer --add {}", by_name(&a)));
+    let roots = [
+        ("b", by_name(&a)),
+        ("c", format!("--trust {}", world.succeeds("status --data a --checkpoint"))),
+        ("d", "--lasting-contacts-of newer".to_owned()),
+    ];
+    let flags = format!("--follow-only --join {} {gone}", a.contact);
+    let peers = roots.each_ref().map(|(name, _)| world.start(name, &flags));
+    for (peer, (name, root)) in peers.into_iter().zip(roots) {
+        let reason = || peer.status()["reason"].as_str().unwrap().to_owned();
+        eventually("it says why it waits", || reason().contains("too few").then_some(()));
+        peer.call("POST /v1/roots", &[], br#"{"trust": "me"}"#).is_error(400, "bad_request", "");
+        world.succeeds(&format!("join --data {name} {root}"));
+        peer.live();
+    }
+}
