@@ -96,6 +96,13 @@ namespace Murmuration
         internal static extern Code murmuration_status(void* peer, NativeStatus* status);
 
         /// <summary>
+        ///  Gives a running peer other contacts, with spaces between, or a checkpoint to trust. Either may be
+        ///  NULL, which keeps what the peer has.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_set_roots", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_set_roots(void* peer, byte* join, byte* trust);
+
+        /// <summary>
         ///  Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_leave", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -134,7 +141,7 @@ namespace Murmuration
         /// </summary>
         public byte* join;
         /// <summary>
-        ///  A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+        ///  A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
         /// </summary>
         public byte* trust;
         /// <summary>

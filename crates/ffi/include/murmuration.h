@@ -124,7 +124,7 @@ typedef struct {
   const char *listen;
   // Contacts of peers in the world, with spaces between. A restart needs none.
   const char *join;
-  // A member's `checkpoint`, to believe no other history; or `members` (as NULL) or `contacts`.
+  // A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
   const char *trust;
   // The owner's certificate for this peer's key, if the world asks for one.
   const char *certificate;
@@ -243,6 +243,10 @@ MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);
 
 // Fills `*status` with what the peer is doing.
 MurmurationCode murmuration_status(MurmurationPeer *peer, MurmurationStatus *status);
+
+// Gives a running peer other contacts, with spaces between, or a checkpoint to trust. Either may be
+// NULL, which keeps what the peer has.
+MurmurationCode murmuration_set_roots(MurmurationPeer *peer, const char *join, const char *trust);
 
 // Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_leave(MurmurationPeer *peer);

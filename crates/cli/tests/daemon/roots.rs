@@ -28,7 +28,7 @@ fn a_newcomer_needs_only_a_world_file_that_lists_a_lasting_contact_by_name() {
 fn a_peer_that_waits_for_a_root_says_so_and_takes_one_while_it_runs() {
     let world = World::new();
     let a = world.found("a");
-    let gone = format!("{}@127.0.0.1:9", world.succeeds("id --data gone"));
+    let gone = format!("{}@127.0.0.1:9", world.succeeds("id --data gone").trim());
     std::fs::copy(world.path("world"), world.path("newer")).unwrap();
     world.succeeds(&format!("world contacts --world newer --add {}", by_name(&a)));
     let roots = [

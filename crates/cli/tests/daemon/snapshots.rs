@@ -94,6 +94,7 @@ fn a_newcomer_gets_the_agreed_snapshot_and_then_every_event_after_it() {
 fn a_peer_past_retention_goes_on_from_a_snapshot() {
     let world = World::with(FAST);
     let a = world.start("a", "--found --retention-mib 4").live();
+    world.succeeds(&format!("world contacts --world world --add {}", a.contact));
     let join = format!("--join {} --retention-mib 4", a.contact);
     let [b, c] = ["b", "c"].map(|name| world.start(name, &join)).map(Peer::live);
     let away = world.join("away", &a);

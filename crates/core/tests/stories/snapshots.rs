@@ -52,7 +52,7 @@ fn a_newcomers_stream_starts_before_the_snapshot_and_has_all_after_it() {
     village.fill(400);
     // This is after the first checkpoint and before the last, wherever the milestones fall.
     let state = snapshot(250, "true", 600_000);
-    village.hand_over(0..4, &state);
+    village.hand_over(1..4, &state);
     let newcomer = village.add(0);
     village.settle();
     let [Gap::Lost { through, .. }] = village.houses[newcomer].gaps[..] else { panic!("one gap") };
