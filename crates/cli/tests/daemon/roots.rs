@@ -14,7 +14,8 @@ fn a_newcomer_needs_only_a_world_file_that_lists_a_lasting_contact_by_name() {
     let key = world.succeeds("id --data a");
     let listed = world.succeeds(&format!("world contacts --world world --add {}", by_name(&a)));
     assert!(listed.contains(&by_name(&a)), "{listed}");
-    world.start("b", "").live().publish(b"found it").ok();
+    let b = world.start("b", "").live();
+    b.publish(b"found it").ok();
 
     world.succeeds(&format!("world contacts --world world --remove {key}"));
     world.fails("run --world world --data c --listen 127.0.0.1:0 --api 127.0.0.1:0", "way in");
