@@ -93,7 +93,8 @@ fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
 fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
     let text = "peers = 16\nseed = 3\nseconds = 30\ncalm_s = 0\nchurn.per_minute = 0\n\
         churn.stale_contacts = 4\nload = { rate = 100, payloads = [{ share = 1, bytes = [900, 900] }] }\n";
-    let absence = "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
+    let absence =
+        "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
     let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
     for fault in [absence, arrival] {
         let listed = Scenario::parse(&format!("{text}{fault}")).unwrap();
