@@ -3,6 +3,7 @@
 use murmuration_core::wire::{Change, Frame, Message};
 use murmuration_core::{CheckpointId, Gap, MAX_PAYLOAD_BYTES, Peer, Phase, Record, Round};
 
+use crate::owner::recover;
 use crate::village::Village;
 
 /// The first liar. It founds a world of its own, for which it needs no key but its own.
@@ -252,4 +253,55 @@ fn members_that_have_all_moved_meet_at_a_lasting_contact_that_has_no_ledger() {
     village.run(20.0);
     assert!(village.accepts(0, "together"));
     assert!(village.story(host).is_empty());
+}
+
+/// A whole day passes, and logs keep only its last minutes. The other stories shorten the wait.
+#[test]
+#[ignore = "takes minutes"]
+fn a_days_absence_and_a_day_old_invitation_both_work() {
+    let (inviter, away) = (3, 4);
+    let mut village = Village::of(5).listing(&[0, 1, 2]);
+    let invitation = village.pass_checkpoint(inviter);
+    village.with(inviter, Peer::leave);
+    village.cut_power(away);
+    for _hour in 0..24 {
+        village.run(3600.0);
+        village.outlive_retention(0);
+    }
+    village.cut_power(2);
+    village.start(away, inviter);
+    village.assert_skipped_once(away, 0);
+    village.trusts.insert(5, invitation);
+    let newcomer = village.add(inviter);
+    village.assert_skipped_once(newcomer, 0);
+}
+
+#[test]
+fn a_newcomer_refuses_a_checkpoint_of_a_history_that_was_given_up_and_takes_another() {
+    let mut village = Village::of(3);
+    village.isolate(&[0]);
+    assert!(village.accepts(1, "given up"));
+    let invitation = village.pass_checkpoint(1);
+    recover(&mut village, 0);
+    assert!(village.accepts(0, "true"));
+    // It hears of the recovery first, and then only from those who have not.
+    village.trusts.insert(3, invitation);
+    village.more_contacts = vec![1];
+    village.cut.extend([(3, 1), (3, 2)]);
+    let newcomer = village.add(0);
+    village.run(1.0);
+    village.cut.retain(|&(from, _)| from != newcomer);
+    village.censor = Some(Box::new(|_, to, datagram| {
+        let is_recovery = |it| matches!(it, Ok(Frame::Message(Message::Recovery(_))));
+        to != 3 && Frame::parse(datagram).any(is_recovery)
+    }));
+    village.isolate(&[0]);
+    village.run(20.0);
+    assert!(village.story(newcomer).is_empty() && village.houses[newcomer].gaps.is_empty());
+    assert!(village.reason(newcomer).contains("give it a fresh one"));
+    village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+    (village.trusts, village.more_contacts) = Default::default();
+    village.renew_roots(newcomer, 0);
+    village.run(20.0);
+    assert_eq!(village.story(newcomer), ["true"]);
 }
