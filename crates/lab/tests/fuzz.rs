@@ -42,6 +42,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[2_209_360],
     // A liar that was heard more often than the honest outvoted them on the timer's pace.
     &[2_216_662],
+    // Every address changed, and there was no meeting point.
+    &[2_311_542, 2_362_646, 2_366_858, 2_381_182, 2_399_920],
 ];
 
 /// Returns how many of the seeds' worlds recovered.

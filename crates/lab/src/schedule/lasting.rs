@@ -1,10 +1,11 @@
 //! Which peers the world's file lists as lasting contacts.
 //!
 //! An owner lists machines that can be dialled, keep their addresses and disks, and come back when they stop.
-//! So they are chosen among the first peers to which the schedule does no worse. Nothing is drawn and no
-//! fault is spared them, so the rest of the schedule is the same with or without them.
+//! So they are chosen among the first peers to which the schedule does no worse. If all of those move, some
+//! are listed by host name, which follows a move after a delay. Nothing is drawn and no fault is spared them,
+//! so the rest of the schedule is the same with or without them.
 
-use super::{Action, Disk, PeerIx, Reach, Schedule};
+use super::{Action, Disk, PeerIx, Reach, Schedule, Step};
 
 /// The name of the group of lasting contacts.
 const GROUP: &str = "lasting-contacts";
@@ -12,20 +13,24 @@ const GROUP: &str = "lasting-contacts";
 pub(super) fn choose(schedule: &mut Schedule) {
     let Schedule { scenario, peers, steps, initial, groups, .. } = schedule;
     let first = *initial as usize;
-    let (mut runs, mut changes) = (vec![true; first], vec![false; first]);
+    let [mut runs, mut keeps_disk, mut stays] = [(); 3].map(|()| vec![true; first]);
     for step in steps {
         match step.action {
             Action::Stop { peer, .. } if peer < *initial => runs[peer as usize] = false,
             Action::Start { peer, disk, new_address, .. } if peer < *initial => {
                 runs[peer as usize] = true;
-                changes[peer as usize] |= new_address || disk == Disk::Empty;
+                keeps_disk[peer as usize] &= disk != Disk::Empty;
+                stays[peer as usize] &= !new_address;
             }
             _ => {}
         }
     }
     let can_be_dialled = |it: usize| matches!(peers[it].reach, Reach::Open | Reach::Relay);
     let mut fit =
-        Vec::from_iter((0..first).filter(|&it| runs[it] && !changes[it] && can_be_dialled(it)));
+        Vec::from_iter((0..first).filter(|&it| runs[it] && keeps_disk[it] && can_be_dialled(it)));
+    if fit.iter().any(|&it| stays[it] && !peers[it].cheater) {
+        fit.retain(|&it| stays[it]);
+    }
     let uplink = |it: usize| scenario.network.links[peers[it].link].up_mbit_s;
     fit.sort_by(|&a, &b| uplink(b).total_cmp(&uplink(a)));
     // The promises assume that fewer than half lie. As many lie as that allows.
@@ -42,5 +47,11 @@ impl Schedule {
     /// The peers that the world's file lists as lasting contacts.
     pub fn lasting_contacts(&self) -> &[PeerIx] {
         self.groups.get(GROUP).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a peer ever comes back at a new address.
+    pub fn moves(&self, peer: PeerIx) -> bool {
+        let is_move = |step: &Step| matches!(step.action, Action::Start { peer: it, new_address: true, .. } if it == peer);
+        self.steps.iter().any(is_move)
     }
 }

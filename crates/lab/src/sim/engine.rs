@@ -1,8 +1,9 @@
 //! Takes all machines through time, one window after another.
 
+use std::collections::VecDeque;
 use std::iter::Peekable;
 
-use murmuration_core::{Identity, Peer, PeerId, Round, Shared, Status};
+use murmuration_core::{Contact, Identity, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -28,6 +29,8 @@ const ENOUGH_SHARDS: usize = 64;
 const AMPLE_PEERS_PER_SHARD: usize = 128;
 /// The first peers start at different moments within this time, so that their timers are not in step.
 const STAGGER_US: Micros = 100_000;
+/// A host name leads to its machine's new address this long after a move. It is a guess.
+const NAME_DELAY_US: Micros = 10 * SECOND;
 
 /// A simulation under way.
 pub struct Simulation<'a> {
@@ -39,6 +42,8 @@ pub struct Simulation<'a> {
     /// How often the sitting one has changed.
     handovers: u64,
     ports: Vec<u16>,
+    /// The lasting contacts that have moved, and when their names follow.
+    moves: VecDeque<(Micros, Contact)>,
     now: Micros,
     indexes: FxHashMap<PeerId, PeerIx>,
     /// The councils that were last reported.
@@ -75,6 +80,7 @@ impl<'a> Simulation<'a> {
             steps: schedule.steps.iter().peekable(),
             calls: calls.peekable(),
             ports: vec![1; schedule.peers.len()],
+            moves: VecDeque::new(),
             handovers: 0,
             now: 0,
         }
@@ -196,6 +202,11 @@ impl<'a> Simulation<'a> {
     /// Puts the steps and calls that are due before `until` on the machines' agendas.
     fn hand_out_orders(&mut self, until: Micros) {
         let origin = self.stage.origin;
+        while let Some((_, contact)) = self.moves.pop_front_if(|(due, _)| *due <= self.now) {
+            for peer in 0..self.ports.len() as PeerIx {
+                self.order(peer, self.now, Order::Resolve(contact));
+            }
+        }
         loop {
             let next_call = self.calls.peek().map_or(Micros::MAX, |call| call.at);
             if let Some(step) =
@@ -222,6 +233,9 @@ impl<'a> Simulation<'a> {
                     )
                 };
                 let listed = contacts.iter().filter_map(contact).collect();
+                let is_named = new_address && self.schedule().lasting_contacts().contains(&peer);
+                let moved = contact(&peer).filter(|_| is_named);
+                self.moves.extend(moved.map(|it| (at + NAME_DELAY_US, it)));
                 self.order(
                     peer,
                     at,

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use super::transport::first_contact;
 use bytes::Bytes;
 use murmuration_core::{
     ClockJump, Config, Contact, Identity, Output, Peer, Phase, Read, Record, Refused, Roots,
@@ -22,7 +21,7 @@ use super::snapshots::SnapshotStore;
 use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
-use super::transport::{Incoming, Transport};
+use super::transport::{Incoming, Transport, first_contact};
 use crate::history::{Answer, Meter, Sent, What};
 use crate::link::{Line, Link};
 use crate::schedule::Micros;
@@ -43,6 +42,8 @@ pub enum Order {
         port: u16,
         contacts: Vec<Contact>,
     },
+    /// The host name of a lasting contact now leads to this address.
+    Resolve(Contact),
     Stop(Exit),
     JumpClock(ClockJump),
     /// A condition on this machine begins or ends.
@@ -56,6 +57,8 @@ pub struct Host {
     /// Orders that are not yet due, by time.
     pub agenda: VecDeque<(Micros, Order)>,
     process: Option<Process>,
+    /// What its player and its world file give the peer. That is never a checkpoint.
+    roots: Roots,
     pub transport: Transport,
     interceptor: Interceptor,
     timer: Timer,
@@ -95,10 +98,13 @@ impl Host {
         let mut rng = Xoshiro256PlusPlus::from_seed(entropy(stage.schedule, "host", peer.into()));
         let link = Link::new(stage.sites[peer as usize], Line::default(), rng.random());
         let retained_blocks = (!rolls_back).then_some(stage.options.retained_blocks);
+        let lasting_contacts = stage.schedule.lasting_contacts().iter();
+        let lasting_contacts = lasting_contacts.map(|&it| first_contact(stage, it)).collect();
         let mut host = Self {
             peer,
             agenda: VecDeque::new(),
             process: None,
+            roots: Roots { lasting_contacts, ..Roots::default() },
             transport: Transport::new(stage, peer, link),
             interceptor: Interceptor::default(),
             timer: Timer::new(),
@@ -353,7 +359,13 @@ impl Host {
             Order::Start { disk, port, contacts } => {
                 self.stop(now, Exit::Crash, outside);
                 self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
-                self.start(now, disk, contacts, outside);
+                self.roots.contacts = contacts;
+                self.start(now, disk, outside);
+            }
+            Order::Resolve(contact) => {
+                let listed = self.roots.lasting_contacts.iter_mut();
+                listed.filter(|it| it.id == contact.id).for_each(|it| *it = contact);
+                self.tell(now, order, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
@@ -387,6 +399,11 @@ impl Host {
                 }
             }
             Order::JumpClock(jump) => process.node.jump_clock(local, jump),
+            Order::Resolve(_) => {
+                if let Some(core) = process.node.peer_mut() {
+                    core.set_roots(local, self.roots.clone());
+                }
+            }
             Order::Stop(_) if process.leave_by.is_none() => {
                 process.leave_by = Some(now + LEAVE_US);
                 process.node.leave(local);
@@ -396,13 +413,7 @@ impl Host {
         self.drain(now, outside);
     }
 
-    fn start(
-        &mut self,
-        now: Micros,
-        disk: schedule::Disk,
-        contacts: Vec<Contact>,
-        outside: &mut Outside,
-    ) {
+    fn start(&mut self, now: Micros, disk: schedule::Disk, outside: &mut Outside) {
         let (stage, peer) = (outside.stage, self.peer);
         let forgot = self.swap_disk(disk);
         let Contact { id, addr, relay } =
@@ -411,8 +422,6 @@ impl Host {
         for what in self.game.resume(&self.disk) {
             outside.observe(now, peer, what);
         }
-        let lasting_contacts = stage.schedule.lasting_contacts().iter();
-        let lasting_contacts = lasting_contacts.map(|&it| first_contact(stage, it)).collect();
         let config = Config {
             world: stage.world.clone(),
             identity: Identity::from_secret(stage.schedule.peers[peer as usize].secret),
@@ -420,7 +429,7 @@ impl Host {
             relay,
             found: peer == 0 && self.stopped_at == 0,
             never_ran: self.stopped_at == 0,
-            roots: Roots { checkpoint: None, lasting_contacts, contacts },
+            roots: self.roots.clone(),
         };
         self.interceptor.defer(now);
         self.timer.restart(now, Time(self.rng.random_range(0..1 << 40)));

@@ -65,7 +65,9 @@ impl Conductor {
     /// Gives this machine's initial peers the logs of a world that all initial peers are in.
     pub fn write_genesis(&self) -> anyhow::Result<()> {
         let Stage { schedule, folders, .. } = &*self.stage;
-        let lasting = schedule.lasting_contacts().iter().map(|&it| self.layout.contact(it).into());
+        // A swarm has no name service, so it lists none that move.
+        let lasting = schedule.lasting_contacts().iter().filter(|&&it| !schedule.moves(it));
+        let lasting = lasting.map(|&it| self.layout.contact(it).into());
         let world =
             WorldFile::edit_lasting_contacts(&folders.world(), |it| *it = lasting.collect())?;
         let member = |peer: PeerIx| {
