@@ -111,6 +111,8 @@
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
 //! | root, witness | What a peer believes without a proof; a peer whose word on a checkpoint it counts | trust anchor |
 //! | lasting contact | A peer that the owner lists as honest and as keeping its address | seed node |
+//! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
+//! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
 //! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
@@ -198,8 +200,9 @@ pub use sync::trust::Roots;
 pub use types::Scheme;
 pub use types::{
     Branch, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
-    Event, EventId, Gap, HistoryId, Identity, KeyFate, LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE,
-    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
-    ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll, Round, Shortfall,
-    Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity, VoteSecret, World,
+    Desync, Event, EventId, Gap, HistoryId, Identity, KeyFate, LinkStatus, LogIndex,
+    MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS,
+    Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll,
+    Round, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity,
+    VoteSecret, World,
 };

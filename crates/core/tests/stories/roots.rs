@@ -96,7 +96,9 @@ fn one_liar_in_ten_cannot_lead_a_member_that_is_cut_off_into_a_false_world() {
 
 #[test]
 fn a_tenth_of_liars_cannot_take_over_a_world_that_holds_for_a_moment() {
-    attack_during_a_cut(20, &[], &Vec::from_iter(10..20), 8.0);
+    for size in [10, 20, 30, 40] {
+        attack_during_a_cut(size, &[], &Vec::from_iter(size / 2..size), 8.0);
+    }
     attack_during_a_cut(30, &[0, 1, 3, 4, 20], &Vec::from_iter(15..30), 8.0);
 }
 
