@@ -195,13 +195,6 @@ pub(crate) fn most_liars(members: usize) -> usize {
     members.saturating_sub(1) / 3
 }
 
-/// How many of [`NEIGHBOURS`] members, drawn in private, must say a thing that has no proof. Either
-/// there are not that many liars, or a tenth of liars fill so many places once in 10¹² draws.
-pub(crate) fn witnesses(members: usize, liars_percent: u8) -> usize {
-    let beyond_chance = 20 + usize::from(liars_percent.saturating_sub(10)) / 2;
-    (members * usize::from(liars_percent) / 100 + 1).min(beyond_chance)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

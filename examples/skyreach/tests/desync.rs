@@ -10,7 +10,7 @@ async fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
     let mut options = Options::new(world.clone(), dir.path());
     options.listen = "127.0.0.1:0".parse().unwrap();
     options.found = join.is_none();
-    options.join.extend(join.map(|node| node.status().contact));
+    options.join.extend(join.map(|node| node.status().contact.into()));
     let node = Node::spawn(options).await.unwrap();
     node.live().await.unwrap();
     node
