@@ -358,13 +358,16 @@ impl Host {
         match order {
             Order::Start { disk, port, contacts } => {
                 self.stop(now, Exit::Crash, outside);
-                self.transport.start(now, port, disk == schedule::Disk::Empty, outside);
+                let empty_disk = disk == schedule::Disk::Empty;
+                self.transport.list(&self.roots.lasting_contacts, outside.stage);
+                self.transport.start(now, (port, empty_disk), &contacts, outside);
                 self.roots.contacts = contacts;
                 self.start(now, disk, outside);
             }
             Order::Resolve(contact) => {
                 let listed = self.roots.lasting_contacts.iter_mut();
                 listed.filter(|it| it.id == contact.id).for_each(|it| *it = contact);
+                self.transport.list(&self.roots.lasting_contacts, outside.stage);
                 self.tell(now, order, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
