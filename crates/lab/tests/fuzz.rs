@@ -86,8 +86,10 @@ fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
     let text = "peers = 13\nseconds = 5\ncalm_s = 0\nload.rate = 10\nchurn.per_minute = 0\n\
         [[fault]]\nname = 'move'\nat_s = 1\nfor_s = 1\n\
         do.stop = { how = 'power_loss', new_address = true }";
-    let scenario = Scenario::parse(text).unwrap();
-    assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+    for lasting_contacts in [0, 3] {
+        let scenario = Scenario { lasting_contacts, ..Scenario::parse(text).unwrap() };
+        assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+    }
 }
 
 /// Skyreach's own settings, in a world that forgets in seconds what a real one forgets in an hour.
@@ -121,4 +123,9 @@ fn seeds_that_found_bugs_pass() {
     try_all(SPLITS.into_iter());
     let seeds = REGRESSIONS.concat();
     assert_eq!(try_all(seeds.iter().copied()), seeds.len(), "some were excused");
+    // Lasting contacts would hide the first of those bugs.
+    for &seed in REGRESSIONS[0] {
+        let scenario = Scenario { lasting_contacts: 0, ..scenario(seed) };
+        assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered, "seed {seed}");
+    }
 }

@@ -122,8 +122,9 @@ impl Trial<'_> {
     }
 
     /// Waits for every honest running peer to be live, to have published, and to be level. If they
-    /// come to be, returns how many were left out as stranded.
+    /// come to be, returns how many were left out as stranded. Those get the whole calm to be found.
     fn recover(&mut self) -> Option<usize> {
+        let mut stranded = None;
         for _ in 0..CALM_US / PROBE_EVERY_US {
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
@@ -137,7 +138,10 @@ impl Trial<'_> {
                         && Some(status.position) == head
                 })
             {
-                return Some(honest - statuses.len());
+                stranded = Some(honest - statuses.len());
+            }
+            if stranded == Some(0) {
+                break;
             }
             for &(peer, _) in statuses.iter().filter(|(peer, _)| !self.published.contains(peer)) {
                 let (number, at) = (self.next_probe, self.simulation.now());
@@ -147,6 +151,6 @@ impl Trial<'_> {
             }
             self.run_for(PROBE_EVERY_US);
         }
-        None
+        stranded
     }
 }

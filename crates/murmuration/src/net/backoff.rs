@@ -71,6 +71,8 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
         let host = self.hasher.hash_one(host);
         let key_at_host = self.hasher.hash_one((host, key));
         let key_at_port = self.hasher.hash_one((key_at_host, port));
+        // Knocks at a port that the key has left must not use up those of the port that was given.
+        let key_at_host = if is_given { self.hasher.hash_one(key_at_port) } else { key_at_host };
         Target { host, key_at_host, key_at_port, is_given }
     }
 
