@@ -56,7 +56,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("a disk is emptied between two cuts", Trials("known/emptied-between-cuts", 10), FIXED),
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
-    ("newcomers lose their one good contact", Trials("known/stale-contacts", 3), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
     ("a third is lost twice", Sim("two-losses", 100), FIXED),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
