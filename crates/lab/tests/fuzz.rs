@@ -3,7 +3,7 @@
 mod known;
 
 use murmuration_lab::fuzz::{
-    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, Outcome, scenario, trial,
+    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, Outcome, scenario, trial,
 };
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
@@ -89,6 +89,12 @@ fn pinned_regressions_pass_on_twelve_seeds_each() {
         let are_known = failures.iter().all(|(_, found)| known::sometimes_fails(&name, found));
         assert!(are_known && failures.len() <= 3, "{name}, by seed: {failures:?}");
     }
+}
+
+#[test]
+fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_lost_events() {
+    let seeds = (FIRST_RECOVERY..).filter(|&seed| scenario(seed).peers <= 8).take(100);
+    assert_eq!(try_all(seeds), 100);
 }
 
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.

@@ -24,7 +24,7 @@ fn render(api: &Api) -> prometheus::Result<String> {
             if name == SYNC_MICROS { ("log_sync_seconds", value / 1e6) } else { (name, value) };
         scrape.counter(&format!("{name}_total"), help, value)?;
     }
-    let cursors = api.cursors.all().into_iter().map(|(name, position)| (name, position as f64));
+    let cursors = api.cursors.all().into_iter().map(|(name, at)| (name, at.position.0 as f64));
     scrape.labelled("cursor_position", "How far a named consumer has got.", "cursor", cursors)?;
     TextEncoder::new().encode_to_string(&[scrape.0.gather(), api.monitor.metrics()].concat())
 }
@@ -34,8 +34,14 @@ struct Scrape(Registry);
 
 impl Scrape {
     fn levels(&self, report: &Report) -> prometheus::Result<()> {
-        let phases =
-            [Phase::Joining, Phase::CatchingUp, Phase::Live, Phase::Holding, Phase::Diverged];
+        let phases = [
+            Phase::Joining,
+            Phase::CatchingUp,
+            Phase::Live,
+            Phase::Holding,
+            Phase::Diverged,
+            Phase::Stopped,
+        ];
         let states = phases.map(|phase| (phase, f64::from(phase == report.state)));
         self.labelled("state", "1 for the state that the peer is in.", "state", states)?;
         self.labelled("build_info", "The program's version.", "version", [(&report.version, 1.0)])?;

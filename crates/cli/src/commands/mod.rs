@@ -8,6 +8,7 @@ pub mod lookup;
 mod owner;
 pub mod plan;
 pub mod publish;
+pub mod repair;
 pub mod status;
 mod symptoms;
 pub mod tail;
@@ -43,7 +44,7 @@ pub fn problem(error: &anyhow::Error) -> Problem {
         Some(ClientError::NoAnswer(_)) => "no_answer",
         _ => "failed",
     };
-    Problem { error: code.to_owned(), message: format!("{error:#}"), retry_after_ms: None }
+    Problem::new(code, format!("{error:#}"))
 }
 
 /// Which running peer to talk to.

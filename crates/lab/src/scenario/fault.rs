@@ -161,6 +161,8 @@ pub enum FaultKind {
     FullDisk,
     /// The peers' games stop reading.
     StopReading,
+    /// The owner sits at the peers' machines, and recovers the world at each whenever it cannot go on.
+    Recover,
     /// The network reads what is sent to the peers, and delays or drops it by what it says.
     Intercept(Tactic),
     /// The peers join the cheaters, for good.
@@ -342,6 +344,9 @@ pub enum Cheat {
     Rejoin,
     /// Run twice under one identity, and show each side of the world one twin.
     Twins,
+    /// Have pairs of vote keys that cancel, and make honest collectors pass on sums of those alone.
+    /// Keys cancel only with real signatures.
+    CancelKeys,
 }
 
 impl Amount {
@@ -359,6 +364,7 @@ impl Default for Cheaters {
         let mut behaviours = <Cheat as clap::ValueEnum>::value_variants().to_vec();
         behaviours.retain(|way| {
             !matches!(way, Cheat::Twins | Cheat::LyingContact | Cheat::Rejoin | Cheat::Resign)
+                && *way != Cheat::CancelKeys
         });
         Self { share: 0.0, behaviours }
     }
