@@ -72,6 +72,8 @@ pub enum What {
         history: HistoryId,
         /// The last position that stands.
         stands: Position,
+        /// The one that the game goes back to. It is earlier if the log had skipped or dropped the branch.
+        resumes: Position,
     },
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.

@@ -58,16 +58,11 @@ impl Game {
         lost.into_iter().chain(unread).filter_map(|record| self.read(record)).collect()
     }
 
-    /// Undoes all after a position. Returns whether the disk still goes as far as the game then does.
-    pub fn go_back(&mut self, stands: Position, disk: &Disk) -> bool {
-        self.position = self.position.min(stands);
-        self.position <= disk.records().rev().find_map(end_of).unwrap_or_default()
-    }
-
-    /// Goes back to the end of a disk that has lost some or all of its log.
-    pub fn forget(&mut self, disk: &Disk) {
+    /// Goes back to the end of a disk that has lost some or all of its log. Returns its position.
+    pub fn forget(&mut self, disk: &Disk) -> Position {
         let end = disk.records().rev().find_map(end_of).unwrap_or_default();
         self.position = self.position.min(end);
+        self.position
     }
 }
 

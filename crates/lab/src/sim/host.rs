@@ -365,9 +365,9 @@ impl Host {
         self.stop(now, Exit::Leave, outside);
         let (mut disk, port) = (schedule::Disk::Same, self.transport.wire().me.port);
         if let Some(stands) = self.disk.repair(now) {
-            outside.observe(now, self.peer, What::Repaired { history, stands });
-            // A log that had skipped or dropped the branch is cut to before it, and the game starts there.
-            if !self.game.go_back(stands, &self.disk) {
+            let resumes = self.game.forget(&self.disk);
+            outside.observe(now, self.peer, What::Repaired { history, stands, resumes });
+            if resumes < stands {
                 disk = schedule::Disk::RolledBack { by: 0 };
             }
         }

@@ -35,8 +35,9 @@ impl Branches {
 struct Future {
     /// The history that it is in at its next repair, or else at the end.
     history: HistoryId,
-    /// The earliest position that a repair sends it back to.
+    /// The earliest position that a repair keeps, and the earliest that its game goes back to.
     stands: Option<Position>,
+    back_to: Option<Position>,
     ends_live: bool,
 }
 
@@ -70,13 +71,14 @@ impl Record {
         let future = |status: Status| Future {
             history: status.history,
             stands: None,
+            back_to: None,
             ends_live: status.phase == Phase::Live,
         };
         let mut futures = BTreeMap::from_iter(ends.map(|(peer, status)| (peer, future(status))));
         let mut kept = Vec::new();
         for Observation { peer, at, mut what } in self.observations.into_iter().rev() {
             let future = futures.entry(peer).or_default();
-            if let What::Repaired { history, stands } = what {
+            if let What::Repaired { history, stands, resumes } = what {
                 if self.branches.0.values().all(|branch| branch.1 != stands) {
                     return Err(format!(
                         "peer {peer} was sent back to {stands}, which is no branch"
@@ -84,9 +86,10 @@ impl Record {
                 }
                 future.history = history;
                 future.stands = Some(future.stands.map_or(stands, |later| later.min(stands)));
+                future.back_to = Some(future.back_to.map_or(resumes, |later| later.min(resumes)));
             }
             if let Some(position) = reach(&what) {
-                let was_told = future.stands.is_some_and(|stands| position > stands);
+                let was_told = future.back_to.is_some_and(|back_to| position > back_to);
                 let is_given_up = self.branches.origin(future.history, position)
                     != self.branches.origin(standing, position);
                 if is_given_up && !was_told && future.ends_live {
@@ -97,7 +100,8 @@ impl Record {
                 match &mut what {
                     What::Answered { answer, .. } if is_given_up => *answer = Answer::Unknown,
                     What::Answered { .. } => {}
-                    _ if is_given_up || was_told => continue,
+                    _ if is_given_up => continue,
+                    _ if future.stands.is_some_and(|stands| position > stands) => continue,
                     _ => {}
                 }
             }
