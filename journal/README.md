@@ -26,10 +26,11 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
 | [72](72-the-council.md) | Why a council, which vote, and why no beacon | Yes |
 | [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | Yes |
-| [71](71-the-council-for-users.md) | The council as users meet it, and its math | Yes |
+| [71](71-the-council-for-users.md) | The council as users meet it, and its math | **In part.** Since 105 a newcomer is live before it sits |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
+| [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
 
 ## Gossip, load and cheaters
@@ -44,6 +45,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [87](87-after-a-cut.md) | Being usable after a cut: rejoining while replaying, and a stall that renewed itself | Yes |
 | [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
 | [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
+| [109](109-one-member-against-all.md) | False lists, junk, cancelling keys, and a hostile member in CI | Yes |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 
@@ -93,7 +95,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [62](62-side-by-side.md) | Being fair to JGroups and NATS | Yes |
 | [63](63-price-of-order.md) | Being fair to unordered gossip | Yes |
 | [64](64-a-thousand-real-peers.md) | A thousand real peers | As history |
-| [66](66-fuzzing.md) | Fuzzing the decoders | Yes |
+| [66](66-fuzzing.md) | Fuzzing the decoders | Yes. 109 replaces its target `swarm` |
 | [67](67-benchmarks-of-the-sampled-vote.md) | Every benchmark of the sampled vote, and the comparisons with other systems | As history |
 | [80](80-audit.md) | An audit from the documents alone | Yes |
 | [81](81-what-the-lab-missed.md) | Seven failures that the lab had passed | Yes |

@@ -34,6 +34,15 @@ fn a_tenth_that_cheat_in_every_way_neither_split_nor_stall_the_rest() {
 }
 
 #[test]
+fn two_vote_keys_that_cancel_do_not_make_honest_collectors_ban_each_other() {
+    let mut scenario = Scenario { peers: 9, seconds: 5.0, ..scenario(&[]) };
+    scenario.world.council = murmuration_core::CouncilSettings::bearing(25);
+    (scenario.cheaters.share, scenario.cheaters.behaviours) = (2.0 / 9.0, vec![Cheat::CancelKeys]);
+    let options = Options { threads: 1, real_signatures: true, ..Options::default() };
+    assert_eq!(simulate_with(&scenario, true, options).failures, [""; 0]);
+}
+
+#[test]
 fn equivocating_publishers_are_barred_before_they_divide_many_rounds() {
     let report = simulate(&scenario(&[Cheat::Equivocate]), true);
     assert_eq!(report.failures, [""; 0]);
