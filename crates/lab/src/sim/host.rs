@@ -377,7 +377,7 @@ impl Host {
                 disk = schedule::Disk::RolledBack { by: 0 };
             }
         }
-        self.obey(now, Order::Start { disk, port, contacts, trust: Trust::default() }, outside);
+        self.obey(now, Order::Start { disk, port, contacts }, outside);
     }
 
     fn report_upload(&mut self, now: Micros, outside: &mut Outside) {
