@@ -26,15 +26,15 @@ The second row is the price of counting all contacts. On four seeds a newcomer l
 and takes other contacts while it runs. Believing the one that is left is what a liar in an old list waits for.
 
 Five seeds of the fuzzer were stuck for want of a meeting point: 2311542, 2362646, 2366858, 2381182 and 2399920. All now recover.
-In `scenarios/regressions/no-meeting-point.toml`, NM3 of 12 seeds recover with lasting contacts, and NM0 without.
+In `scenarios/regressions/no-meeting-point.toml`, all of seeds 0 to 23 recover with lasting contacts. Without them, none of the 23 that were tried did.
 
 ## Wrong guesses
 
 **That introductions would be enough.** They cured one of the five seeds. In the other four every first peer moves, and some peer is left with no address that works, nor anyone with its own.
 Only a name helps then. The lab's names follow a move after 10 s, which is a guess: real ones take as long as their records live.
 
-**That a key has one address.** A peer may know a lasting contact at a stale address and a fresh one. It always asked at the stale one first, and the lab's transport dials one at a time.
-It now draws which to ask. Knocks at the stale port also used up the back-off of the fresh one, in the real transport too, so a port that a player or the owner gave has its own.
+**That a key has one address.** A peer may know a lasting contact at a stale address and a fresh one. It always asked at the stale one, and now draws which to ask.
+The lab's transport dialled one address at a time, where the real one knocks at both, and that alone stranded peers on 7 seeds of 12. Knocks at the stale port also used up the back-off of the fresh one, in the real transport too, so a port that a player or the owner gave has its own.
 
 ## What is left
 

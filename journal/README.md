@@ -31,7 +31,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
 | [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
-| [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
+| [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 
 ## Gossip, load and cheaters
 
@@ -55,6 +55,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 |---|---|---|
 | [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
 | [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
+| [100](100-roots-of-trust.md) | Three roots of trust, in place of members' vouching | Yes |
+| [101](101-finding-the-world.md) | Stale contacts, meeting points and host names | Yes |
 | [40](40-log.md) | Our own log, or an embedded store | Yes |
 | [46](46-snapshots.md) | The game's snapshots | **In part.** 103 replaced the survey |
 | [48](48-parcels-once.md) | Writing each parcel once | Yes. Now only seats write parcels before the block |

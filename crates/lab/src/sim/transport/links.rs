@@ -75,6 +75,8 @@ struct Dial {
     began: Micros,
     retry: Micros,
     target: Target,
+    /// A second address that the peer is known at. As in the real transport, both are knocked at.
+    other: Option<(Endpoint, Target)>,
     /// The same as a connection's, once the knock is answered.
     sees_port: Option<u16>,
     waiting: Vec<Bytes>,
@@ -153,14 +155,16 @@ impl Links {
 
     /// Starts a dial, and says so, unless one is under way.
     pub fn dial(&mut self, now: Micros, far: Far, at: Endpoint, outside: &mut Outside) -> bool {
-        if let Some(dial) = self.dials.get(&far) {
+        let target = self.target(far, at);
+        if let Some(dial) = self.dials.get_mut(&far) {
             if now < dial.began + DIAL_US {
+                dial.other = dial.other.or((at != dial.remote.0).then_some((at, target)));
                 return false;
             }
             self.failed.extend(dial.failure(far, now));
         }
-        let (remote, target, waiting) = ((at, far.1), self.target(far, at), Vec::new());
-        let mut dial = Dial { remote, began: now, retry: now, target, sees_port: None, waiting };
+        let (remote, (other, sees_port, waiting)) = ((at, far.1), Default::default());
+        let mut dial = Dial { remote, began: now, retry: now, target, other, sees_port, waiting };
         dial.repeat(now, &mut self.backoff, &mut self.wire, outside);
         self.dials.insert(far, dial);
         true
@@ -203,7 +207,7 @@ impl Links {
                 let (answer, port) = ((Kind::Answer, far.1.knock_bytes()), remote.0.port);
                 self.wire.transmit(now, remote, answer, &port.to_le_bytes(), outside);
             }
-            Kind::Answer => self.on_answer(now, far, datagram, outside),
+            Kind::Answer => self.on_answer(now, (far, remote.0), datagram, outside),
             Kind::Hello if far.1 == Way::Client && self.open.len() >= RELAY_CONNECTIONS => {}
             Kind::Hello => self.wire.signal(now, remote, Kind::Welcome, outside),
             Kind::Welcome if self.dials.get(&far).is_some_and(|it| it.sees_port.is_some()) => {
@@ -234,10 +238,19 @@ impl Links {
     }
 
     /// Starts the handshake that a knock was for.
-    fn on_answer(&mut self, now: Micros, far: Far, port: &[u8], outside: &mut Outside) {
+    fn on_answer(
+        &mut self,
+        now: Micros,
+        (far, from): (Far, Endpoint),
+        port: &[u8],
+        outside: &mut Outside,
+    ) {
         let Some(dial) = self.dials.get_mut(&far).filter(|it| it.sees_port.is_none()) else {
             return;
         };
+        if let Some(other) = dial.other.filter(|(at, _)| at.port == from.port) {
+            (dial.remote.0, dial.target) = other;
+        }
         (dial.began, dial.retry) = (now, now);
         dial.sees_port = port.first_chunk().map(|&port| u16::from_le_bytes(port));
         self.backoff.answered(dial.target);
@@ -303,9 +316,12 @@ impl Dial {
         }
         self.retry = now + if self.sees_port.is_some() { RETRY_US } else { KNOCK_US };
         if self.sees_port.is_some() {
-            wire.signal(now, self.remote, Kind::Hello, outside);
-        } else if backoff.allows(instant(now), self.target) {
-            wire.signal(now, self.remote, Kind::Knock, outside);
+            return wire.signal(now, self.remote, Kind::Hello, outside);
+        }
+        for (at, target) in [(self.remote.0, self.target)].into_iter().chain(self.other) {
+            if backoff.allows(instant(now), target) {
+                wire.signal(now, (at, self.remote.1), Kind::Knock, outside);
+            }
         }
     }
 
