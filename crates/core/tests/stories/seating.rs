@@ -134,7 +134,7 @@ fn a_live_newcomer_says_that_it_has_no_seat_yet() {
 #[test]
 fn two_of_three_quit_while_the_third_skips_to_a_checkpoint() {
     for tenths in (0..90).step_by(12) {
-        let mut village = Village::of(3);
+        let mut village = Village::of(3).listing(&[HOST]);
         village.cut_power(2);
         village.run(20.0);
         let checkpoint = |village: &mut Village| {
