@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Options, World, WorldFile};
+use murmuration::{NewRoots, Options, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -52,6 +52,9 @@ pub(crate) enum Request {
     Snapshot {
         at_least: u64,
     },
+    SetRoots {
+        roots: NewRoots,
+    },
     CallRoll,
     Recover {
         roll: RollReport,
@@ -93,7 +96,7 @@ impl Start {
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
         options.follow_only = self.follow_only;
-        options.trust = self.trust.map_or(Ok(options.trust), |it| parse("trust", &it))?;
+        options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;

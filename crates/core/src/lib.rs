@@ -55,7 +55,8 @@
 //!     council of the term after next, from the members that have said that they can vote
 //!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
-//!     nobody retains them, skip to a trusted checkpoint (`sync/trust.rs`) and report a lost [`Gap`].
+//!     nobody retains them, skip to a checkpoint that one of its [`Roots`] names (`sync/trust.rs`) and
+//!     report a lost [`Gap`]. With no root, wait and say so.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
 //!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
 //!
@@ -109,6 +110,8 @@
 //! | fence | The first round that no earlier run of a peer can have voted in | |
 //! | note | A log record for the peer's own use, such as its votes | write-ahead record |
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
+//! | root, witness | What a peer believes without a proof; a peer whose word on a checkpoint it counts | trust anchor |
+//! | lasting contact | A peer that the owner lists as honest and as keeping its address | seed node |
 //! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
 //! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
@@ -194,7 +197,7 @@ pub use peer::config::{Config, RecoverError};
 pub use peer::lab::{Bearings, Founder};
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;
-pub use sync::trust::Trust;
+pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{

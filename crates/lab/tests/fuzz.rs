@@ -17,7 +17,7 @@ const SPLITS: [u64; 2] = [1519, 2859];
 const ONCE_STUCK: &[u64] = &[
     9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
     3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
-    2_001_452, 2_209_360, 2_216_662,
+    2_001_452, 2_209_360, 2_216_662, 2_311_542, 2_362_646, 2_366_858, 2_381_182, 2_399_920,
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -53,6 +53,22 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
     let recovered = try_all((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
+}
+
+/// Skyreach's own settings, in a world that forgets in seconds what a real one forgets in an hour.
+#[test]
+fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
+    let text = "peers = 16\nseed = 3\nseconds = 30\ncalm_s = 0\nchurn.per_minute = 0\n\
+        churn.stale_contacts = 4\nload = { rate = 100, payloads = [{ share = 1, bytes = [900, 900] }] }\n";
+    let absence =
+        "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
+    let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
+    for fault in [absence, arrival] {
+        let listed = Scenario::parse(&format!("{text}{fault}")).unwrap();
+        assert_eq!(trial(&listed, &Trace::default()), Outcome::Recovered);
+        let unlisted = Scenario { lasting_contacts: 0, ..listed };
+        assert_ne!(trial(&unlisted, &Trace::default()), Outcome::Recovered);
+    }
 }
 
 /// `scripts/plant-bugs` shows that each of these files fails on one of these seeds without its fix.

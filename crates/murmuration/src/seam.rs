@@ -42,6 +42,9 @@ pub trait Transport: Send {
     /// nothing that can wait so long need wake it. A `poll` always follows.
     fn rest(&mut self, _resting: bool) {}
 
+    /// Says which contacts the player and the world's owner now name.
+    fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
+
     /// Totals since the start.
     fn stats(&self) -> WireStats;
 }

@@ -1,8 +1,9 @@
 //! Takes all machines through time, one window after another.
 
+use std::collections::VecDeque;
 use std::iter::Peekable;
 
-use murmuration_core::{CheckpointId, Identity, Peer, PeerId, Phase, Round, Shared, Status, Trust};
+use murmuration_core::{Contact, Identity, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -15,7 +16,6 @@ use super::totals::Totals;
 use super::transport::first_contact;
 use crate::council::{Council, Size};
 use crate::history::{Observation, What};
-use crate::scenario::Cheat;
 use crate::schedule::Micros;
 use crate::schedule::{Action, Call, Disk, PeerIx, SECOND, Schedule, Step};
 
@@ -29,6 +29,8 @@ const ENOUGH_SHARDS: usize = 64;
 const AMPLE_PEERS_PER_SHARD: usize = 128;
 /// The first peers start at different moments within this time, so that their timers are not in step.
 const STAGGER_US: Micros = 100_000;
+/// A host name leads to its machine's new address this long after a move. It is a guess.
+const NAME_DELAY_US: Micros = 10 * SECOND;
 
 /// A simulation under way.
 pub struct Simulation<'a> {
@@ -40,8 +42,8 @@ pub struct Simulation<'a> {
     /// How often the sitting one has changed.
     handovers: u64,
     ports: Vec<u16>,
-    /// The checkpoint that an honest peer last had for newcomers, if contacts lie.
-    ticket: Option<CheckpointId>,
+    /// The lasting contacts that have moved, and when their names follow.
+    moves: VecDeque<(Micros, Contact)>,
     now: Micros,
     indexes: FxHashMap<PeerId, PeerIx>,
     /// The councils that were last reported.
@@ -78,8 +80,8 @@ impl<'a> Simulation<'a> {
             steps: schedule.steps.iter().peekable(),
             calls: calls.peekable(),
             ports: vec![1; schedule.peers.len()],
+            moves: VecDeque::new(),
             handovers: 0,
-            ticket: None,
             now: 0,
         }
     }
@@ -205,6 +207,11 @@ impl<'a> Simulation<'a> {
     /// Puts the steps and calls that are due before `until` on the machines' agendas.
     fn hand_out_orders(&mut self, until: Micros) {
         let origin = self.stage.origin;
+        while let Some((_, contact)) = self.moves.pop_front_if(|(due, _)| *due <= self.now) {
+            for peer in 0..self.ports.len() as PeerIx {
+                self.order(peer, self.now, Order::Resolve(contact));
+            }
+        }
         loop {
             let next_call = self.calls.peek().map_or(Micros::MAX, |call| call.at);
             if let Some(step) =
@@ -220,14 +227,6 @@ impl<'a> Simulation<'a> {
     }
 
     fn hand_out_step(&mut self, at: Micros, action: &Action) {
-        let Schedule { scenario, peers, .. } = self.stage.schedule;
-        if scenario.cheaters.share > 0.0
-            && scenario.cheaters.behaviours.contains(&Cheat::LyingContact)
-        {
-            let honest = self.statuses().filter(|(peer, _)| !peers[*peer as usize].cheater);
-            let live = honest.map(|(_, status)| status).find(|it| it.phase == Phase::Live);
-            self.ticket = live.and_then(|status| status.checkpoint).or(self.ticket);
-        }
         match action {
             &Action::Start { peer, disk, new_address, ref contacts } => {
                 self.ports[peer as usize] += u16::from(new_address);
@@ -239,11 +238,13 @@ impl<'a> Simulation<'a> {
                     )
                 };
                 let listed = contacts.iter().filter_map(contact).collect();
-                let trust = self.trust(contacts);
+                let is_named = new_address && self.schedule().lasting_contacts().contains(&peer);
+                let moved = contact(&peer).filter(|_| is_named);
+                self.moves.extend(moved.map(|it| (at + NAME_DELAY_US, it)));
                 self.order(
                     peer,
                     at,
-                    Order::Start { disk, port: self.ports[peer as usize], contacts: listed, trust },
+                    Order::Start { disk, port: self.ports[peer as usize], contacts: listed },
                 );
             }
             &Action::Stop { peer, how } => self.order(peer, at, Order::Stop(how)),
@@ -258,15 +259,6 @@ impl<'a> Simulation<'a> {
                 }
             }
         }
-    }
-
-    /// A newcomer believes most of the contacts that answer it. Where lying contacts may be most of
-    /// those, it is promised nothing without a checkpoint, and so is given one as in a ticket.
-    fn trust(&self, contacts: &[PeerIx]) -> Trust {
-        let Schedule { scenario, peers, .. } = self.stage.schedule;
-        let liars = contacts.iter().filter(|&&it| peers[it as usize].cheater).count();
-        let may_prevail = 2 * liars >= contacts.len() || !scenario.faults.is_empty();
-        self.ticket.filter(|_| liars > 0 && may_prevail).map_or(Trust::Members, Trust::Checkpoint)
     }
 
     fn order(&mut self, peer: PeerIx, at: Micros, order: Order) {
@@ -303,15 +295,8 @@ fn hosts<'a>(stage: &'a Stage) -> impl Iterator<Item = Host> + 'a {
         let mut host = Host::new(stage, peer, logs.next().unwrap_or_default(), rolls_back);
         if peer < schedule.initial {
             let at = STAGGER_US.min(stage.origin) * u64::from(peer) / u64::from(schedule.initial);
-            host.agenda.push_back((
-                at,
-                Order::Start {
-                    disk: Disk::Same,
-                    port: 1,
-                    contacts: Vec::new(),
-                    trust: Trust::Members,
-                },
-            ));
+            host.agenda
+                .push_back((at, Order::Start { disk: Disk::Same, port: 1, contacts: Vec::new() }));
         }
         host
     })

@@ -77,7 +77,7 @@ fn local_addresses_are_dialled_only_where_they_can_be_meant() {
     let dialled = |site, given: &str| {
         let mut net = Internet::new(&[site]);
         net.hosts[0].options.join =
-            vec![Contact { id: id(1), addr: given.parse().unwrap(), relay: None }];
+            vec![Contact { id: id(1), addr: given.parse().unwrap(), relay: None }.into()];
         net.restart(0);
         for (key, addr) in private.into_iter().chain(others.split_whitespace()).enumerate() {
             let addr = addr.parse().unwrap();
@@ -92,6 +92,19 @@ fn local_addresses_are_dialled_only_where_they_can_be_meant() {
     assert_eq!(dialled(Public, "203.0.113.1:1"), [""; 0]);
     assert_eq!(dialled(Nat, "203.0.113.1:1"), [""; 0]);
     assert_eq!(dialled(Nat, "192.168.0.7:1"), private);
+}
+
+#[test]
+fn a_lasting_contact_on_a_private_network_is_dialled_by_a_peer_with_a_public_contact() {
+    let contact =
+        |key, addr: &str| Contact { id: id(key), addr: addr.parse().unwrap(), relay: None };
+    let (mut net, lasting) = (Internet::new(&[Nat]), contact(2, "192.168.0.7:1"));
+    net.hosts[0].options.join = vec![contact(1, "203.0.113.1:1").into()];
+    net.hosts[0].options.world.lasting_contacts = vec![lasting.into()];
+    net.restart(0);
+    net.send(0, lasting, 100);
+    net.run(100);
+    assert!(net.strays.iter().any(|(_, to, _)| *to == lasting.addr));
 }
 
 #[test]
