@@ -134,14 +134,16 @@ pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
 pub const ALL_COLLECT: usize = 64;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
-/// How many roots the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
-pub const ROOTS: usize = 32;
-/// For each root, about this many members may be a root's child if their lines are strong.
-pub(crate) const ROOT_FOLLOWERS: usize = 16;
-/// How many of the hubs that admit a parcel pass it to each root.
-pub(crate) const ROOT_COPIES: usize = 2;
-/// Hubs also push each parcel by gossip, to one member in this many, so that it needs no root.
+/// How many feeders the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
+pub const FEEDERS: usize = 32;
+/// For each feeder, about this many members may be a feeder's child if their lines are strong.
+pub(crate) const FEEDER_FOLLOWERS: usize = 16;
+/// How many of the hubs that admit a parcel pass it to each feeder.
+pub(crate) const FEEDER_COPIES: usize = 2;
+/// Hubs also push each parcel by gossip, to one member in this many, so that it needs no feeder.
 pub(crate) const GOSSIPED_ONE_IN: usize = 50;
+/// A publisher with little uplink still sends this many copies, in case some are lost.
+pub(crate) const LEAST_COPIES: usize = 3;
 /// How many of its nearest hubs a publisher hands each parcel to. One of them is enough.
 pub const INGRESS_HUBS: usize = 5;
 /// A parcel that reaches a seat this many rounds before its own round ends is *early*. No draft may

@@ -4,7 +4,6 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Contact, Counters, Founder, LogIndex, Output, PeerId, Phase, Position, Record,
     RecoverError, Refused, Round, Status, Ticket, Time, World,

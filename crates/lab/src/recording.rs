@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use bytes::Bytes;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{
     ClockJump, Contact, Founder, Identity, LogIndex, Output, PeerId, Position, Record,
     RecoverError, Refused, Status, Ticket, Time, World,

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Contact, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status,
-    Ticket, Time, World,
+    ClockJump, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
+    Time, World,
 };
 use murmuration_lab::check::judge;
 use murmuration_lab::history::History;

@@ -29,9 +29,9 @@ pub(crate) struct Council {
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
-    /// The keys of the roots, in order.
+    /// The keys of the feeders, in order.
     #[serde(skip)]
-    root_ids: Vec<PeerId>,
+    feeder_ids: Vec<PeerId>,
     /// The weakest line among the hubs when the council was drawn.
     hub_line: Line,
 }
@@ -65,9 +65,9 @@ impl Council {
             .take(params::hubs(slots.len()))
             .filter_map(|&seat| roster.member(slots[usize::from(seat)]));
         let hub_line = lines.map(|member| member.line).min().unwrap_or(Line::Weak);
-        let (members, hub_ids, root_ids) = Default::default();
+        let (members, hub_ids, feeder_ids) = Default::default();
         let mut council =
-            Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, root_ids, hub_line };
+            Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeder_ids, hub_line };
         council.index(roster).expect("a council has members, who have vote keys");
         council
     }
@@ -87,8 +87,8 @@ impl Council {
         }
         self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
         self.hub_ids.sort_unstable();
-        self.root_ids = self.roots().collect();
-        self.root_ids.sort_unstable();
+        self.feeder_ids = self.feeders().collect();
+        self.feeder_ids.sort_unstable();
         Ok(())
     }
 
@@ -120,12 +120,12 @@ impl Council {
     }
 
     /// The standbys from which the [trees](crate::gossip::tree) grow.
-    pub fn roots(&self) -> impl Iterator<Item = PeerId> {
-        self.standbys().iter().take(params::ROOTS).map(|&seat| self.id(seat))
+    pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
+        self.standbys().iter().take(params::FEEDERS).map(|&seat| self.id(seat))
     }
 
-    pub fn is_root(&self, member: PeerId) -> bool {
-        self.root_ids.binary_search(&member).is_ok()
+    pub fn is_feeder(&self, member: PeerId) -> bool {
+        self.feeder_ids.binary_search(&member).is_ok()
     }
 
     /// The seats with which a seat swaps sums: the hubs or the standbys, if it is one of them.

@@ -1,11 +1,11 @@
 //! The trees that carry parcels to everyone in a world with a large council, one copy each.
 //!
-//! Hubs pass each parcel that they admit to a few dozen *roots*. From there it follows an epidemic
+//! Hubs pass each parcel that they admit to a few dozen *feeders*. From there it follows an epidemic
 //! broadcast tree (Leitão, Pereira and Rodrigues, SRDS 2007): a peer's *parent* pushes it every new
 //! parcel. Names still go by gossip, and the peer asks elsewhere for whatever its parent has not
 //! pushed in time, so no promise rests on the tree.
 //!
-//! Each heartbeat carries its sender's *lag*: the time that a parcel takes from a root to the sender.
+//! Each heartbeat carries its sender's *lag*: the time that a parcel takes from a feeder to the sender.
 //! A peer's parent is the link with room that gives it the least lag. A peer takes as many children
 //! as it has uplink for.
 
@@ -15,10 +15,10 @@ use std::time::Duration;
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Parcel;
-use crate::gossip::push::ANSWER_BACKLOG;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::net::link::{Link, LinkId};
+use crate::net::pacer::ANSWER_BACKLOG;
 use crate::net::uplink::pack_rate;
 use crate::params::WINDOW;
 use crate::types::{PeerId, Round};
@@ -30,8 +30,8 @@ const LAG_UNIT: Duration = Duration::from_millis(2);
 const MAX_CHILDREN: usize = 8;
 /// A child gives way to a peer whose packed uplink is this much higher, which is twice as fast.
 const FASTER_STEPS: u8 = 8;
-/// How many of its nearest roots a peer links to, if it may be a root's child.
-const LINKED_ROOTS: usize = 3;
+/// How many of its nearest feeders a peer links to, if it may be a feeder's child.
+const LINKED_FEEDERS: usize = 3;
 /// What a parent costs, in rounds, if its child has to ask elsewhere for every parcel.
 const FAILURE_ROUNDS: u32 = 3;
 /// A new parent must save this much lag, in rounds. With less, peers keep changing parents.
@@ -46,8 +46,8 @@ pub(crate) struct Tree {
     children: Vec<LinkId>,
     /// The least uplink that a new child must have, packed as in a heartbeat.
     pub least_uplink: u8,
-    /// Whether this peer is a root of any council. It then pushes only that council's rounds.
-    is_root: bool,
+    /// Whether this peer is a feeder of any council. It then pushes only that council's rounds.
+    is_feeder: bool,
     /// Whether hubs or a parent push parcels to this peer.
     is_fed: bool,
     /// How many parcels have come since the last review, and how many of those not from a parent.
@@ -74,7 +74,7 @@ struct Offer {
 }
 
 impl Tree {
-    /// How long after it reaches a root a parcel should be pushed to this peer, if anyone pushes to it.
+    /// How long after it reaches a feeder a parcel should be pushed to this peer, if anyone pushes to it.
     /// A parent can claim any lag, so the wait has a bound.
     pub fn lag_if_fed(&self, net: &Net) -> Option<Duration> {
         net.lag.filter(|_| self.is_fed).map(|lag| lag.min(2 * net.round))
@@ -84,13 +84,13 @@ impl Tree {
     pub fn feed(
         &mut self,
         net: &mut Net,
-        (parcel, is_its_root): (&Parcel, bool),
+        (parcel, is_its_feeder): (&Parcel, bool),
         from: Option<LinkId>,
         holders: &[LinkId],
     ) {
         self.arrivals.0 += 1;
         self.arrivals.1 += u32::from(from.is_none_or(|id| !net[id].parent));
-        if (is_its_root || !self.is_root) && net.backlog() < ANSWER_BACKLOG {
+        if (is_its_feeder || !self.is_feeder) && net.backlog() < ANSWER_BACKLOG {
             for &id in self.children.iter().filter(|id| !holders.contains(id)) {
                 net.post(id, &Frame::Ball(0, &parcel.bytes));
                 net[id].urgent = true;
@@ -108,18 +108,18 @@ impl Tree {
         (level, streams): (&[LinkId], f64),
     ) {
         self.judge_parents(net);
-        self.is_root = ledger.is_root(me);
-        let may_follow_roots = ledger.may_follow_roots(me);
+        self.is_feeder = ledger.is_feeder(me);
+        let may_follow_feeders = ledger.may_follow_feeders(me);
         let rounds = [round - 2, round + HANDOVER_ROUNDS];
         let councils =
             rounds.map(|it| &*ledger.term(it.clamp(ledger.head + 1, ledger.head + WINDOW)).council);
         let (mut parents, mut lags) = (Vec::new(), Vec::new());
         for council in councils.into_iter().filter(|it| it.is_large()) {
-            if council.is_root(me) {
+            if council.is_feeder(me) {
                 lags.push(Some(Duration::ZERO));
                 continue;
             }
-            let is_open = |&id: &LinkId| may_follow_roots || !council.is_root(net[id].peer);
+            let is_open = |&id: &LinkId| may_follow_feeders || !council.is_feeder(net[id].peer);
             let offers = level.iter().copied().filter(is_open);
             let offers = Vec::from_iter(offers.filter_map(|id| offer(net, ledger, council, id)));
             let best = |is_feeding| offers.iter().filter(|it| it.is_feeding == is_feeding).min();
@@ -136,12 +136,12 @@ impl Tree {
         net.lag = lags.into_iter().reduce(|a, b| Some(a?.max(b?))).flatten();
         net.links_mut().for_each(|link| link.parent = false);
         self.is_fed =
-            councils[0].is_root(me) || parents.iter().any(|&id| net[id].heartbeat.flags.feeding);
+            councils[0].is_feeder(me) || parents.iter().any(|&id| net[id].heartbeat.flags.feeding);
         parents.into_iter().for_each(|id| net[id].parent = true);
-        for council in ledger.councils().filter(|it| may_follow_roots && it.is_large()) {
-            for root in hubs.nearest_roots(council).take(LINKED_ROOTS) {
-                let (id, until) = (net.open(root), net.now + net.round * 2);
-                (net[id].route, net[id].kept_until) = (ledger.roster.address(root), until);
+        for council in ledger.councils().filter(|it| may_follow_feeders && it.is_large()) {
+            for feeder in hubs.nearest_feeders(council).take(LINKED_FEEDERS) {
+                let (id, until) = (net.open(feeder), net.now + net.round * 2);
+                (net[id].route, net[id].kept_until) = (ledger.roster.address(feeder), until);
             }
         }
         self.admit_children(net, ledger, level, streams);
@@ -161,7 +161,7 @@ impl Tree {
 
     /// Fast uplinks get the places first, since they can have children of their own.
     fn admit_children(&mut self, net: &mut Net, ledger: &Ledger, level: &[LinkId], streams: f64) {
-        let may_ask = |link: &Link| !self.is_root || ledger.may_follow_roots(link.peer);
+        let may_ask = |link: &Link| !self.is_feeder || ledger.may_follow_feeders(link.peer);
         let asks = |id: &LinkId| net[*id].heartbeat.flags.wants_feed && may_ask(&net[*id]);
         let claim =
             |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));
@@ -183,8 +183,8 @@ fn offer(net: &Net, ledger: &Ledger, council: &Council, id: LinkId) -> Option<Of
     let link = &net[id];
     let is_feeding = link.parent && link.heartbeat.flags.feeding;
     let has_room = link.heartbeat.least_uplink <= pack_rate(net.uplink.bytes_per_s());
-    let its_lag = match (is_feeding || has_room).then(|| ledger.is_root(link.peer))? {
-        true => council.is_root(link.peer).then_some(Duration::ZERO)?,
+    let its_lag = match (is_feeding || has_room).then(|| ledger.is_feeder(link.peer))? {
+        true => council.is_feeder(link.peer).then_some(Duration::ZERO)?,
         false => unpack_lag(link.heartbeat.lag)?,
     };
     // A link with as much lag as this peer may be its descendant.

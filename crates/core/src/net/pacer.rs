@@ -11,6 +11,12 @@ use crate::wire::{Frame, Message};
 
 /// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
 pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
+/// Backlogs of the uplink at which a peer stops pushing, and stops answering requests. A home
+/// modem queues about 100 ms.
+pub(crate) const RELAY_BACKLOG: Duration = Duration::from_millis(40);
+pub(crate) const ANSWER_BACKLOG: Duration = Duration::from_millis(70);
+/// A link that asks for unusually much is answered only up to this one.
+pub(crate) const SPARE_BACKLOG: Duration = Duration::from_millis(15);
 /// The most that the modem is given ahead of the line: half of the shortest queue that we serve.
 const BURST: Duration = Duration::from_millis(5);
 /// The pacer is woken this long before the line runs dry, which is how late tokio's timers fire.

@@ -217,6 +217,12 @@ impl Peer {
         council.is_some_and(|it| it.is_hub(self.me))
     }
 
+    /// Whether it stands by for the next round's hubs.
+    pub fn stands_by(&self) -> bool {
+        let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
+        council.is_some_and(|it| it.standbys().iter().any(|&seat| it.id(seat) == self.me))
+    }
+
     /// How well it remembers its votes in the next round.
     pub fn memory(&self) -> Memory {
         self.replica.as_ref().map_or(Memory::Blank, |it| self.fence.memory(it.ledger.head + 1))

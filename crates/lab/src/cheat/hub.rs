@@ -26,7 +26,9 @@ impl Cheater {
             && self.does(Cheat::LieAsHub)
             && hubs.contains(&me)
         {
-            hubs.retain(|hub| hub.0[1].is_multiple_of(2) && *hub != me);
+            // Every third time all hubs hear of it, and seats then prevote a set that nobody has.
+            let to_all = round.0.is_multiple_of(3);
+            hubs.retain(|hub| (to_all || hub.0[1].is_multiple_of(2)) && *hub != me);
             let phantom = vec![(ParcelId { slot, index: 1 }, [0xbd; 32])];
             let report = [Frame::Message(Message::Admitted(round, phantom))];
             self.attack(Cheat::LieAsHub, &hubs, &report);

@@ -61,15 +61,18 @@ pub enum Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// They add up the council's votes.
-    Collectors,
+    /// They admit parcels and add up the council's votes. In a small council every seat does.
+    Hubs,
+    /// They add up votes if the hubs fail. The feeders of the trees are among them.
+    Standbys,
 }
 
 impl Role {
     /// Whether a peer holds it now.
     pub fn is_held_by(self, peer: &Peer) -> bool {
         match self {
-            Self::Collectors => peer.collects(),
+            Self::Hubs => peer.collects(),
+            Self::Standbys => peer.stands_by(),
         }
     }
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Config, Contact, Founder, LogIndex, Output, Peer, PeerId, Record, RecoverError,
-    Refused, Shared, Status, Ticket, Time, World,
+    ClockJump, Config, Founder, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
+    Shared, Status, Ticket, Time, World,
 };
 
 use super::processor::reported_work_us;

@@ -174,8 +174,8 @@ fn a_fault_on_top_uploaders_strikes_those_that_sent_most_in_the_real_run() {
 
 #[test]
 fn the_collectors_of_the_moment_can_be_made_to_lie_from_then_on() {
-    let calm = aimed("on.roles = ['collectors']\ndo.slow_disk_ms = 3");
-    let lying = aimed("on.roles = ['collectors']\ndo = 'cheat'");
+    let calm = aimed("on.roles = ['hubs']\ndo.slow_disk_ms = 3");
+    let lying = aimed("on.roles = ['hubs']\ndo = 'cheat'");
     // In a council this small, every seat collects.
     assert_eq!(lying.history.plan.groups["x"].len(), 12);
     assert!(lying.totals.0["cheat_relay_nothing"] > 0);

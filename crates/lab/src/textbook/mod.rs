@@ -26,7 +26,6 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, OnceLock};
 
 use fastrand::Rng;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{Contact, Founder, PeerId, Record, RecoverError, World};
 
 use crate::sim::{Boot, Node, Protocol};
