@@ -22,7 +22,7 @@ pub(crate) struct Council {
     slots: Vec<Slot>,
     liars: usize,
     rollbacks: u8,
-    /// The seats that are hubs, and then those that stand by for them.
+    /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
     hubs: Vec<u16>,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
@@ -32,8 +32,8 @@ pub(crate) struct Council {
     /// The keys of the feeders, in order.
     #[serde(skip)]
     feeder_ids: Vec<PeerId>,
-    /// The weakest line among the hubs when the council was drawn.
-    hub_line: Line,
+    /// Whether all the hubs had strong lines when the council was drawn.
+    has_strong_hubs: bool,
 }
 
 /// A member's place in a lot. The lowest come first.
@@ -59,15 +59,22 @@ impl Council {
             let line = member.contact.relay.is_none().then_some(member.line);
             (Reverse(line), rank(&seed, member.contact.id))
         });
-        hubs.truncate(2 * params::hubs(slots.len()));
-        let lines = hubs
-            .iter()
-            .take(params::hubs(slots.len()))
-            .filter_map(|&seat| roster.member(slots[usize::from(seat)]));
-        let hub_line = lines.map(|member| member.line).min().unwrap_or(Line::Weak);
+
+        let weakest = roster.member(slots[usize::from(hubs[params::hubs(slots.len()) - 1])]);
+        let has_strong_hubs =
+            weakest.is_some_and(|it| it.line == Line::Strong && it.contact.relay.is_none());
         let (members, hub_ids, feeder_ids) = Default::default();
-        let mut council =
-            Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeder_ids, hub_line };
+        let mut council = Self {
+            seed,
+            slots,
+            liars,
+            rollbacks,
+            hubs,
+            members,
+            hub_ids,
+            feeder_ids,
+            has_strong_hubs,
+        };
         council.index(roster).expect("a council has members, who have vote keys");
         council
     }
@@ -80,7 +87,7 @@ impl Council {
         };
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
-        let has_hubs = self.hubs.len() == self.len().min(2 * params::hubs(self.len()))
+        let has_hubs = self.hubs.len() == self.len()
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
         if !is_sorted || !has_hubs || self.len() > MAX_SEATS || self.liars >= self.len() {
             return Err(Malformed);
@@ -114,31 +121,41 @@ impl Council {
         &self.hubs[..params::hubs(self.len())]
     }
 
-    /// The seats that add up votes if the hubs fail. A small council has none.
+    /// The crews that can add up votes, in turn. The first is the hubs, and a small council has no other.
+    pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
+        self.hubs.chunks_exact(params::hubs(self.len()))
+    }
+
+    /// The crew that is first to take over from the hubs.
     pub fn standbys(&self) -> &[u16] {
-        &self.hubs[params::hubs(self.len())..]
+        self.crews().nth(1).unwrap_or_default()
     }
 
     /// The standbys from which the [trees](crate::gossip::tree) grow.
     pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
-        self.standbys().iter().take(params::FEEDERS).map(|&seat| self.id(seat))
+        self.standbys()
+            .iter()
+            .take(if self.has_ingress() { params::FEEDERS } else { 0 })
+            .map(|&seat| self.id(seat))
     }
 
     pub fn is_feeder(&self, member: PeerId) -> bool {
         self.feeder_ids.binary_search(&member).is_ok()
     }
 
-    /// The seats with which a seat swaps sums: the hubs or the standbys, if it is one of them.
+    /// The seats with which a seat swaps sums: its crew, if it is in one.
     pub fn crew_of(&self, seat: u16) -> &[u16] {
-        [self.hubs(), self.standbys()].into_iter().find(|it| it.contains(&seat)).unwrap_or_default()
+        self.crews().find(|it| it.contains(&seat)).unwrap_or_default()
     }
 
     pub fn hub_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
         self.hub_ids.iter().copied()
     }
 
-    pub fn hub_line(&self) -> Line {
-        self.hub_line
+    /// Whether its hubs admit parcels and draft sets, and trees carry the parcels. That takes strong lines.
+    /// Otherwise publishers gossip their parcels, and each seat prevotes those that it has.
+    pub fn has_ingress(&self) -> bool {
+        self.is_large() && self.has_strong_hubs
     }
 
     pub fn is_hub(&self, member: PeerId) -> bool {

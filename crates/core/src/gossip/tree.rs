@@ -1,4 +1,4 @@
-//! The trees that carry parcels to everyone in a world with a large council, one copy each.
+//! The trees that carry parcels to everyone in a large world with strong lines, one copy each.
 //!
 //! Hubs pass each parcel that they admit to a few dozen *feeders*. From there it follows an epidemic
 //! broadcast tree (Leitão, Pereira and Rodrigues, SRDS 2007): a peer's *parent* pushes it every new
@@ -114,7 +114,7 @@ impl Tree {
         let councils =
             rounds.map(|it| &*ledger.term(it.clamp(ledger.head + 1, ledger.head + WINDOW)).council);
         let (mut parents, mut lags) = (Vec::new(), Vec::new());
-        for council in councils.into_iter().filter(|it| it.is_large()) {
+        for council in councils.into_iter().filter(|it| it.has_ingress()) {
             if council.is_feeder(me) {
                 lags.push(Some(Duration::ZERO));
                 continue;
@@ -138,7 +138,7 @@ impl Tree {
         self.is_fed =
             councils[0].is_feeder(me) || parents.iter().any(|&id| net[id].heartbeat.flags.feeding);
         parents.into_iter().for_each(|id| net[id].parent = true);
-        for council in ledger.councils().filter(|it| may_follow_feeders && it.is_large()) {
+        for council in ledger.councils().filter(|it| may_follow_feeders && it.has_ingress()) {
             for feeder in hubs.nearest_feeders(council).take(LINKED_FEEDERS) {
                 let (id, until) = (net.open(feeder), net.now + net.round * 2);
                 (net[id].route, net[id].kept_until) = (ledger.roster.address(feeder), until);
