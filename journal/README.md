@@ -99,3 +99,4 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [82](82-a-hostile-network.md) | A network that reads the votes | Yes |
 | [83](83-homes.md) | The internet as homes have it | Yes |
 | [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
+| [110](110-checks-that-can-fail.md) | Running every scenario, and regressions that can fail | Yes |
