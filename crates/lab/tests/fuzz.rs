@@ -104,7 +104,7 @@ fn one_batch_draws_from_every_family_and_names_each_seed_that_it_gives_up() {
         .output()
         .unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
-    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME] {
+    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_RECOVERY, FIRST_HOME] {
         assert!(said.contains(&format!("--seed {} --trace", first + 7)), "{said}");
     }
     assert_eq!(output.status.code(), Some(1));

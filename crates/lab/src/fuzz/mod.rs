@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 use crate::sim::{Options, Trace};
 
 /// The first seed of each family of scenarios.
-const FAMILIES: &[u64] = &[0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME];
+const FAMILIES: &[u64] = &[0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_RECOVERY, FIRST_HOME];
 /// Every family has at least this many seeds.
 const FAMILY_SEEDS: u64 = 1_000_000;
 /// A seed that takes longer is named. Most take under a second.
