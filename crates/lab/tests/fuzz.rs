@@ -81,6 +81,15 @@ fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_los
     assert_eq!(try_all(seeds), 100);
 }
 
+#[test]
+fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
+    let text = "peers = 13\nseconds = 5\ncalm_s = 0\nload.rate = 10\nchurn.per_minute = 0\n\
+        [[fault]]\nname = 'move'\nat_s = 1\nfor_s = 1\n\
+        do.stop = { how = 'power_loss', new_address = true }";
+    let scenario = Scenario::parse(text).unwrap();
+    assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+}
+
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
 #[test]
 fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
