@@ -165,7 +165,7 @@ impl Standing {
     pub fn new(gate: SharedGate, me: PeerId, options: &Options) -> Self {
         let me = (me, options.certificate.map(|certificate| certificate.validity));
         let contacts = options.join.iter().filter(|_| options.world.world.certified);
-        let believed = contacts.map(|contact| contact.id).collect();
+        let believed = contacts.map(|contact| contact.id()).collect();
         Self { gate, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
