@@ -126,6 +126,7 @@ static class Contract
         var peer = new Peer(options);
         Seen[peer] = new List<Item>();
         Until(() => peer.Status.State == State.Live);
+        Until(() => !peer.Status.Reason.Contains("its seat"));
         return peer;
     }
 
