@@ -11,7 +11,8 @@ info:
     streams also take `?access_token=TOKEN`. `DIR/addresses.json` holds the address of a running
     peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1}`. The token survives restarts.
 
-    Positions count events from 1 with no holes, and are the same at every peer. Clients skip
+    Positions count events from 1 with no holes, and are the same at every peer. In a world made
+    with `--presence`, they count joins and leaves too. Clients skip
     fields and item types that they do not know.
 servers:
   - url: http://127.0.0.1:7701
@@ -105,7 +106,7 @@ paths:
       summary: Follow the ordered stream
       description: |
         An endless stream of items. Give `after` or `cursor`. To resume, ask again with `after` set
-        to the last event's `position`, or the last `lost` gap's `through`: nothing comes twice and
+        to the last event's or presence's `position`, or the last `lost` gap's `through`: nothing comes twice and
         nothing is skipped. History past retention is one `lost` gap. If the peer has not reached
         `after` yet, the stream waits. A slow reader never slows the peer.
 
@@ -119,6 +120,7 @@ paths:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
         - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Clock"
         - name: Last-Event-ID
           in: header
           description: Overrides `after` and `cursor`. `EventSource` sends it when it reconnects.
@@ -220,6 +222,7 @@ paths:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
         - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Clock"
       security: [token: [], query_token: []]
       responses:
         "101": { description: The WebSocket is open. }
@@ -380,6 +383,89 @@ paths:
           headers: *retry_after
           content: *error
 
+  /v1/players:
+    get:
+      operationId: players
+      summary: Who is in the world
+      description: |
+        The list may be ahead of the game's stream. Show it, and let the game's rules go by `presence`
+        items alone.
+      responses:
+        "200":
+          description: In a world with presence, what the joins and leaves up to `position` add up to.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, ids]
+                properties:
+                  position: { $ref: "#/components/schemas/Position" }
+                  ids: { $ref: "#/components/schemas/PeerIds" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
+  /v1/showdowns:
+    post:
+      operationId: commitReveal
+      summary: Commit and reveal, for dice and sealed bids
+      description: |
+        Every copy of the game calls this with the same terms when its rules open a showdown, and applies
+        the result when its stream reaches `reveal_by_ms`. The answer comes by then, so set no timeout.
+        With a `value`, this peer also takes part: it publishes the value encrypted, and the key once
+        `commit_by_ms` is sealed. It goes on if the connection breaks.
+
+        The call may be repeated, and must be after the peer restarts. A player's first commitment counts,
+        and any call reveals it. The showdown's own events start with the byte 0xff and `showdown`; skip
+        them. `docs/games.md` has the limits.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, after, commit_by_ms, reveal_by_ms]
+              properties:
+                name: { type: string, description: Tells it from others with the same terms. }
+                after: { type: integer, minimum: 0, description: The position that opened it. }
+                commit_by_ms: { $ref: "#/components/schemas/WorldTime" }
+                reveal_by_ms: { $ref: "#/components/schemas/WorldTime" }
+                players:
+                  $ref: "#/components/schemas/PeerIds"
+                  description: Who may take part. Without it, any member may.
+                value:
+                  $ref: "#/components/schemas/Payload"
+                  description: At most 1,000 bytes. For a die, empty.
+      responses:
+        "200":
+          description: The result, which is the same at every peer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [values, withheld, seed]
+                properties:
+                  values:
+                    description: By player, what each committed to and revealed in time.
+                    type: object
+                    additionalProperties: { $ref: "#/components/schemas/Payload" }
+                  withheld:
+                    $ref: "#/components/schemas/PeerIds"
+                    description: Those who committed and did not reveal.
+                  seed:
+                    description: 32 random bytes, or null if nobody revealed.
+                    oneOf: [$ref: "#/components/schemas/Payload", type: "null"]
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`lost`: the peer lacks some of its events; load a snapshot from `through` on. `given_up`."
+          content: *error
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503":
+          description: "`stopped`."
+          headers: *retry_after
+          content: *error
+
   /v1/roll-call:
     post:
       operationId: callRoll
@@ -534,6 +620,11 @@ components:
         The `history` of the item that had position `after`. Without it, a peer whose data directory is
         new, restored or repaired refuses a position that a recovery has made ambiguous.
       schema: { $ref: "#/components/schemas/History" }
+    Clock:
+      name: clock
+      in: query
+      description: Send a `time` item whenever the world's time has moved and there is nothing else to send.
+      schema: { type: boolean, default: false }
     Cursor:
       name: cursor
       in: query
@@ -561,6 +652,11 @@ components:
     Position: { type: integer, minimum: 0 }
     Count: { type: integer, minimum: 0 }
     PeerId: { type: string, pattern: "^[0-9a-f]{64}$" }
+    PeerIds: { type: array, items: { $ref: "#/components/schemas/PeerId" } }
+    WorldTime:
+      type: integer
+      minimum: 0
+      description: The length of the world's rounds so far. It stands still while the world holds.
     EventId: { type: string, pattern: "^[0-9]+-[0-9a-f]{64}-[0-9]+$" }
     Payload: { type: string, contentEncoding: base64, description: "Standard base64, padded." }
     IdempotencyKey: { type: string, minLength: 1, maxLength: 128 }
@@ -581,6 +677,7 @@ components:
         message: { type: string, description: What happened and what to do about it. }
         retry_after_ms: { $ref: "#/components/schemas/Count" }
         stands: { $ref: "#/components/schemas/Position" }
+        through: { $ref: "#/components/schemas/Position" }
 
     Receipt:
       type: object
@@ -642,17 +739,21 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Event"
         - $ref: "#/components/schemas/Gap"
+        - $ref: "#/components/schemas/Presence"
+        - $ref: "#/components/schemas/Time"
+        - $ref: "#/components/schemas/Desync"
         - $ref: "#/components/schemas/Heartbeat"
 
     Event:
       type: object
-      required: [type, position, history, id, timestamp, broadcaster, payload]
+      required: [type, position, history, id, timestamp, time_ms, broadcaster, payload]
       properties:
         type: { const: event }
         history: { $ref: "#/components/schemas/History" }
         position: { $ref: "#/components/schemas/Position" }
         id: { $ref: "#/components/schemas/EventId" }
         timestamp: { type: integer, minimum: 0, description: "Logical time, not the time of day." }
+        time_ms: { $ref: "#/components/schemas/WorldTime" }
         broadcaster: { $ref: "#/components/schemas/PeerId" }
         payload: { $ref: "#/components/schemas/Payload" }
 
@@ -696,6 +797,40 @@ components:
         stands: { $ref: "#/components/schemas/Position" }
         message: { type: string }
 
+    Presence:
+      description: A player joined or left. Only a world made with `--presence` has these.
+      type: object
+      required: [type, position, history, time_ms, peer, joined]
+      properties:
+        type: { const: presence }
+        position: { $ref: "#/components/schemas/Position" }
+        history: { $ref: "#/components/schemas/History" }
+        time_ms: { $ref: "#/components/schemas/WorldTime" }
+        peer: { $ref: "#/components/schemas/PeerId" }
+        joined: { type: boolean }
+
+    Time:
+      description: |
+        Nothing with an earlier `time_ms` will follow. Which of these come differs from peer to peer. To
+        wake at one place everywhere, run each timer just before the first item of any type whose `time_ms`
+        has reached it, and give it its own time.
+      type: object
+      required: [type, time_ms]
+      properties:
+        type: { const: time }
+        time_ms: { $ref: "#/components/schemas/WorldTime" }
+
+    Desync:
+      description: |
+        The game's snapshot at `position` differs from the one that the world has sealed. Get a snapshot
+        from there on, load it, and open a new stream after it. A stream says this once, wherever it is.
+      type: object
+      required: [type, position, message]
+      properties:
+        type: { const: desync }
+        position: { $ref: "#/components/schemas/Position" }
+        message: { type: string }
+
     Heartbeat:
       description: Sent after 5 s of silence, so that a reader can tell a quiet world from a dead peer.
       type: object
@@ -723,7 +858,7 @@ components:
     Status:
       type: object
       required: [state, reason, is_copy, contact, members, council, shortfall, checkpoint, position,
-        retained_after, retained_bytes, round, rounds_behind, round_ms, clock_error_us,
+        retained_after, retained_bytes, round, rounds_behind, round_ms, time_ms, rules, clock_error_us,
         uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
@@ -750,6 +885,8 @@ components:
         round: { type: integer, description: The last one delivered. }
         rounds_behind: { type: integer, description: How far its links have delivered beyond that. }
         round_ms: { type: integer }
+        time_ms: { $ref: "#/components/schemas/WorldTime" }
+        rules: { type: string, description: "The rules that the world names, which may be empty." }
         clock_error_us: { type: integer, description: Its logical clock's lead over its links'. }
         uplink_bytes_per_s: { type: integer, description: What it believes its uplink can carry. }
         links:

@@ -50,6 +50,7 @@ namespace Murmuration
             string message = Text(Native.murmuration_error());
             if (code == Code.BadArgument) throw new ArgumentException(message);
             if (code == Code.Stopped) throw new StoppedException(message);
+            if (code == Code.OtherRules) throw new OtherRulesException(message);
             throw new MurmurationException(message);
         }
 
@@ -71,6 +72,7 @@ namespace Murmuration
                 Position = item->position,
                 History = item->history,
                 Count = item->count,
+                TimeMs = item->time_ms,
                 Timestamp = item->timestamp,
                 Broadcaster = Key(item->broadcaster),
                 Data = data,
@@ -85,6 +87,8 @@ namespace Murmuration
             Contact = Text(status->contact),
             IsCopy = status->is_copy,
             Checkpoint = Text(status->checkpoint),
+            TimeMs = status->time_ms,
+            Rules = Text(status->rules),
             Members = status->members,
             Position = status->position,
         };
@@ -96,7 +100,16 @@ namespace Murmuration
             return Encoding.UTF8.GetString(text, length);
         }
 
-        static string Key(byte* key)
+        /// <summary>Public keys from hex, one after another.</summary>
+        internal static byte[] Keys(string[] ids)
+        {
+            if (Array.Exists(ids, id => id.Length != 64)) throw new ArgumentException("a player's ID is 64 hex digits");
+            var keys = new byte[ids.Length * 32];
+            for (int i = 0; i < keys.Length; i++) keys[i] = Convert.ToByte(ids[i / 32].Substring(i % 32 * 2, 2), 16);
+            return keys;
+        }
+
+        internal static string Key(byte* key)
         {
             char* hex = stackalloc char[64];
             for (int i = 0; i < 64; i++) hex[i] = "0123456789abcdef"[(key[i / 2] >> (i % 2 == 0 ? 4 : 0)) & 15];

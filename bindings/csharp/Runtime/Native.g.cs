@@ -32,6 +32,12 @@ namespace Murmuration
         internal static extern Code murmuration_world_new(byte* path);
 
         /// <summary>
+        ///  The same, with settings.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_world_new_with", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_world_new_with(byte* path, NativeWorldSettings* settings);
+
+        /// <summary>
         ///  Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
         ///  join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
         /// </summary>
@@ -69,11 +75,40 @@ namespace Murmuration
         internal static extern Code murmuration_put_snapshot(void* peer, ulong position, byte* state, System.UIntPtr length, ulong tag);
 
         /// <summary>
-        ///  Asks for a snapshot at or after `at_least`: this peer's newest, or else one that other peers
-        ///  agree on. No event is polled until the answer has been, which is `SNAPSHOT` or `NO_SNAPSHOT`.
+        ///  Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
+        ///  world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
+        ///  `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_load_snapshot", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_load_snapshot(void* peer, ulong at_least);
+
+        /// <summary>
+        ///  Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
+        ///  that is earlier, and before all that is not.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_wake_at", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_wake_at(void* peer, ulong time_ms);
+
+        /// <summary>
+        ///  Follows a showdown, for dice and sealed bids. Every copy of the game calls this when its rules open
+        ///  one. Unless `value` is NULL this peer also takes part, with up to 1,000 bytes; for a die, with none.
+        ///  It may be called again, as when a player decides to bid. A player's first commitment counts, and any
+        ///  call reveals it.
+        ///
+        ///  The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
+        ///  `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+        ///  The showdown's own events start with the byte 0xff and "showdown". Skip them.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_commit_reveal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_commit_reveal(void* peer, NativeShowdown* showdown, byte* value, System.UIntPtr length, ulong tag);
+
+        /// <summary>
+        ///  Sets `*count` to how many players are in the world as of `*position`, and writes the public keys of
+        ///  the first `capacity` to `ids`, 32 bytes each. That may be ahead of what you have polled, so show this
+        ///  list, and let the game's rules go by `JOINED` and `LEFT` alone.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_players", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_players(void* peer, byte* ids, System.UIntPtr capacity, System.UIntPtr* count, ulong* position);
 
         /// <summary>
         ///  Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The answer
@@ -119,6 +154,58 @@ namespace Murmuration
     }
 
     /// <summary>
+    ///  A new world's settings. Zero it, then set what you need.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeWorldSettings
+    {
+        /// <summary>
+        ///  The game and the version of its rules, in at most 128 bytes. NULL names none.
+        /// </summary>
+        public byte* rules;
+        /// <summary>
+        ///  The length of a round. 0 means 100, which suits the internet.
+        /// </summary>
+        public uint round_ms;
+        /// <summary>
+        ///  Put joins and leaves in the stream, each at a position of its own.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool presence;
+    }
+
+    /// <summary>
+    ///  The terms of one commit and reveal. Every copy of the game must derive the same from its state.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeShowdown
+    {
+        /// <summary>
+        ///  Tells it from others with the same terms.
+        /// </summary>
+        public byte* name;
+        /// <summary>
+        ///  The position that opened it. Only what follows counts.
+        /// </summary>
+        public ulong after;
+        /// <summary>
+        ///  A commitment counts if its world time is before this.
+        /// </summary>
+        public ulong commit_by_ms;
+        /// <summary>
+        ///  A key counts if its world time is before this. The result comes at this time.
+        /// </summary>
+        public ulong reveal_by_ms;
+        /// <summary>
+        ///  The public keys of those who may take part, 32 bytes each.
+        /// </summary>
+        public byte* players;
+        /// <summary>
+        ///  How many there are. With 0, any member may.
+        /// </summary>
+        public System.UIntPtr player_count;
+    }
+
+    /// <summary>
     ///  How to start a peer. Zero it, then set what you need.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
@@ -132,6 +219,10 @@ namespace Murmuration
         ///  This peer's own directory, for its key and its log.
         /// </summary>
         public byte* data_dir;
+        /// <summary>
+        ///  The rules that this game plays by, which must be those that the world names. NULL takes any.
+        /// </summary>
+        public byte* rules;
         /// <summary>
         ///  The UDP address to use, as `IP:PORT`. NULL means any.
         /// </summary>
@@ -211,11 +302,15 @@ namespace Murmuration
         /// </summary>
         public ulong tag;
         /// <summary>
+        ///  World time: the length of the rounds so far.
+        /// </summary>
+        public ulong time_ms;
+        /// <summary>
         ///  Logical time, not the time of day.
         /// </summary>
         public ulong timestamp;
         /// <summary>
-        ///  The public key of the peer that published the event.
+        ///  The public key of the peer that published the event, or of the player that the item is about.
         /// </summary>
         public fixed byte broadcaster[32];
         /// <summary>
@@ -251,6 +346,10 @@ namespace Murmuration
         /// </summary>
         public ulong position;
         /// <summary>
+        ///  The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
+        /// </summary>
+        public ulong time_ms;
+        /// <summary>
         ///  Its public key.
         /// </summary>
         public fixed byte id[32];
@@ -262,6 +361,10 @@ namespace Murmuration
         ///  What other peers may put in `trust`. Empty until it has one.
         /// </summary>
         public fixed byte checkpoint[256];
+        /// <summary>
+        ///  The rules that the world names, which may be empty.
+        /// </summary>
+        public fixed byte rules[256];
         /// <summary>
         ///  Why it is in this state, for people. While it is holding, this names who is needed.
         /// </summary>
@@ -304,6 +407,10 @@ namespace Murmuration
         ///  position, and start again.
         /// </summary>
         GivenUp = -5,
+        /// <summary>
+        ///  The world names other rules than the options do.
+        /// </summary>
+        OtherRules = -6,
     }
 
     /// <summary>
@@ -312,7 +419,7 @@ namespace Murmuration
     public enum Kind : int
     {
         /// <summary>
-        ///  The next event in the order: `position`, `timestamp`, `broadcaster` and `data`. Apply it.
+        ///  The next event in the order: `position`, `time_ms`, `timestamp`, `broadcaster` and `data`.
         /// </summary>
         Event,
         /// <summary>
@@ -344,8 +451,8 @@ namespace Murmuration
         /// </summary>
         Snapshot,
         /// <summary>
-        ///  Peers agree on no such snapshot just now. The stream goes on after the last event polled, so
-        ///  a lost gap comes again.
+        ///  No such snapshot is sealed and within reach just now. The stream goes on after the last event
+        ///  polled, so a lost gap or a desync comes again.
         /// </summary>
         NoSnapshot,
         /// <summary>
@@ -365,6 +472,41 @@ namespace Murmuration
         ///  The recovery that you asked for with `tag` is on the disk, and the world goes on.
         /// </summary>
         Recovered,
+        /// <summary>
+        ///  Your snapshot at `position` differs from the world's. Call `murmuration_load_snapshot` with it.
+        /// </summary>
+        Desync,
+        /// <summary>
+        ///  The player in `broadcaster` joined, at `position` and `time_ms`. Only a world with `presence`
+        ///  has these. Apply it as you would an event.
+        /// </summary>
+        Joined,
+        /// <summary>
+        ///  The same for a player that left, was evicted for silence, or was thrown out.
+        /// </summary>
+        Left,
+        /// <summary>
+        ///  The world's time has reached `time_ms`, which you asked to be woken at or gave as a showdown's
+        ///  `reveal_by_ms`. It takes no position, so save no state until an item has one.
+        /// </summary>
+        Time,
+        /// <summary>
+        ///  In the showdown with `tag`, the player in `broadcaster` revealed `data`.
+        /// </summary>
+        Revealed,
+        /// <summary>
+        ///  In the showdown with `tag`, the player in `broadcaster` committed and did not reveal.
+        /// </summary>
+        Withheld,
+        /// <summary>
+        ///  The showdown with `tag` has ended. `data` is its random seed: 32 bytes, or none if nobody revealed.
+        /// </summary>
+        ShowdownEnded,
+        /// <summary>
+        ///  This peer lacks events of the showdown with `tag`. Call `murmuration_load_snapshot` with
+        ///  `position` until it has one, and apply nothing meanwhile.
+        /// </summary>
+        ShowdownLost,
     }
 
     /// <summary>

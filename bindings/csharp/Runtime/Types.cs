@@ -1,8 +1,64 @@
 using System;
+using System.Collections.Generic;
 using System.Text;
 
 namespace Murmuration
 {
+    /// <summary>A new world's settings.</summary>
+    public sealed class WorldSettings
+    {
+        /// <summary>The game and the version of its rules, in at most 128 bytes.</summary>
+        public string Rules { get; set; }
+        /// <summary>The length of a round. 0 means 100, which suits the internet.</summary>
+        public uint RoundMs { get; set; }
+        /// <summary>Put joins and leaves in the stream, each at a position of its own.</summary>
+        public bool Presence { get; set; }
+    }
+
+    /// <summary>The terms of one commit and reveal. Every copy of the game must derive the same from its state.</summary>
+    public sealed class Showdown
+    {
+        /// <summary>Tells it from others with the same terms.</summary>
+        public string Name { get; set; }
+        /// <summary>The position that opened it. Only what follows counts.</summary>
+        public ulong After { get; set; }
+        /// <summary>A commitment counts if its world time is before this.</summary>
+        public ulong CommitByMs { get; set; }
+        /// <summary>A key counts if its world time is before this. Apply the result at this time.</summary>
+        public ulong RevealByMs { get; set; }
+        /// <summary>The <see cref="Status.Id"/> of those who may take part. With none, any member may.</summary>
+        public string[] Players { get; set; }
+    }
+
+    /// <summary>The result of a showdown, which is the same at every peer.</summary>
+    public sealed class Revealed
+    {
+        /// <summary>By player, what each committed to and revealed in time.</summary>
+        public SortedDictionary<string, byte[]> Values { get; } = new SortedDictionary<string, byte[]>(StringComparer.Ordinal);
+        /// <summary>Those who committed and did not reveal. Make that no better than losing.</summary>
+        public List<string> Withheld { get; } = new List<string>();
+        /// <summary>32 random bytes, or null if nobody revealed.</summary>
+        public byte[] Seed { get; internal set; }
+
+        /// <summary>A die's face, from 1 to <paramref name="sides"/>, or null if there is no seed.</summary>
+        public uint? Roll(uint sides)
+        {
+            if (Seed == null) return null;
+            ulong rest = 0;
+            foreach (byte next in Seed) rest = (rest << 8 | next) % sides;
+            return (uint)rest + 1;
+        }
+    }
+
+    /// <summary>Who is in the world.</summary>
+    public sealed class Players
+    {
+        /// <summary>The last position that the list allows for.</summary>
+        public ulong Position { get; internal set; }
+        /// <summary>The <see cref="Status.Id"/> of each, in order.</summary>
+        public string[] Ids { get; internal set; }
+    }
+
     /// <summary>How to run a peer. A first run needs Found or Join; a restart needs neither.</summary>
     public sealed class PeerOptions
     {
@@ -10,6 +66,8 @@ namespace Murmuration
         public string WorldFile { get; set; }
         /// <summary>This peer's own directory, for its key and its log.</summary>
         public string DataDir { get; set; }
+        /// <summary>The rules that this game plays by, which must be those that the world names. Null takes any.</summary>
+        public string Rules { get; set; }
         /// <summary>Whether this is the world's first peer.</summary>
         public bool Found { get; set; }
         /// <summary>Take DataDir for the latest there is, although it is a copy: for one start, after a move.</summary>
@@ -45,9 +103,11 @@ namespace Murmuration
         public ulong History { get; internal set; }
         /// <summary>How many events a gap stands for.</summary>
         public ulong Count { get; internal set; }
+        /// <summary>World time: the length of the rounds so far.</summary>
+        public ulong TimeMs { get; internal set; }
         /// <summary>Logical time, not the time of day.</summary>
         public ulong Timestamp { get; internal set; }
-        /// <summary>The <see cref="Status.Id"/> of the peer that published the event.</summary>
+        /// <summary>The <see cref="Status.Id"/> of the peer that published the event, joined or left.</summary>
         public string Broadcaster { get; internal set; }
         /// <summary>An event's payload, or a snapshot's state.</summary>
         public byte[] Data { get; internal set; }
@@ -70,6 +130,10 @@ namespace Murmuration
         public bool IsCopy { get; internal set; }
         /// <summary>What other peers may put in <see cref="PeerOptions.Trust"/>. Empty until it has one.</summary>
         public string Checkpoint { get; internal set; }
+        /// <summary>The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.</summary>
+        public ulong TimeMs { get; internal set; }
+        /// <summary>The rules that the world names, which may be empty.</summary>
+        public string Rules { get; internal set; }
         /// <summary>How many members it knows of, itself included.</summary>
         public ulong Members { get; internal set; }
         /// <summary>The last position that it delivered.</summary>
@@ -107,6 +171,21 @@ namespace Murmuration
 
         /// <summary>The last position that stands.</summary>
         public ulong Stands { get; }
+    }
+
+    /// <summary>The world names other rules than <see cref="PeerOptions.Rules"/>.</summary>
+    public sealed class OtherRulesException : MurmurationException
+    {
+        internal OtherRulesException(string message) : base(message) { }
+    }
+
+    /// <summary>This peer lacks events of a showdown. Load a snapshot from <see cref="Through"/> on.</summary>
+    public sealed class LostException : MurmurationException
+    {
+        internal LostException(ulong through) : base($"this peer lacks events of the showdown; load a snapshot at or after position {through}") { Through = through; }
+
+        /// <summary>The oldest position that will do.</summary>
+        public ulong Through { get; }
     }
 
     /// <summary>The peer is no longer running. Dispose of it, and start another.</summary>

@@ -18,6 +18,7 @@ static class Contract
         AllSeeOneOrderAndEachKeepsItsOwn(ann, bob, cat);
         MistakesAreExplained(ann);
         ASnapshotReachesAPeerThatHasNone(ann, bob, cat);
+        AGameWhoseStateDiffersIsTold(ann, bob, cat);
         cat = ACrashLeavesACallInDoubtAndItsKeySettlesIt(cat);
 
         Task left = cat.LeaveAsync();
@@ -25,6 +26,7 @@ static class Contract
         left.Wait();
         Check(!cat.Poll().Any(), "a peer that has left is quiet");
         TheOwnerGoesOnWithoutBob(ann, bob);
+        AGameHasRulesPlayersAClockAndDice();
         foreach (Peer peer in Seen.Keys) peer.Dispose();
         Console.WriteLine("The C# contract holds.");
     }
@@ -74,6 +76,45 @@ static class Contract
         Item snapshot = Seen[cat].First();
         Check(snapshot.Kind == Kind.Snapshot && snapshot.Position == 149 && snapshot.Text == "\0\a", "the snapshot");
         Check(Events(cat).Single().Position == 150, "the stream follows on from it");
+    }
+
+    static void AGameWhoseStateDiffersIsTold(Peer ann, Peer bob, Peer cat)
+    {
+        Finish(cat.PutSnapshotAsync(150, new byte[] { 6 }));
+        Finish(Task.WhenAll(ann.PutSnapshotAsync(150, new byte[] { 8 }), bob.PutSnapshotAsync(150, new byte[] { 8 })));
+        Until(() => Seen[cat].Any(item => item.Kind == Kind.Desync && item.Position == 150));
+        while (Seen[cat].Any(item => item.Kind == Kind.Desync))
+        {
+            Seen[cat].Clear();
+            cat.LoadSnapshot(150);
+            Until(() => Seen[cat].Any(item => item.Kind == Kind.Desync || item.Kind == Kind.Snapshot));
+        }
+        Check(Seen[cat].Single(item => item.Kind == Kind.Snapshot).Text == "\b", "the world's state");
+        Check(Seen[ann].All(item => item.Kind != Kind.Desync), "the others are not told");
+    }
+
+    static void AGameHasRulesPlayersAClockAndDice()
+    {
+        Peer.CreateWorld("game.toml", new WorldSettings { Rules = "chess 2", RoundMs = 20, Presence = true });
+        var options = Options("game", null);
+        options.WorldFile = "game.toml";
+        options.Rules = "chess 1";
+        Throws<OtherRulesException>("chess 2", () => new Peer(options));
+        options.Rules = "chess 2";
+        var peer = new Peer(options);
+        List<Item> seen = Seen[peer] = new List<Item>();
+        Until(() => peer.Status.State == State.Live && seen.Any());
+        string id = peer.Status.Id;
+        Check(seen[0].Kind == Kind.Joined && seen[0].Broadcaster == id && peer.Players.Ids.Single() == id, "who is here");
+
+        ulong now = peer.Status.TimeMs;
+        var terms = new Showdown { Name = "die", After = 1, CommitByMs = now + 2000, RevealByMs = now + 4000, Players = new[] { id } };
+        Task<Revealed> die = peer.CommitRevealAsync(terms, new byte[0]);
+        peer.WakeAt(now + 1);
+        Until(() => seen.Any(item => item.Kind == Kind.Time && item.TimeMs == terms.RevealByMs));
+        Check(seen.First(item => item.Kind == Kind.Time).TimeMs == now + 1, "the wake-up");
+        Check(die.IsCompleted && die.Result.Values.Keys.Single() == id, "the result, by its time");
+        Check(die.Result.Roll(256) == die.Result.Seed[31] + 1, "the roll");
     }
 
     static Peer ACrashLeavesACallInDoubtAndItsKeySettlesIt(Peer cat)

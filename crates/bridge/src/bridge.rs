@@ -7,19 +7,16 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
 use murmuration::{
-    Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused, Subscription,
+    Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused, StartError,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use crate::request::{Request, bad_request, create_world, failed};
-use crate::{Accepted, Fate, Item, Problem, RollReport, ShortfallReport};
-
-/// The most items in one answer, which bounds the pause while a script parses it.
-const ITEMS_PER_READ: usize = 1024;
+use crate::{Accepted, Fate, PlayersReport, Problem, Reader, RollReport, ShortfallReport};
 
 type Outcome = Result<Answer, Problem>;
-type Reader = Arc<futures_util::lock::Mutex<Subscription>>;
+type Stream = Arc<futures_util::lock::Mutex<Reader>>;
 
 /// What a call ends in.
 #[derive(Debug)]
@@ -33,7 +30,7 @@ pub struct Answer {
 /// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
 pub struct Bridge {
     node: Arc<OnceLock<Node>>,
-    streams: Mutex<HashMap<u64, Reader>>,
+    streams: Mutex<HashMap<u64, Stream>>,
     waiter: ThreadPool,
 }
 
@@ -74,7 +71,10 @@ impl Bridge {
             Request::Start { options } => {
                 let place = self.node.clone();
                 async move {
-                    let node = Node::start(options.options()?).map_err(failed)?;
+                    let node = Node::start(options.options()?).map_err(|error| match error {
+                        StartError::OtherRules { .. } => Problem::new("other_rules", error),
+                        error => failed(error),
+                    })?;
                     let id = node.id().to_string();
                     place.set(node).map_err(|_| bad_request("this peer was started before"))?;
                     ok(id)
@@ -95,8 +95,9 @@ impl Bridge {
             Request::Read { stream, after, history } => {
                 let node = node?;
                 let after = Bookmark { position: Position(after), history: history.map(HistoryId) };
-                let open = || Arc::new(node.subscribe(after).into());
-                read(self.streams().entry(stream).or_insert_with(open).clone()).boxed()
+                let open = || Arc::new(Reader::new(&node, after, true).into());
+                let reader = self.streams().entry(stream).or_insert_with(open).clone();
+                async move { ok(reader.lock().await.next_items().await?) }.boxed()
             }
             Request::Forget { stream } => {
                 ready(ok(self.streams().remove(&stream).map(drop))).boxed()
@@ -112,6 +113,8 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::Players => ready(ok(PlayersReport::from(node?.players()))).boxed(),
+            Request::CommitReveal { showdown } => showdown.begin(&node?)?.map(|it| ok(it?)).boxed(),
             Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
             Request::Recover { roll, owner_key } => {
                 let node = node?;
@@ -128,7 +131,7 @@ impl Bridge {
         })
     }
 
-    fn streams(&self) -> MutexGuard<'_, HashMap<u64, Reader>> {
+    fn streams(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {
         self.streams.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -138,19 +141,6 @@ impl Drop for Bridge {
         // Calls that are still open hold handles, which would keep the peer running.
         drop(self.node.get().map(Node::stop));
     }
-}
-
-/// Waits for the next item, and takes those that are ready with it.
-async fn read(reader: Reader) -> Outcome {
-    let mut stream = reader.lock().await;
-    let first = stream.next().await?;
-    let mut items = vec![Item::new(first, &stream)];
-    while items.len() < ITEMS_PER_READ
-        && let Ok(Some(next)) = stream.try_next()
-    {
-        items.push(Item::new(next, &stream));
-    }
-    ok(items)
 }
 
 fn status(node: &Node) -> Outcome {
@@ -163,6 +153,8 @@ fn status(node: &Node) -> Outcome {
         "members": status.members,
         "shortfall": status.shortfall.as_ref().map(ShortfallReport::from),
         "position": status.position.0,
+        "time_ms": node.time().as_millis() as u64,
+        "rules": node.world().rules,
         "history": status.history.0,
         "stands_through": status.stands_through,
         "checkpoint": status.checkpoint.map(|id| id.to_string()),

@@ -16,12 +16,16 @@
 #![forbid(unsafe_code)]
 
 mod bridge;
+mod game;
 mod problem;
+mod reader;
 mod request;
 mod roll;
 mod stream;
 
 pub use bridge::{Answer, Bridge};
+pub use game::{PlayersReport, RevealedReport, ShowdownCall};
 pub use problem::Problem;
+pub use reader::Reader;
 pub use roll::{RollReport, ShortfallReport};
 pub use stream::{Accepted, Fate, GapItem, Item, Payload};

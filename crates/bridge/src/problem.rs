@@ -21,6 +21,9 @@ pub struct Problem {
     /// With `given_up`, the last position that stands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stands: Option<u64>,
+    /// With `lost`, the position from which on a snapshot makes up for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub through: Option<u64>,
 }
 
 impl Problem {
@@ -31,6 +34,7 @@ impl Problem {
             message: message.to_string(),
             retry_after_ms: None,
             stands: None,
+            through: None,
         }
     }
 

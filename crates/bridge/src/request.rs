@@ -9,7 +9,7 @@ use murmuration::{Options, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{Problem, RollReport};
+use crate::{Problem, RollReport, ShowdownCall};
 
 /// One call. `Publish` and `PutSnapshot` also take the bytes that come with it.
 #[derive(Deserialize)]
@@ -49,6 +49,10 @@ pub(crate) enum Request {
     Snapshot {
         at_least: u64,
     },
+    Players,
+    CommitReveal {
+        showdown: ShowdownCall,
+    },
     CallRoll,
     Recover {
         roll: RollReport,
@@ -65,6 +69,7 @@ pub(crate) enum Request {
 pub(crate) struct Start {
     world: PathBuf,
     data_dir: PathBuf,
+    rules: Option<String>,
     #[serde(default)]
     found: bool,
     #[serde(default)]
@@ -86,6 +91,7 @@ impl Start {
     pub fn options(self) -> Result<Options, Problem> {
         let mut options =
             Options::new(WorldFile::load(&self.world).map_err(failed)?, self.data_dir);
+        options.rules = self.rules;
         options.found = self.found;
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
@@ -117,7 +123,7 @@ pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<
     WorldFile::create(path, adjust).map(drop).map_err(failed)
 }
 
-fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
+pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
     text.parse().map_err(|error| bad_request(format!("`{name}`: {error}")))
 }
 

@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
-    Bookmark, Bytes, Delivery, Gap, GivenUp, HistoryId, KeyFate, Phase, Position, Receipt,
+    Bookmark, Bytes, Delivery, Desync, Gap, GivenUp, HistoryId, KeyFate, Phase, Position, Receipt,
     Subscription,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -41,10 +41,37 @@ pub enum Item {
         id: String,
         /// Its logical time.
         timestamp: u64,
+        /// The same as world time.
+        time_ms: u64,
         /// The peer that published it.
         broadcaster: String,
         /// The game's own bytes.
         payload: Payload,
+    },
+    /// A player joined or left.
+    Presence {
+        /// Its place in the stream.
+        position: u64,
+        /// The history to resume in after it.
+        history: u64,
+        /// Its world time.
+        time_ms: u64,
+        /// The player.
+        peer: String,
+        /// Whether it joined, or else left.
+        joined: bool,
+    },
+    /// Nothing with an earlier world time will follow.
+    Time {
+        /// That time.
+        time_ms: u64,
+    },
+    /// The game's snapshot differs from the world's. Load a snapshot, and go on from there.
+    Desync {
+        /// Where they differ.
+        position: u64,
+        /// The same, for people.
+        message: String,
     },
     /// Something that the stream does not contain.
     Gap(GapItem),
@@ -96,6 +123,7 @@ impl Item {
     pub fn resume_after(&self) -> Option<Bookmark> {
         match *self {
             Self::Event { position, history, .. }
+            | Self::Presence { position, history, .. }
             | Self::Gap(GapItem::Lost { through: position, history, .. }) => {
                 Some(Bookmark::new(Position(position), HistoryId(history)))
             }
@@ -106,17 +134,33 @@ impl Item {
     /// The delivery that `stream` has just handed out.
     pub fn new(delivery: Delivery, stream: &Subscription) -> Self {
         let history = stream.bookmark().history.unwrap_or_default();
+        let time_ms = stream.time().as_millis() as u64;
         match delivery {
             Delivery::Event(event) => Self::Event {
                 position: event.position.0,
                 history: history.0,
                 id: event.id.to_string(),
                 timestamp: event.id.timestamp.0,
+                time_ms,
                 broadcaster: event.id.broadcaster.to_string(),
                 payload: Payload(event.payload),
             },
+            Delivery::Presence(presence) => Self::Presence {
+                position: presence.position.0,
+                history: history.0,
+                time_ms,
+                peer: presence.peer.to_string(),
+                joined: presence.joined,
+            },
+            Delivery::Time(time) => Self::Time { time_ms: time.as_millis() as u64 },
             Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, history)),
         }
+    }
+}
+
+impl From<Desync> for Item {
+    fn from(desync: Desync) -> Self {
+        Self::Desync { position: desync.own.position.0, message: desync.to_string() }
     }
 }
 

@@ -106,6 +106,10 @@ pub struct Report {
     pub rounds_behind: u64,
     /// The world's round length.
     pub round_ms: u32,
+    /// The world's time, as far as it has delivered.
+    pub time_ms: u64,
+    /// The rules that the world names, which may be empty.
+    pub rules: String,
     /// How far its logical clock is ahead of its links' median.
     pub clock_error_us: i64,
     /// What it believes that its uplink can carry.

@@ -20,6 +20,10 @@ pub struct RunArgs {
     #[arg(long, value_name = "DIR", env = "MURMURATION_DATA")]
     pub data: PathBuf,
 
+    /// The rules that your game plays by; the peer does not start if the world names others
+    #[arg(long, value_name = "TEXT", env = "MURMURATION_RULES")]
+    pub rules: Option<String>,
+
     /// The UDP address for other peers; port 0 picks a free one
     #[arg(long, value_name = "ADDR", env = "MURMURATION_LISTEN", default_value = "0.0.0.0:7700")]
     pub listen: SocketAddr,
@@ -121,6 +125,7 @@ impl RunArgs {
     /// Reads the world file, and gives what the library needs to start this peer.
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::new(WorldFile::load(&self.world)?, &self.data);
+        options.rules = self.rules.clone();
         options.listen = self.listen;
         options.advertise = self.advertise;
         options.relay_bytes_per_s = self.relay.then(|| u64::from(self.relay_mbit_s) * 125_000);

@@ -38,6 +38,8 @@ enum MurmurationCode
   // the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
   // position, and start again.
   MURMURATION_CODE_GIVEN_UP = -5,
+  // The world names other rules than the options do.
+  MURMURATION_CODE_OTHER_RULES = -6,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -53,7 +55,7 @@ enum MurmurationKind
   : int32_t
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
-  // The next event in the order: `position`, `timestamp`, `broadcaster` and `data`. Apply it.
+  // The next event in the order: `position`, `time_ms`, `timestamp`, `broadcaster` and `data`.
   MURMURATION_KIND_EVENT,
   // `count` events came too late. No peer delivers them, so the world is intact.
   MURMURATION_KIND_LATE_GAP,
@@ -69,8 +71,8 @@ enum MurmurationKind
   MURMURATION_KIND_SAVED,
   // `data` is the game's state at `position`. Load it: the next event follows on from it.
   MURMURATION_KIND_SNAPSHOT,
-  // Peers agree on no such snapshot just now. The stream goes on after the last event polled, so
-  // a lost gap comes again.
+  // No such snapshot is sealed and within reach just now. The stream goes on after the last event
+  // polled, so a lost gap or a desync comes again.
   MURMURATION_KIND_NO_SNAPSHOT,
   // The key that you looked up with `tag` is not settled yet. Ask again.
   MURMURATION_KIND_PENDING,
@@ -81,6 +83,25 @@ enum MurmurationKind
   MURMURATION_KIND_ROLL,
   // The recovery that you asked for with `tag` is on the disk, and the world goes on.
   MURMURATION_KIND_RECOVERED,
+  // Your snapshot at `position` differs from the world's. Call `murmuration_load_snapshot` with it.
+  MURMURATION_KIND_DESYNC,
+  // The player in `broadcaster` joined, at `position` and `time_ms`. Only a world with `presence`
+  // has these. Apply it as you would an event.
+  MURMURATION_KIND_JOINED,
+  // The same for a player that left, was evicted for silence, or was thrown out.
+  MURMURATION_KIND_LEFT,
+  // The world's time has reached `time_ms`, which you asked to be woken at or gave as a showdown's
+  // `reveal_by_ms`. It takes no position, so save no state until an item has one.
+  MURMURATION_KIND_TIME,
+  // In the showdown with `tag`, the player in `broadcaster` revealed `data`.
+  MURMURATION_KIND_REVEALED,
+  // In the showdown with `tag`, the player in `broadcaster` committed and did not reveal.
+  MURMURATION_KIND_WITHHELD,
+  // The showdown with `tag` has ended. `data` is its random seed: 32 bytes, or none if nobody revealed.
+  MURMURATION_KIND_SHOWDOWN_ENDED,
+  // This peer lacks events of the showdown with `tag`. Call `murmuration_load_snapshot` with
+  // `position` until it has one, and apply nothing meanwhile.
+  MURMURATION_KIND_SHOWDOWN_LOST,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -118,12 +139,24 @@ typedef int32_t MurmurationState;
 // A running peer.
 typedef struct MurmurationPeer MurmurationPeer;
 
+// A new world's settings. Zero it, then set what you need.
+typedef struct {
+  // The game and the version of its rules, in at most 128 bytes. NULL names none.
+  const char *rules;
+  // The length of a round. 0 means 100, which suits the internet.
+  uint32_t round_ms;
+  // Put joins and leaves in the stream, each at a position of its own.
+  bool presence;
+} MurmurationWorldSettings;
+
 // How to start a peer. Zero it, then set what you need.
 typedef struct {
   // The path of the world's file.
   const char *world_file;
   // This peer's own directory, for its key and its log.
   const char *data_dir;
+  // The rules that this game plays by, which must be those that the world names. NULL takes any.
+  const char *rules;
   // The UDP address to use, as `IP:PORT`. NULL means any.
   const char *listen;
   // Contacts of peers in the world, with spaces between. A restart needs none.
@@ -152,6 +185,22 @@ typedef struct {
   bool follow_only;
 } MurmurationOptions;
 
+// The terms of one commit and reveal. Every copy of the game must derive the same from its state.
+typedef struct {
+  // Tells it from others with the same terms.
+  const char *name;
+  // The position that opened it. Only what follows counts.
+  uint64_t after;
+  // A commitment counts if its world time is before this.
+  uint64_t commit_by_ms;
+  // A key counts if its world time is before this. The result comes at this time.
+  uint64_t reveal_by_ms;
+  // The public keys of those who may take part, 32 bytes each.
+  const uint8_t *players;
+  // How many there are. With 0, any member may.
+  size_t player_count;
+} MurmurationShowdown;
+
 // Something that happened. Numbers that its kind does not name are zero.
 typedef struct {
   // What it is.
@@ -164,9 +213,11 @@ typedef struct {
   uint64_t count;
   // What you passed to the call that this answers.
   uint64_t tag;
+  // World time: the length of the rounds so far.
+  uint64_t time_ms;
   // Logical time, not the time of day.
   uint64_t timestamp;
-  // The public key of the peer that published the event.
+  // The public key of the peer that published the event, or of the player that the item is about.
   uint8_t broadcaster[32];
   // `length` bytes with no NUL after them, valid until this peer's next poll.
   const uint8_t *data;
@@ -184,12 +235,16 @@ typedef struct {
   uint64_t members;
   // The last position that it delivered.
   uint64_t position;
+  // The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
+  uint64_t time_ms;
   // Its public key.
   uint8_t id[32];
   // What other peers put in `join`.
   char contact[256];
   // What other peers may put in `trust`. Empty until it has one.
   char checkpoint[256];
+  // The rules that the world names, which may be empty.
+  char rules[256];
   // Why it is in this state, for people. While it is holding, this names who is needed.
   char reason[1024];
 } MurmurationStatus;
@@ -204,6 +259,10 @@ const char *murmuration_error(void);
 
 // Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
 MurmurationCode murmuration_world_new(const char *path);
+
+// The same, with settings.
+MurmurationCode murmuration_world_new_with(const char *path,
+                                           const MurmurationWorldSettings *settings);
 
 // Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
 // join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
@@ -238,9 +297,38 @@ MurmurationCode murmuration_put_snapshot(MurmurationPeer *peer,
                                          size_t length,
                                          uint64_t tag);
 
-// Asks for a snapshot at or after `at_least`: this peer's newest, or else one that other peers
-// agree on. No event is polled until the answer has been, which is `SNAPSHOT` or `NO_SNAPSHOT`.
+// Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
+// world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
+// `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
 MurmurationCode murmuration_load_snapshot(MurmurationPeer *peer, uint64_t at_least);
+
+// Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
+// that is earlier, and before all that is not.
+MurmurationCode murmuration_wake_at(MurmurationPeer *peer,
+                                    uint64_t time_ms);
+
+// Follows a showdown, for dice and sealed bids. Every copy of the game calls this when its rules open
+// one. Unless `value` is NULL this peer also takes part, with up to 1,000 bytes; for a die, with none.
+// It may be called again, as when a player decides to bid. A player's first commitment counts, and any
+// call reveals it.
+//
+// The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
+// `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+// The showdown's own events start with the byte 0xff and "showdown". Skip them.
+MurmurationCode murmuration_commit_reveal(MurmurationPeer *peer,
+                                          const MurmurationShowdown *showdown,
+                                          const uint8_t *value,
+                                          size_t length,
+                                          uint64_t tag);
+
+// Sets `*count` to how many players are in the world as of `*position`, and writes the public keys of
+// the first `capacity` to `ids`, 32 bytes each. That may be ahead of what you have polled, so show this
+// list, and let the game's rules go by `JOINED` and `LEFT` alone.
+MurmurationCode murmuration_players(MurmurationPeer *peer,
+                                    uint8_t *ids,
+                                    size_t capacity,
+                                    size_t *count,
+                                    uint64_t *position);
 
 // Asks who is there, who is needed, and what a recovery would lose. It changes nothing. The answer
 // comes in a few seconds, as a `ROLL` item with your `tag`.

@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 use std::str::FromStr;
 
-use murmuration::Stopped;
+use murmuration::{StartError, Stopped};
 
 use crate::types::Code;
 
@@ -23,12 +23,21 @@ impl Failure {
         Self(Code::Failed, error.to_string())
     }
 
+    pub fn not_started(error: StartError) -> Self {
+        let code = if matches!(error, StartError::OtherRules { .. }) {
+            Code::OtherRules
+        } else {
+            Code::Failed
+        };
+        Self(code, error.to_string())
+    }
+
     pub fn stopped(error: Stopped) -> Self {
         let code = if matches!(error, Stopped::GivenUp(_)) { Code::GivenUp } else { Code::Stopped };
         Self(code, error.to_string())
     }
 
-    fn argument(name: &str, problem: impl Display) -> Self {
+    pub fn argument(name: &str, problem: impl Display) -> Self {
         Self(Code::BadArgument, format!("`{name}`: {problem}"))
     }
 }

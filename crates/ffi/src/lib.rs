@@ -10,11 +10,12 @@ mod types;
 
 use std::ffi::c_char;
 use std::path::Path;
+use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{Bookmark, HistoryId, OwnerKey, Position, Stopped, WorldFile};
+use murmuration::{Bookmark, HistoryId, OwnerKey, PeerId, Position, Stopped, WorldFile};
 use peer::Peer;
-use types::{Code, Item, Kind, Options, Status};
+use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
 
 /// What went wrong in this thread's last failed call, and what to do about it. It is never NULL,
 /// and is valid until this thread's next call.
@@ -30,6 +31,25 @@ pub unsafe extern "C" fn murmuration_world_new(path: *const c_char) -> Code {
         let path = Path::new(unsafe { text(path, "path") }?);
         WorldFile::create(path, |_| {}).map_err(Failure::failed)?;
         Ok(Code::Ok)
+    })
+}
+
+/// The same, with settings.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_world_new_with(
+    path: *const c_char,
+    settings: *const WorldSettings,
+) -> Code {
+    guard(|| unsafe {
+        let given = required(settings.cast_mut(), "settings")?.as_ref();
+        let rules = optional_text(given.rules, "rules")?.unwrap_or_default();
+        let created = WorldFile::create(Path::new(text(path, "path")?), |world| {
+            (world.rules, world.presence) = (rules.into(), given.presence);
+            if given.round_ms > 0 {
+                world.round_ms = given.round_ms;
+            }
+        });
+        created.map(|_| Code::Ok).map_err(Failure::failed)
     })
 }
 
@@ -68,6 +88,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
             options.retention_bytes = given.retention_bytes;
         }
         options.relay_bytes_per_s = Some(given.relay_bytes_per_s).filter(|&rate| rate > 0);
+        options.rules = optional_text(given.rules, "rules")?.map(Into::into);
         options.found = given.found;
         options.trust_folder = given.trust_folder;
         options.follow_only = given.follow_only;
@@ -130,12 +151,78 @@ pub unsafe extern "C" fn murmuration_put_snapshot(
     })
 }
 
-/// Asks for a snapshot at or after `at_least`: this peer's newest, or else one that other peers
-/// agree on. No event is polled until the answer has been, which is `SNAPSHOT` or `NO_SNAPSHOT`.
+/// Asks for a snapshot at or after `at_least`: this peer's newest, or else one whose hash the
+/// world has sealed. No event is polled until the answer has been, which is `SNAPSHOT` or
+/// `NO_SNAPSHOT`. `SNAPSHOT` cancels all wake-ups and showdowns: ask again for those of its state.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_load_snapshot(peer: *mut Peer, at_least: u64) -> Code {
     guard(|| {
         unsafe { required(peer, "peer")?.as_ref() }.load_snapshot(Position(at_least));
+        Ok(Code::Ok)
+    })
+}
+
+/// Asks for one `TIME` item at a world time, even if nobody publishes. At every peer it comes after all
+/// that is earlier, and before all that is not.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_wake_at(peer: *mut Peer, time_ms: u64) -> Code {
+    guard(|| {
+        unsafe { required(peer, "peer")?.as_ref() }.wake_at(Duration::from_millis(time_ms));
+        Ok(Code::Ok)
+    })
+}
+
+/// Follows a showdown, for dice and sealed bids. Every copy of the game calls this when its rules open
+/// one. Unless `value` is NULL this peer also takes part, with up to 1,000 bytes; for a die, with none.
+/// It may be called again, as when a player decides to bid. A player's first commitment counts, and any
+/// call reveals it.
+///
+/// The result comes in the stream just before the `TIME` item for `reveal_by_ms`, as items with your
+/// `tag`: any `REVEALED` and `WITHHELD`, then `SHOWDOWN_ENDED`; or else `SHOWDOWN_LOST` or `REFUSED`.
+/// The showdown's own events start with the byte 0xff and "showdown". Skip them.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_commit_reveal(
+    peer: *mut Peer,
+    showdown: *const Showdown,
+    value: *const u8,
+    length: usize,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let given = required(showdown.cast_mut(), "showdown")?.as_ref();
+        let players = array(given.players, given.player_count * size_of::<PeerId>(), "players")?;
+        let showdown = murmuration::Showdown {
+            name: text(given.name, "name")?.into(),
+            after: Position(given.after),
+            commit_by: Duration::from_millis(given.commit_by_ms),
+            reveal_by: Duration::from_millis(given.reveal_by_ms),
+            players: players.as_chunks().0.iter().copied().map(PeerId).collect(),
+        };
+        let value = (!value.is_null()).then(|| array(value, length, "value")).transpose()?;
+        showdown.check(value).map_err(|error| Failure::argument("showdown", error))?;
+        required(peer, "peer")?.as_ref().commit_reveal(&showdown, value, tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Sets `*count` to how many players are in the world as of `*position`, and writes the public keys of
+/// the first `capacity` to `ids`, 32 bytes each. That may be ahead of what you have polled, so show this
+/// list, and let the game's rules go by `JOINED` and `LEFT` alone.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_players(
+    peer: *mut Peer,
+    ids: *mut u8,
+    capacity: usize,
+    count: *mut usize,
+    position: *mut u64,
+) -> Code {
+    guard(|| unsafe {
+        let players = required(peer, "peer")?.as_ref().node.players();
+        required(count, "count")?.write(players.ids.len());
+        required(position, "position")?.write(players.position.0);
+        for (index, id) in players.ids.iter().take(capacity).enumerate() {
+            required(ids, "ids")?.cast::<[u8; 32]>().add(index).write(id.0);
+        }
         Ok(Code::Ok)
     })
 }
@@ -185,8 +272,8 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_status(peer: *mut Peer, status: *mut Status) -> Code {
     guard(|| unsafe {
-        let now = required(peer, "peer")?.as_ref().node.status();
-        required(status, "status")?.write(now.into());
+        let now = Status::of(&required(peer, "peer")?.as_ref().node);
+        required(status, "status")?.write(now);
         Ok(Code::Ok)
     })
 }

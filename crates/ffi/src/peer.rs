@@ -1,11 +1,14 @@
 //! A peer, its stream and its open calls, merged into one queue of items for a frame loop.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use murmuration::{
-    Bookmark, Bytes, CommandError, Delivery, Gap, KeyFate, Node, Options, OwnerKey, Pending,
-    Position, PublishError, Roll, Snapshot, Stopped, Subscription, describe_recovery,
+    Bookmark, Bytes, CommandError, Delivery, Desync, Event, Gap, KeyFate, Node, Options, OwnerKey,
+    PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown, ShowdownError, Snapshot,
+    Stopped, Subscription, Timestamp, describe_recovery,
 };
 
 use crate::boundary::Failure;
@@ -13,6 +16,9 @@ use crate::types::{Item, Kind};
 
 /// An item, and what its `data` will point to.
 type Filled = (Item, Bytes);
+
+/// The open showdowns that end at one time, each with its tag.
+type Showdowns = VecDeque<(u64, Pending<Result<Revealed, ShowdownError>>)>;
 
 /// A running peer.
 pub struct Peer {
@@ -28,6 +34,13 @@ struct Inbox {
     applied: Bookmark,
     /// While this is open, the stream waits.
     snapshot: Option<Pending<Result<Option<Snapshot>, Stopped>>>,
+    /// Asked again after each answer about a snapshot.
+    desynced: Pending<Result<Desync, Stopped>>,
+    /// The times that the game has yet to be woken at.
+    wake_ups: BTreeMap<Duration, Showdowns>,
+    /// The stream has reached this one, and waits until the `results` of its showdowns are polled.
+    woken: Option<Duration>,
+    results: VecDeque<Filled>,
     /// Each gives its call's outcome, once there is one.
     calls: Vec<Box<dyn FnMut() -> Option<Filled> + Send>>,
     /// Keeps alive what the last item points to.
@@ -36,9 +49,20 @@ struct Inbox {
 
 impl Peer {
     pub(crate) fn start(options: Options, after: Bookmark) -> Result<Self, Failure> {
-        let node = Node::start(options).map_err(Failure::failed)?;
-        let (snapshot, calls, lent) = Default::default();
-        let inbox = Inbox { stream: node.subscribe(after), applied: after, snapshot, calls, lent };
+        let node = Node::start(options).map_err(Failure::not_started)?;
+        let (snapshot, wake_ups, woken, results, calls, lent) = Default::default();
+        let (stream, desynced) = (node.subscribe(after), node.desynced());
+        let inbox = Inbox {
+            stream,
+            applied: after,
+            snapshot,
+            desynced,
+            wake_ups,
+            woken,
+            results,
+            calls,
+            lent,
+        };
         Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
     }
 
@@ -69,6 +93,15 @@ impl Peer {
         self.expect(call, tag, |it| {
             it.map_or_else(refused, |offer| at(Kind::Saved, offer.position))
         });
+    }
+
+    pub(crate) fn wake_at(&self, time: Duration) {
+        self.inbox().wake_at(time);
+    }
+
+    pub(crate) fn commit_reveal(&self, showdown: &Showdown, value: Option<&[u8]>, tag: u64) {
+        let call = self.node.commit_reveal(showdown, value);
+        self.inbox().wake_at(showdown.reveal_by).push_back((tag, call));
     }
 
     pub(crate) fn call_roll(&self, tag: u64) {
@@ -132,36 +165,79 @@ impl Peer {
 }
 
 impl Inbox {
-    fn next_in_stream(&mut self, node: &Node) -> Result<Option<Filled>, Stopped> {
-        let Some(snapshot) = &mut self.snapshot else {
-            return Ok(self.stream.try_next()?.map(|delivery| self.describe(delivery)));
-        };
-        let Some(answer) = snapshot.try_take() else { return Ok(None) };
-        self.snapshot = None;
-        let found = answer?;
-        self.applied = found.as_ref().map_or(self.applied, |snapshot| snapshot.position.into());
-        self.stream = node.subscribe(self.applied);
-        Ok(Some(match found {
-            Some(snapshot) => (at(Kind::Snapshot, snapshot.position).0, snapshot.bytes),
-            None => at(Kind::NoSnapshot, Position(0)),
-        }))
+    fn wake_at(&mut self, time: Duration) -> &mut Showdowns {
+        if !self.wake_ups.contains_key(&time) {
+            self.stream.wake_at(time);
+        }
+        self.wake_ups.entry(time).or_default()
     }
 
-    fn describe(&mut self, delivery: Delivery) -> Filled {
-        let history = self.stream.bookmark().history.unwrap_or_default().0;
-        let (kind, position, count) = match delivery {
-            Delivery::Event(event) => {
-                self.applied = self.stream.bookmark();
-                let (timestamp, broadcaster) = (event.id.timestamp.0, event.id.broadcaster.0);
-                let (item, _) = at(Kind::Event, event.position);
-                return (Item { history, timestamp, broadcaster, ..item }, event.payload);
+    fn next_in_stream(&mut self, node: &Node) -> Result<Option<Filled>, Stopped> {
+        let Some(snapshot) = &mut self.snapshot else { return self.next_delivery() };
+        let Some(answer) = snapshot.try_take() else { return Ok(None) };
+        self.snapshot = None;
+        let item = match answer? {
+            Some(Snapshot { position, bytes }) => {
+                (self.applied, self.wake_ups, self.results) =
+                    (position.into(), BTreeMap::new(), VecDeque::new());
+                (at(Kind::Snapshot, position).0, bytes)
             }
-            Delivery::Gap(Gap::Late { count, .. }) => (Kind::LateGap, 0, count),
+            None => at(Kind::NoSnapshot, Position(0)),
+        };
+        (self.stream, self.desynced, self.woken) =
+            (node.subscribe(self.applied), node.desynced(), None);
+        self.wake_ups.keys().for_each(|&time| self.stream.wake_at(time));
+        Ok(Some(item))
+    }
+
+    fn next_delivery(&mut self) -> Result<Option<Filled>, Stopped> {
+        if let Some(time) = self.woken {
+            return Ok(self.next_at_wake_up(time));
+        } else if let Some(Ok(desync)) = self.desynced.try_take() {
+            return Ok(Some(at(Kind::Desync, desync.own.position)));
+        }
+        let Some(delivery) = self.stream.try_next()? else { return Ok(None) };
+        let place = self.stream.bookmark();
+        let (history, time_ms) = (place.history.unwrap_or_default().0, millis(self.stream.time()));
+        let mut applied = |kind, timestamp: Timestamp, peer: PeerId| {
+            self.applied = place;
+            let (timestamp, broadcaster) = (timestamp.0, peer.0);
+            Item { history, time_ms, timestamp, broadcaster, ..at(kind, place.position).0 }
+        };
+        let item = match delivery {
+            Delivery::Event(Event { id, payload, .. }) => {
+                return Ok(Some((applied(Kind::Event, id.timestamp, id.broadcaster), payload)));
+            }
+            Delivery::Presence(it) => {
+                applied(if it.joined { Kind::Joined } else { Kind::Left }, it.timestamp, it.peer)
+            }
+            Delivery::Time(time) => {
+                self.woken = Some(time);
+                return Ok(self.next_at_wake_up(time));
+            }
+            Delivery::Gap(Gap::Late { count, .. }) => {
+                Item { history, count, ..Item::new(Kind::LateGap) }
+            }
             Delivery::Gap(Gap::Lost { after, through }) => {
-                (Kind::LostGap, through.0, through.since(after))
+                Item { history, count: through.since(after), ..at(Kind::LostGap, through).0 }
             }
         };
-        (Item { position, history, count, ..Item::new(kind) }, Bytes::new())
+        Ok(Some((item, Bytes::new())))
+    }
+
+    /// The results of the showdowns that end at `time`, in the order of their calls, and then the wake-up.
+    fn next_at_wake_up(&mut self, time: Duration) -> Option<Filled> {
+        let showdowns = self.wake_ups.entry(time).or_default();
+        while let Some((tag, call)) = showdowns.front_mut() {
+            let tagged = |(item, data)| (Item { tag: *tag, ..item }, data);
+            self.results.extend(describe_showdown(call.try_take()?).into_iter().map(tagged));
+            showdowns.pop_front();
+        }
+        self.results.pop_front().or_else(|| {
+            self.wake_ups.remove(&time);
+            self.woken = None;
+            Some((Item { time_ms: millis(time), ..Item::new(Kind::Time) }, Bytes::new()))
+        })
     }
 
     fn outcome(&mut self) -> Option<Filled> {
@@ -170,6 +246,24 @@ impl Inbox {
         drop(self.calls.remove(index));
         Some(outcome)
     }
+}
+
+fn describe_showdown(result: Result<Revealed, ShowdownError>) -> Vec<Filled> {
+    let about = |kind, player: PeerId| Item { broadcaster: player.0, ..Item::new(kind) };
+    match result {
+        Ok(Revealed { values, withheld, seed }) => {
+            let values = values.into_iter().map(|(id, value)| (about(Kind::Revealed, id), value));
+            let withheld = withheld.into_iter().map(|id| (about(Kind::Withheld, id), Bytes::new()));
+            let end = (Item::new(Kind::ShowdownEnded), seed.into_iter().flatten().collect());
+            values.chain(withheld).chain([end]).collect()
+        }
+        Err(ShowdownError::Lost(through)) => vec![at(Kind::ShowdownLost, through)],
+        Err(error) => vec![refused(error)],
+    }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

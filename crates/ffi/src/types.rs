@@ -2,7 +2,7 @@
 
 use std::ffi::c_char;
 
-use murmuration::Phase;
+use murmuration::{Node, Phase};
 
 /// How a call went. After a negative one, `murmuration_error` says more.
 #[repr(i32)]
@@ -24,6 +24,36 @@ pub enum Code {
     /// the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
     /// position, and start again.
     GivenUp = -5,
+    /// The world names other rules than the options do.
+    OtherRules = -6,
+}
+
+/// A new world's settings. Zero it, then set what you need.
+#[repr(C)]
+pub struct WorldSettings {
+    /// The game and the version of its rules, in at most 128 bytes. NULL names none.
+    pub rules: *const c_char,
+    /// The length of a round. 0 means 100, which suits the internet.
+    pub round_ms: u32,
+    /// Put joins and leaves in the stream, each at a position of its own.
+    pub presence: bool,
+}
+
+/// The terms of one commit and reveal. Every copy of the game must derive the same from its state.
+#[repr(C)]
+pub struct Showdown {
+    /// Tells it from others with the same terms.
+    pub name: *const c_char,
+    /// The position that opened it. Only what follows counts.
+    pub after: u64,
+    /// A commitment counts if its world time is before this.
+    pub commit_by_ms: u64,
+    /// A key counts if its world time is before this. The result comes at this time.
+    pub reveal_by_ms: u64,
+    /// The public keys of those who may take part, 32 bytes each.
+    pub players: *const u8,
+    /// How many there are. With 0, any member may.
+    pub player_count: usize,
 }
 
 /// How to start a peer. Zero it, then set what you need.
@@ -33,6 +63,8 @@ pub struct Options {
     pub world_file: *const c_char,
     /// This peer's own directory, for its key and its log.
     pub data_dir: *const c_char,
+    /// The rules that this game plays by, which must be those that the world names. NULL takes any.
+    pub rules: *const c_char,
     /// The UDP address to use, as `IP:PORT`. NULL means any.
     pub listen: *const c_char,
     /// Contacts of peers in the world, with spaces between. A restart needs none.
@@ -65,7 +97,7 @@ pub struct Options {
 #[repr(i32)]
 #[derive(Clone, Copy)]
 pub enum Kind {
-    /// The next event in the order: `position`, `timestamp`, `broadcaster` and `data`. Apply it.
+    /// The next event in the order: `position`, `time_ms`, `timestamp`, `broadcaster` and `data`.
     Event,
     /// `count` events came too late. No peer delivers them, so the world is intact.
     LateGap,
@@ -81,8 +113,8 @@ pub enum Kind {
     Saved,
     /// `data` is the game's state at `position`. Load it: the next event follows on from it.
     Snapshot,
-    /// Peers agree on no such snapshot just now. The stream goes on after the last event polled, so
-    /// a lost gap comes again.
+    /// No such snapshot is sealed and within reach just now. The stream goes on after the last event
+    /// polled, so a lost gap or a desync comes again.
     NoSnapshot,
     /// The key that you looked up with `tag` is not settled yet. Ask again.
     Pending,
@@ -93,6 +125,25 @@ pub enum Kind {
     Roll,
     /// The recovery that you asked for with `tag` is on the disk, and the world goes on.
     Recovered,
+    /// Your snapshot at `position` differs from the world's. Call `murmuration_load_snapshot` with it.
+    Desync,
+    /// The player in `broadcaster` joined, at `position` and `time_ms`. Only a world with `presence`
+    /// has these. Apply it as you would an event.
+    Joined,
+    /// The same for a player that left, was evicted for silence, or was thrown out.
+    Left,
+    /// The world's time has reached `time_ms`, which you asked to be woken at or gave as a showdown's
+    /// `reveal_by_ms`. It takes no position, so save no state until an item has one.
+    Time,
+    /// In the showdown with `tag`, the player in `broadcaster` revealed `data`.
+    Revealed,
+    /// In the showdown with `tag`, the player in `broadcaster` committed and did not reveal.
+    Withheld,
+    /// The showdown with `tag` has ended. `data` is its random seed: 32 bytes, or none if nobody revealed.
+    ShowdownEnded,
+    /// This peer lacks events of the showdown with `tag`. Call `murmuration_load_snapshot` with
+    /// `position` until it has one, and apply nothing meanwhile.
+    ShowdownLost,
 }
 
 /// Something that happened. Numbers that its kind does not name are zero.
@@ -108,9 +159,11 @@ pub struct Item {
     pub count: u64,
     /// What you passed to the call that this answers.
     pub tag: u64,
+    /// World time: the length of the rounds so far.
+    pub time_ms: u64,
     /// Logical time, not the time of day.
     pub timestamp: u64,
-    /// The public key of the peer that published the event.
+    /// The public key of the peer that published the event, or of the player that the item is about.
     pub broadcaster: [u8; 32],
     /// `length` bytes with no NUL after them, valid until this peer's next poll.
     pub data: *const u8,
@@ -144,26 +197,31 @@ pub struct Status {
     pub members: u64,
     /// The last position that it delivered.
     pub position: u64,
+    /// The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
+    pub time_ms: u64,
     /// Its public key.
     pub id: [u8; 32],
     /// What other peers put in `join`.
     pub contact: [c_char; 256],
     /// What other peers may put in `trust`. Empty until it has one.
     pub checkpoint: [c_char; 256],
+    /// The rules that the world names, which may be empty.
+    pub rules: [c_char; 256],
     /// Why it is in this state, for people. While it is holding, this names who is needed.
     pub reason: [c_char; 1024],
 }
 
 impl Item {
     pub(crate) fn new(kind: Kind) -> Self {
-        let (position, history, count, tag, timestamp, broadcaster, data, length) =
+        let (position, history, count, tag, time_ms, timestamp, broadcaster, data, length) =
             Default::default();
-        Self { kind, position, history, count, tag, timestamp, broadcaster, data, length }
+        Self { kind, position, history, count, tag, time_ms, timestamp, broadcaster, data, length }
     }
 }
 
-impl From<murmuration::Status> for Status {
-    fn from(status: murmuration::Status) -> Self {
+impl Status {
+    pub(crate) fn of(node: &Node) -> Self {
+        let status = node.status();
         Self {
             state: match status.phase {
                 Phase::Joining => State::Joining,
@@ -175,6 +233,8 @@ impl From<murmuration::Status> for Status {
             is_copy: status.is_copy,
             members: status.members as u64,
             position: status.position.0,
+            time_ms: node.time().as_millis() as u64,
+            rules: c_text(&node.world().rules),
             id: status.contact.id.0,
             contact: c_text(&status.contact.to_string()),
             checkpoint: c_text(&status.checkpoint.map(|id| id.to_string()).unwrap_or_default()),

@@ -117,7 +117,61 @@ static void a_game_whose_history_is_given_up_is_told(MurmurationPeer *peer, Murm
   murmuration_free(bob);
 }
 
+// The next item, late gaps aside.
+static MurmurationItem any(MurmurationPeer *peer) {
+  for (MurmurationItem item;; nap()) {
+    MurmurationCode code = murmuration_poll(peer, &item);
+    assert(code >= 0);
+    if (code == MURMURATION_CODE_OK && item.kind != MURMURATION_KIND_LATE_GAP) return item;
+  }
+}
+
+static void a_game_has_rules_players_a_clock_and_sealed_bids(void) {
+  MurmurationWorldSettings settings = {.rules = "chess 2", .round_ms = 20, .presence = true};
+  MurmurationOptions options = {.world_file = "game.toml", .data_dir = "game", .rules = "chess 1",
+                                .listen = "127.0.0.1:0", .found = true};
+  MurmurationPeer *peer;
+  assert(murmuration_world_new_with(options.world_file, &settings) == MURMURATION_CODE_OK);
+  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_OTHER_RULES);
+  options.rules = "chess 2";
+  peer = start_live(options);
+
+  MurmurationItem item = any(peer);
+  MurmurationStatus status;
+  murmuration_status(peer, &status);
+  assert(item.kind == MURMURATION_KIND_JOINED && item.position == 1);
+  assert(!memcmp(item.broadcaster, status.id, 32) && !strcmp(status.rules, "chess 2"));
+  uint8_t id[32];
+  size_t count;
+  uint64_t position;
+  assert(murmuration_players(peer, id, 1, &count, &position) == MURMURATION_CODE_OK);
+  assert(count == 1 && position == 1 && !memcmp(id, status.id, 32));
+
+  MurmurationShowdown terms = {.name = "lot", .after = 1, .players = id, .player_count = 1};
+  assert(murmuration_commit_reveal(peer, &terms, NULL, 0, 5) == MURMURATION_CODE_BAD_ARGUMENT);
+  terms.commit_by_ms = status.time_ms + 2000, terms.reveal_by_ms = status.time_ms + 4000;
+  murmuration_commit_reveal(peer, &terms, (const uint8_t *)"70", 2, 5);
+  murmuration_wake_at(peer, terms.commit_by_ms);
+  // A snapshot that is not found cancels nothing.
+  murmuration_load_snapshot(peer, 0);
+  assert(any(peer).kind == MURMURATION_KIND_NO_SNAPSHOT);
+  assert(any(peer).kind == MURMURATION_KIND_EVENT);
+  item = any(peer);
+  assert(item.kind == MURMURATION_KIND_TIME && item.time_ms == terms.commit_by_ms);
+  item = any(peer);
+  assert(item.kind == MURMURATION_KIND_EVENT && item.time_ms >= terms.commit_by_ms);
+  item = any(peer);
+  assert(item.kind == MURMURATION_KIND_REVEALED && item.tag == 5);
+  assert(item.length == 2 && !memcmp(item.data, "70", 2) && !memcmp(item.broadcaster, id, 32));
+  item = any(peer);
+  assert(item.kind == MURMURATION_KIND_SHOWDOWN_ENDED && item.length == 32);
+  item = any(peer);
+  assert(item.kind == MURMURATION_KIND_TIME && item.time_ms == terms.reveal_by_ms);
+  murmuration_free(peer);
+}
+
 int main(void) {
+  a_game_has_rules_players_a_clock_and_sealed_bids();
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};
   assert(murmuration_world_new(options.world_file) == MURMURATION_CODE_OK);

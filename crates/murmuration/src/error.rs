@@ -93,6 +93,16 @@ pub enum StartError {
     /// The data directory was made for another world.
     #[error("{0} belongs to another world; pass its world file, or use a new data directory")]
     OtherWorld(PathBuf),
+    /// The world plays by other rules than [the game's](crate::Options::rules).
+    #[error(
+        "this world plays by the rules {world:?}, and this game by {game:?}; run the world's version of the game"
+    )]
+    OtherRules {
+        /// The rules that the world names.
+        world: String,
+        /// The game's.
+        game: String,
+    },
     /// There is no log, no contact, and no order to found the world.
     #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
     NowhereToStart,

@@ -30,6 +30,7 @@
 #![forbid(unsafe_code)]
 
 mod bookmark;
+mod clock;
 mod data_dir;
 mod disk_thread;
 mod driver;
@@ -43,9 +44,11 @@ mod node;
 mod options;
 mod owner;
 mod pending;
+mod presence;
 mod repair;
 pub mod seam;
 mod secret_file;
+mod showdown;
 mod snapshot_store;
 mod snapshots;
 mod stamp;
@@ -70,9 +73,11 @@ pub use node::{Node, Stats};
 pub use options::Options;
 pub use owner::describe_recovery;
 pub use pending::Pending;
+pub use presence::{Players, Presence};
 pub use repair::{Repaired, repair};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
+pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
 pub use snapshots::SnapshotError;
 pub use subscription::Subscription;
 pub use world_file::{OwnerKey, WorldFile};
@@ -80,6 +85,10 @@ pub use world_file::{OwnerKey, WorldFile};
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/embedding.md")]
 struct EmbeddingGuide;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/games.md")]
+struct GamesGuide;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../README.md")]

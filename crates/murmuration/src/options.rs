@@ -12,6 +12,9 @@ use crate::{Certificate, Contact, Trust, WorldFile};
 pub struct Options {
     /// The world to be in.
     pub world: WorldFile,
+    /// The rules that this game plays by. If the world [names](crate::World::rules) others, the peer does
+    /// not start. Leave it out for a peer with no game, or a game that can play by several.
+    pub rules: Option<String>,
     /// Where the peer keeps its key and its log. It is created if missing.
     pub data_dir: PathBuf,
     /// The owner's certificate for this peer's key, in a world that requires one. Without this, the
@@ -57,6 +60,7 @@ impl Options {
     pub fn new(world: WorldFile, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             world,
+            rules: None,
             data_dir: data_dir.into(),
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             certificate: None,

@@ -54,7 +54,7 @@ fn events(stream: &mut Subscription, count: usize) -> Vec<Event> {
     let events = all.filter_map(|delivery| match delivery {
         Delivery::Event(event) => Some(event),
         Delivery::Gap(Gap::Late { .. }) => None,
-        Delivery::Gap(lost) => panic!("{lost:?}"),
+        other => panic!("{other:?}"),
     });
     events.take(count).collect()
 }

@@ -2,6 +2,7 @@
 
 mod cursors;
 mod error;
+mod game;
 mod guard;
 mod metrics;
 mod monitor;
@@ -21,7 +22,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
-use murmuration::{Node, WorldFile};
+use murmuration::Node;
 
 use self::cursors::Cursors;
 use self::error::ApiError;
@@ -32,7 +33,6 @@ use crate::{RunArgs, data_dir};
 /// What the handlers share.
 pub(crate) struct Api {
     node: Node,
-    round_ms: u32,
     guard: Arc<Guard>,
     cursors: Cursors,
     socket_slots: Arc<tokio::sync::Semaphore>,
@@ -48,7 +48,6 @@ impl Api {
         let token = data_dir::read_or_create_token(&args.data)?;
         Ok(Arc::new(Self {
             node,
-            round_ms: WorldFile::load(&args.world)?.world.round_ms,
             guard: Arc::new(Guard::new(&token, args)),
             cursors: Cursors::open(&args.data)?,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
@@ -73,6 +72,8 @@ impl Api {
             )
             .route("/v1/snapshot", get(snapshots::get))
             .route("/v1/snapshots/{position}", put(snapshots::put))
+            .route("/v1/players", get(game::players))
+            .route("/v1/showdowns", post(game::commit_reveal))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))
             .route("/v1/commands", post(owner::enact))

@@ -46,8 +46,9 @@ pub(super) async fn upgrade(
     uri: Uri,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
-    let after = request::query::<Start>(&uri)?.place(&api)?;
-    let reader = after.map(|after| Reader::new(api.clone(), after)).transpose()?;
+    let start = request::query::<Start>(&uri)?;
+    let reader =
+        start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock)).transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
         let message = format!("a peer serves at most {MAX_SOCKETS} WebSockets; close one");

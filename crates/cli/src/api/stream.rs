@@ -14,7 +14,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, GivenUp, HistoryId, Position, Stopped, Subscription};
+use murmuration::{Bookmark, GivenUp, HistoryId, Position, Stopped};
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -22,17 +22,15 @@ use super::{Api, ApiError, Shared, cursors, request};
 use crate::Item;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
-/// Items go out in writes of about this size, so a round costs a system call or two, not hundreds.
-const WRITE_BYTES: usize = 64 * 1024;
-/// What an event's line takes besides its payload.
-const LINE_BYTES: usize = 240;
 
-/// Where a stream starts.
+/// Where a stream starts, and whether it follows the clock.
 #[derive(Deserialize)]
 pub(super) struct Start {
     after: Option<Position>,
     history: Option<HistoryId>,
     cursor: Option<String>,
+    #[serde(default)]
+    pub clock: bool,
 }
 
 impl Start {
@@ -47,20 +45,21 @@ impl Start {
 /// One client's stream.
 pub(super) struct Reader {
     api: Arc<Api>,
-    subscription: Subscription,
+    items: murmuration_bridge::Reader,
     is_given_up: bool,
 }
 
 impl Reader {
     /// A stream after a place, unless it could only say that the place was given up. A client that skips
     /// the item which says so thus gets an error when it connects again.
-    pub fn new(api: Arc<Api>, after: Bookmark) -> Result<Self, ApiError> {
+    pub fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
         if let Some(stands) = api.node.status().stands_through.filter(|it| *it == after.position) {
             return Err(GivenUp { stands, needs_repair: true }.into());
         }
         api.monitor.streams.inc();
-        Ok(Self { subscription: api.node.subscribe(after), api, is_given_up: false })
+        let items = murmuration_bridge::Reader::new(&api.node, after, clock);
+        Ok(Self { items, api, is_given_up: false })
     }
 
     /// Waits for the next item and takes those that are ready with it. `None` once the stream has
@@ -69,29 +68,18 @@ impl Reader {
         if self.is_given_up {
             return None;
         }
-        let first = match timeout(HEARTBEAT, self.subscription.next()).await {
-            Err(_) => return Some(vec![Item::Heartbeat { state: self.api.node.status().phase }]),
+        let items = match timeout(HEARTBEAT, self.items.next_items()).await {
+            Err(_) => vec![Item::Heartbeat { state: self.api.node.status().phase }],
             Ok(Err(Stopped::GivenUp(given_up))) => {
                 self.is_given_up = true;
                 return Some(vec![given_up.into()]);
             }
-            Ok(first) => first.ok()?,
+            Ok(items) => items.ok()?,
         };
-        let (mut items, mut bytes, mut next) = (Vec::new(), 0, Some(first));
-        while let Some(delivery) = next {
-            let item = Item::new(delivery, &self.subscription);
-            bytes += LINE_BYTES;
-            match &item {
-                Item::Event { payload, .. } => bytes += payload.0.len(),
-                Item::Gap(gap) => self.api.monitor.reported(gap),
-                _ => {}
+        for item in &items {
+            if let Item::Gap(gap) = item {
+                self.api.monitor.reported(gap);
             }
-            items.push(item);
-            next = if bytes < WRITE_BYTES {
-                self.subscription.try_next().ok().flatten()
-            } else {
-                None
-            };
         }
         Some(items)
     }
@@ -108,9 +96,11 @@ pub(super) async fn events(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let after = last_event_id(&headers)?.or(request::query::<Start>(&uri)?.place(&api)?);
+    let start = request::query::<Start>(&uri)?;
+    let after = last_event_id(&headers)?.or(start.place(&api)?);
     let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
-    let reader = Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?)?;
+    let reader =
+        Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?, start.clock)?;
 
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
     let (content_type, write): (_, fn(&Item, &mut Vec<u8>)) =
@@ -125,7 +115,7 @@ pub(super) async fn events(
         Some((reader.next_items().await?, reader))
     });
     let chunks = batches.map(move |items| {
-        let mut chunk = Vec::with_capacity(items.len() * 2 * LINE_BYTES);
+        let mut chunk = Vec::new();
         items.iter().for_each(|item| write(item, &mut chunk));
         Ok::<_, Infallible>(chunk)
     });
@@ -160,6 +150,9 @@ fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
     let kind = match item {
         Item::Event { .. } => "event",
         Item::Gap(_) => "gap",
+        Item::Presence { .. } => "presence",
+        Item::Time { .. } => "time",
+        Item::Desync { .. } => "desync",
         Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
     };
     let id = item.resume_after().map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();

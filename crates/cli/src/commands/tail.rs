@@ -121,8 +121,15 @@ fn describe(item: &Item) -> Option<String> {
             };
             format!("{position:>8}  {broadcaster:.8}  {text}")
         }
+        Item::Presence { position, peer, joined, .. } => {
+            format!("{position:>8}  {peer:.8}  ({})", if *joined { "joined" } else { "left" })
+        }
+        Item::Desync { message, .. } => format!("  desync            {message}"),
         Item::Gap(GapItem::Late { message, .. }) => format!("     gap  late      {message}"),
         Item::Gap(GapItem::Lost { message, .. }) => format!("     gap  lost      {message}"),
-        Item::Gap(GapItem::GivenUp { .. }) | Item::Heartbeat { .. } | Item::Unknown => return None,
+        Item::Gap(GapItem::GivenUp { .. })
+        | Item::Time { .. }
+        | Item::Heartbeat { .. }
+        | Item::Unknown => return None,
     })
 }

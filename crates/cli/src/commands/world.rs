@@ -47,6 +47,14 @@ pub struct New {
     #[arg(long)]
     certified: bool,
 
+    /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
+    #[arg(long, value_name = "TEXT")]
+    rules: Option<String>,
+
+    /// Put joins and leaves in the stream, each at a position of its own
+    #[arg(long)]
+    presence: bool,
+
     #[command(flatten)]
     council: Council,
 }
@@ -132,6 +140,8 @@ impl New {
 
     fn adjust(&self, world: &mut World) {
         world.certified = self.certified;
+        world.rules = self.rules.clone().unwrap_or_default();
+        world.presence = self.presence;
         world.council = self.council.settings();
         world.round_ms = self.round_ms.unwrap_or(world.round_ms);
         world.publisher_bytes_per_s =

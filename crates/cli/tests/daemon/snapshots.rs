@@ -80,6 +80,8 @@ fn a_newcomer_gets_the_agreed_snapshot_and_then_every_event_after_it() {
     let desync = eventually("the liar is told", || {
         Some(liar.status()["desync"].clone()).filter(|it| !it.is_null())
     });
+    let told = liar.items(&format!("after={last}")).find(|item| item["type"] == "desync");
+    assert_eq!(told.unwrap()["position"], position);
     assert_eq!(desync["sealed"], a.status()["snapshots"][0]);
     liar.call(&format!("PUT /v1/snapshots/{last}"), &[], &state("newer and false", 1000)).is_error(
         409,

@@ -73,7 +73,7 @@ impl Log {
         self.synced = self.synced.max(through);
         let (_, after_sync) = self.waiting.pop_front_if(|(index, _)| *index <= through)?;
         if let AfterSync::Output(Output::Deliver(block)) = &after_sync {
-            self.delivered = (block.round(), block.after() + block.events().len() as u64);
+            self.delivered = (block.round(), block.through());
         }
         Some(after_sync)
     }

@@ -11,12 +11,13 @@ use crate::chain::block::Block;
 use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::chain::sum::Sum;
 use crate::store::record::{DecodeError, Note, NoteKind};
-use crate::types::{Hash, Position, Round};
+use crate::types::{Hash, PeerId, Position, Round};
 
 #[derive(Serialize, Deserialize)]
 struct Abridged {
     round: Round,
     after: Position,
+    presence: Vec<(PeerId, bool)>,
     chain: Hash,
     /// The hash of the set, which shows that the right note was used.
     set: Hash,
@@ -69,6 +70,7 @@ impl Block {
         let abridged = Abridged {
             round: self.round(),
             after: self.after(),
+            presence: self.presence().to_vec(),
             chain: self.chain,
             set: *self.set.hash(),
             parcels: self
@@ -98,7 +100,8 @@ impl Block {
         if *set.hash() != abridged.set {
             return Err(DecodeError);
         }
-        let mut block = Self::assemble(abridged.round, abridged.after, Arc::new(set), counted);
+        let Abridged { round, after, presence, .. } = abridged;
+        let mut block = Self::assemble(round, after, presence, Arc::new(set), counted);
         (block.chain, block.proof) = (abridged.chain, abridged.proof);
         Ok(block)
     }

@@ -24,6 +24,12 @@ pub struct World {
     /// Whether each player needs a [`Certificate`](crate::Certificate) as well as the invite.
     #[serde(default)]
     pub certified: bool,
+    /// Names the game and the version of its rules. The protocol never reads it.
+    #[serde(default)]
+    pub rules: String,
+    /// Whether joins and leaves take positions in the stream, as events do.
+    #[serde(default)]
+    pub presence: bool,
     /// How its council is drawn.
     #[serde(default)]
     pub council: CouncilSettings,
@@ -77,6 +83,8 @@ impl World {
             publisher_bytes_per_s: 512 * 1024,
             capacity_bytes_per_s: 1024 * 1024,
             certified: false,
+            rules: String::new(),
+            presence: false,
             council: CouncilSettings::default(),
         }
     }

@@ -20,6 +20,7 @@ mod histories;
 mod keys;
 mod liars;
 mod owner;
+mod presence;
 mod reopening;
 mod snapshots;
 mod village;

@@ -80,9 +80,7 @@ impl Label {
             Record::Note(ref n) => {
                 (Kind::Note, n.round_held().unwrap_or_default(), Position(0), Position(0))
             }
-            Record::Block(ref b) => {
-                (Kind::Block, b.round(), b.after(), b.after() + b.events().len() as u64)
-            }
+            Record::Block(ref b) => (Kind::Block, b.round(), b.after(), b.through()),
             Record::Gap(Gap::Late { after, .. }) => (Kind::Gap, Round(0), after, after),
             Record::Gap(Gap::Lost { after, through }) => (Kind::Gap, Round(0), after, through),
         };

@@ -45,6 +45,7 @@ impl Audit {
             Record::Block(block) => {
                 self.first.get_or_insert(block.after());
                 let position = self.position.get_or_insert(block.after());
+                *position = *position + block.presence().len() as u64;
                 for event in block.events() {
                     *position = *position + 1;
                     if event.position != *position {

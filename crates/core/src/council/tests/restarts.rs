@@ -223,7 +223,13 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
             }
         };
         let parcels = (1..=runs).map(|run| greeting(other, run)).chain([greeting(me, run)]);
-        Block::assemble(round, Position(0), Arc::new(Vec::from_iter(parcels).into()), Vec::new())
+        Block::assemble(
+            round,
+            Position(0),
+            Vec::new(),
+            Arc::new(Vec::from_iter(parcels).into()),
+            Vec::new(),
+        )
     };
     let versions = |round| (0..=runs).map(|run| block(START + round, run)).collect();
     Blocks(me.id(), (1..=rounds).map(versions).collect())
