@@ -3,8 +3,9 @@
 import { randomUUID } from "node:crypto";
 import { createRequire } from "node:module";
 
+import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
 import type { Fate, Item, Place, Receipt, Roll, Snapshot, Status } from "./types.js";
-import { GivenUp, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
+import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
 /** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
 export interface PeerOptions {
@@ -12,6 +13,8 @@ export interface PeerOptions {
   world: string;
   /** This peer's own directory, for its key and its log. */
   dataDir: string;
+  /** The rules that this game plays by. If the world names others, it fails as `other_rules`. */
+  rules?: string;
   /** Whether this is the world's first peer. */
   found?: boolean;
   /** The `contact` of some members. */
@@ -42,7 +45,7 @@ export interface PeerOptions {
  */
 export async function createWorld(
   path: string,
-  settings: Record<string, number | boolean> = {},
+  settings: Record<string, number | boolean | string> = {},
 ): Promise<void> {
   await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
 }
@@ -112,7 +115,11 @@ export class Peer {
    * when the game stops its peer, and throws `Stopped` if anything else does. It throws `GivenUp` if
    * the owner's recovery has given up what was read.
    */
-  async *events(place: Place = 0, signal?: AbortSignal): AsyncGenerator<Item, void> {
+  events(place: Place = 0, signal?: AbortSignal): Stream {
+    return withWakeUps(this.#items(place, signal));
+  }
+
+  async *#items(place: Place, signal?: AbortSignal): AsyncGenerator<Item, void> {
     const { position: after, history } = parsePlace(place);
     const stream = this.#streams++;
     let giveUp = () => {};
@@ -143,6 +150,23 @@ export class Peer {
   async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
     return ok === null ? undefined : { position: ok, data };
+  }
+
+  /** Who is in the world. Show this list, and let the game's rules go by `presence` items alone. */
+  async players(): Promise<Players> {
+    return (await this.#call({ call: "players" })).ok;
+  }
+
+  /**
+   * Follows a showdown, for dice and sealed bids. Every copy of the game calls this when its rules open
+   * one, and awaits the result when its stream wakes it at `revealByMs`. With a `value` this peer also
+   * takes part; for a die, pass an empty one. It may be called again, as when a player decides to bid.
+   * A player's first commitment counts, and any call reveals it. It may throw `Lost`.
+   */
+  commitReveal(terms: Showdown, value?: Uint8Array | string): Promise<Revealed> {
+    return commitReveal(terms, value, async (showdown) => {
+      return (await this.#call({ call: "commit_reveal", showdown })).ok;
+    });
   }
 
   /** Asks who is there and what a recovery would lose. It takes a few seconds. */
@@ -185,8 +209,9 @@ function openBridge(): Call {
   const bridge = new (createRequire(import.meta.url)(file).Bridge)();
   return async (request, bytes = new Uint8Array()) => {
     const [json, data] = await bridge.call(JSON.stringify(request), bytes);
-    const { ok, error, message, stands } = JSON.parse(json);
+    const { ok, error, message, stands, through } = JSON.parse(json);
     if (error === "given_up") throw new GivenUp(message, stands);
+    if (error === "lost") throw new Lost(message, through);
     if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
     if (error) throw new (error === "stopped" ? Stopped : Refused)(error, message);
     return { ok, data };

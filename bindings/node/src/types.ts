@@ -8,6 +8,8 @@ export interface Event {
   history: number;
   id: string;
   timestamp: number;
+  /** World time: the length of the rounds before it. */
+  time_ms: number;
   broadcaster: string;
   payload: Buffer;
 }
@@ -29,7 +31,29 @@ export interface LostGap {
   history: number;
 }
 
-export type Item = Event | LateGap | LostGap;
+/** The player `peer` joined or left. Only a world made with `presence` has these. */
+export interface Presence {
+  type: "presence";
+  position: number;
+  history: number;
+  time_ms: number;
+  peer: string;
+  joined: boolean;
+}
+
+/** The world's time has reached one that was given to `wakeAt`. It takes no position. */
+export interface Time {
+  type: "time";
+  time_ms: number;
+}
+
+/** This game's snapshot at `position` is not the world's. Load a snapshot before going on. */
+export interface Desync {
+  type: "desync";
+  position: number;
+}
+
+export type Item = Event | Presence | Time | Desync | LateGap | LostGap;
 
 /** A place in the stream: a position with its history, as an `Event` has them, or a bare position. */
 export type Place = number | { position: number; history?: number };
@@ -42,7 +66,7 @@ export function parsePlace(place: Place): { position: number; history?: number }
 export function parseItem(it: any): Item | undefined {
   if (it.reason === "given_up") throw new GivenUp(it.message, it.stands);
   if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
-  return it.type === "gap" ? it : undefined;
+  return ["presence", "time", "desync", "gap"].includes(it.type) ? it : undefined;
 }
 
 /** The proof that an event was accepted. */
@@ -71,6 +95,10 @@ export interface Status {
   position: number;
   /** What another peer can be given to `trust`. */
   checkpoint: string | null;
+  /** The world's time, as far as it has delivered. Show it, but keep it out of the game's rules. */
+  time_ms: number;
+  /** The rules that the world names, which may be empty. */
+  rules: string;
 }
 
 /** Who answered a roll call. A recovery from it keeps every event up to `position`. */
@@ -114,6 +142,17 @@ export class GivenUp extends Refused {
     readonly stands: number,
   ) {
     super("given_up", message);
+  }
+}
+
+/** This peer lacks events of a showdown. Load a snapshot from `through` on. */
+export class Lost extends Refused {
+  override name = "Lost";
+  constructor(
+    message: string,
+    readonly through: number,
+  ) {
+    super("lost", message);
   }
 }
 

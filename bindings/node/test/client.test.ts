@@ -9,6 +9,7 @@ import { readmeExample, threePeers, waitUntil } from "./peers.js";
 async function read(client: Client, into: Event[], signal: AbortSignal): Promise<Event[]> {
   for await (const item of client.events(0, signal)) {
     if (item.type === "gap") assert.equal(item.reason, "late");
+    else if (item.type !== "event") assert.fail(item.type);
     else if (item.payload.toString() === "end") break;
     else into.push(item);
   }

@@ -9,10 +9,11 @@ import { test, type TestContext } from "node:test";
 import { type Client, createWorld, type Event, GivenUp, Peer, repair } from "../src/index.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
+const scratch = mkdtempSync(join(tmpdir(), "murmuration-"));
+process.once("exit", () => rmSync(scratch, { recursive: true }));
+
 function newFolder(): string {
-  const folder = mkdtempSync(join(tmpdir(), "murmuration-"));
-  process.once("exit", () => rmSync(folder, { recursive: true }));
-  return folder;
+  return mkdtempSync(join(scratch, "folder-"));
 }
 
 async function enter(t: TestContext, world: string, dataDir: string, contact?: string) {
@@ -130,4 +131,57 @@ test("the owner goes on without the missing, embedded or through a daemon", asyn
   await again.stop();
   assert.equal(await repair(folder), 0);
   await assert.rejects(daemons[0].client.events(read).next(), isTold);
+});
+
+test("a world names its rules, and says who is here", async (t) => {
+  const world = join(newFolder(), "world.toml");
+  await createWorld(world, { roundMs: 25, rules: "chess 2", presence: true });
+  const old = Peer.start({ world, dataDir: newFolder(), found: true, rules: "chess 1" });
+  await assert.rejects(old, { code: "other_rules" });
+  const ann = await enter(t, world, newFolder());
+  const bob = await enter(t, world, newFolder(), (await ann.status()).contact);
+  assert.deepEqual(await bob.players(), { position: 2, ids: [ann.id, bob.id].sort() });
+  await bob.leave();
+  const told = [];
+  for await (const item of ann.events(1)) {
+    if (item.type === "presence" && told.push(`${item.peer} ${item.joined}`) === 2) break;
+  }
+  assert.deepEqual(told, [`${bob.id} true`, `${bob.id} false`]);
+});
+
+test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
+  const [, daemon] = await threePeers(t);
+  const peer = await enter(t, join(dirname(daemon.data), "world.toml"), newFolder(), daemon.contact);
+  const now = (await peer.status()).time_ms;
+  const terms = { name: "lot", after: 0, commitByMs: now + 4000, revealByMs: now + 20_000 };
+  const results = [peer.commitReveal(terms, "70"), daemon.client.commitReveal(terms, "")];
+  await read(peer, 2);
+  await daemon.kill();
+  await daemon.start();
+
+  for (const reader of [peer, daemon.client]) {
+    const [stream, story] = [reader.events(), [] as unknown[]];
+    [terms.revealByMs, terms.commitByMs, terms.commitByMs].forEach(stream.wakeAt);
+    for await (const item of stream) {
+      if (item.type !== "gap" && story.push(item.type === "time" ? item.time_ms : item.type) === 6) break;
+    }
+    assert.deepEqual(story, ["event", "event", terms.commitByMs, "event", "event", terms.revealByMs]);
+  }
+  const [ours, theirs] = await Promise.all(results);
+  assert.deepEqual(ours, theirs);
+  assert.deepEqual([ours.values.size, `${ours.values.get(peer.id)}`], [2, "70"]);
+  assert.equal(ours.roll(256), ours.seed![31] + 1);
+  assert.deepEqual(await daemon.client.players(), await peer.players());
+});
+
+test("a game whose state differs is told in its stream", async (t) => {
+  const [wrong, ...others] = (await threePeers(t)).map((daemon) => daemon.client);
+  await wrong.publish("move");
+  await wrong.putSnapshot(1, Buffer.from("wrong"));
+  for (const client of others) {
+    await read(client, 1);
+    await client.putSnapshot(1, Buffer.from("true"));
+  }
+  for await (const item of wrong.events(1)) if (item.type === "desync") break;
+  await waitUntil(async () => `${(await wrong.snapshot(1))?.data}` === "true");
 });

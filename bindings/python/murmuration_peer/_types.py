@@ -17,6 +17,32 @@ class Event:
     broadcaster: str
     payload: bytes
     history: int = 0
+    time_ms: int = 0
+
+
+@dataclass(frozen=True)
+class Presence:
+    """The player `peer` joined or left. Only a world made with `presence=True` has these."""
+
+    position: int
+    peer: str
+    joined: bool
+    history: int = 0
+    time_ms: int = 0
+
+
+@dataclass(frozen=True)
+class Time:
+    """The world's time has reached one that was given to `wake_at`. It takes no position."""
+
+    time_ms: int
+
+
+@dataclass(frozen=True)
+class Desync:
+    """This game's snapshot at `position` is not the world's. Load a snapshot before going on."""
+
+    position: int
 
 
 @dataclass(frozen=True)
@@ -36,11 +62,14 @@ class LostGap:
     history: int = 0
 
 
-Item = Event | LateGap | LostGap
+Item = Event | Presence | Time | Desync | LateGap | LostGap
 
 # The class of each `type` and `reason` in the stream's JSON.
 _ITEMS: dict[tuple[str, str | None], type[Item]] = {
     ("event", None): Event,
+    ("presence", None): Presence,
+    ("time", None): Time,
+    ("desync", None): Desync,
     ("gap", "late"): LateGap,
     ("gap", "lost"): LostGap,
 }
@@ -104,6 +133,9 @@ class Status:
     members: int
     position: int
     checkpoint: str | None
+    time_ms: int
+    """The world's time, as far as it has delivered. Keep it out of the game's rules."""
+    rules: str
 
     def __str__(self) -> str:
         return f"the peer is {self.state} ({self.reason})"
@@ -151,6 +183,14 @@ class GivenUp(Refused):
     def __init__(self, message: str, stands: int) -> None:
         super().__init__("given_up", message)
         self.stands = stands
+
+
+class Lost(Refused):
+    """This peer lacks events of a showdown. Load a snapshot from `through` on."""
+
+    def __init__(self, message: str, through: int) -> None:
+        super().__init__("lost", message)
+        self.through = through
 
 
 class StillPending(MurmurationError, TimeoutError):
