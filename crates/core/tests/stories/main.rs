@@ -15,6 +15,7 @@ mod attacks;
 mod council;
 mod disks;
 mod evictions;
+mod excess;
 mod gangs;
 mod histories;
 mod keys;
@@ -22,8 +23,10 @@ mod liars;
 mod owner;
 mod presence;
 mod reopening;
+mod seating;
 mod snapshots;
 mod village;
+mod waiting;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};
