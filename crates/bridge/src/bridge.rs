@@ -118,6 +118,10 @@ impl Bridge {
             }
             Request::Players => ready(ok(PlayersReport::from(node?.players()))).boxed(),
             Request::CommitReveal { showdown } => showdown.begin(&node?)?.map(|it| ok(it?)).boxed(),
+            Request::SetRoots { roots } => {
+                node?.set_roots(roots);
+                ready(ok(())).boxed()
+            }
             Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
             Request::Recover { roll, owner_key } => {
                 let node = node?;

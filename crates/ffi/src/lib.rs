@@ -80,7 +80,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
             options.join.push(parse(contact, "join")?);
         }
         if let Some(trust) = optional_text(given.trust, "trust")? {
-            options.trust = parse(trust, "trust")?;
+            options.trust = Some(parse(trust, "trust")?);
         }
         let certificate = optional_text(given.certificate, "certificate")?;
         options.certificate = certificate.map(|text| parse(text, "certificate")).transpose()?;
@@ -301,6 +301,24 @@ pub unsafe extern "C" fn murmuration_status(peer: *mut Peer, status: *mut Status
     guard(|| unsafe {
         let now = Status::of(&required(peer, "peer")?.as_ref().node);
         required(status, "status")?.write(now);
+        Ok(Code::Ok)
+    })
+}
+
+/// Gives a running peer other contacts, with spaces between, or a checkpoint to trust. Either may be
+/// NULL, which keeps what the peer has.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_set_roots(
+    peer: *mut Peer,
+    join: *const c_char,
+    trust: *const c_char,
+) -> Code {
+    guard(|| unsafe {
+        let contacts = |all: &str| all.split_whitespace().map(|it| parse(it, "join")).collect();
+        let join = optional_text(join, "join")?.map(contacts).transpose()?;
+        let trust = optional_text(trust, "trust")?.map(|it| parse(it, "trust")).transpose()?;
+        let roots = murmuration::NewRoots { join, trust, lasting_contacts: None };
+        required(peer, "peer")?.as_ref().node.set_roots(roots);
         Ok(Code::Ok)
     })
 }

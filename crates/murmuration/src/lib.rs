@@ -46,6 +46,7 @@ mod owner;
 mod pending;
 mod presence;
 mod repair;
+mod roots;
 pub mod seam;
 mod secret_file;
 mod showdown;
@@ -61,7 +62,7 @@ pub use murmuration_core::{
     Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase,
     Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
-    Timestamp, Trust, Validity, World,
+    Timestamp, Validity, World,
 };
 
 pub use bookmark::Bookmark;
@@ -75,6 +76,7 @@ pub use owner::describe_recovery;
 pub use pending::Pending;
 pub use presence::{Players, Presence};
 pub use repair::{Repaired, repair};
+pub use roots::{NamedContact, NewRoots};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};

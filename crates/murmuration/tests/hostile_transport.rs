@@ -164,7 +164,7 @@ impl Town {
             let mut options = Options::new(town.world.clone(), dir.path());
             options.listen = "127.0.0.1:0".parse().unwrap();
             (options.found, options.follow_only) = (index == 0, index == size);
-            options.join.extend(town.nodes.first().map(|it| it.status().contact));
+            options.join.extend(town.nodes.first().map(|it| it.status().contact.into()));
             adjust(index, &mut options);
             if index == size {
                 lab::seed_identity(dir.path(), SECRET).unwrap();

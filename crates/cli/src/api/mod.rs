@@ -10,6 +10,7 @@ mod owner;
 mod page;
 mod publish;
 mod request;
+mod roots;
 mod snapshots;
 mod socket;
 mod status;
@@ -74,6 +75,7 @@ impl Api {
             .route("/v1/snapshots/{position}", put(snapshots::put))
             .route("/v1/players", get(game::players))
             .route("/v1/showdowns", post(game::commit_reveal))
+            .route("/v1/roots", post(roots::set))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))
             .route("/v1/commands", post(owner::enact))

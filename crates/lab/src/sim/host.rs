@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytes::Bytes;
 use murmuration_core::{
     ClockJump, Config, Contact, HistoryId, Identity, Output, Peer, Phase, Read, Record, Refused,
-    Status, Ticket, Time, Trust,
+    Roots, Status, Ticket, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -22,7 +22,7 @@ use super::snapshots::SnapshotStore;
 use super::stage::{Outside, Stage, entropy};
 use super::timer::Timer;
 use super::totals::Totals;
-use super::transport::{Incoming, Transport};
+use super::transport::{Incoming, Transport, first_contact};
 use crate::history::{Answer, Meter, Sent, What};
 use crate::link::{Line, Link};
 use crate::schedule::Micros;
@@ -44,8 +44,9 @@ pub enum Order {
         disk: schedule::Disk,
         port: u16,
         contacts: Vec<Contact>,
-        trust: Trust,
     },
+    /// The host name of a lasting contact now leads to this address.
+    Resolve(Contact),
     Stop(Exit),
     JumpClock(ClockJump),
     /// A condition on this machine begins or ends.
@@ -59,6 +60,8 @@ pub struct Host {
     /// Orders that are not yet due, by time.
     pub agenda: VecDeque<(Micros, Order)>,
     process: Option<Process>,
+    /// What its player and its world file give the peer. That is never a checkpoint.
+    roots: Roots,
     pub transport: Transport,
     interceptor: Interceptor,
     timer: Timer,
@@ -99,10 +102,13 @@ impl Host {
         let mut rng = Xoshiro256PlusPlus::from_seed(entropy(stage.schedule, "host", peer.into()));
         let link = Link::new(stage.sites[peer as usize], Line::default(), rng.random());
         let retained_blocks = (!rolls_back).then_some(stage.options.retained_blocks);
+        let lasting_contacts = stage.schedule.lasting_contacts().iter();
+        let lasting_contacts = lasting_contacts.map(|&it| first_contact(stage, it)).collect();
         let mut host = Self {
             peer,
             agenda: VecDeque::new(),
             process: None,
+            roots: Roots { lasting_contacts, ..Roots::default() },
             transport: Transport::new(stage, peer, link),
             interceptor: Interceptor::default(),
             timer: Timer::new(),
@@ -365,13 +371,13 @@ impl Host {
         self.stop(now, Exit::Leave, outside);
         let (mut disk, port) = (schedule::Disk::Same, self.transport.wire().me.port);
         if let Some(stands) = self.disk.repair(now) {
-            outside.observe(now, self.peer, What::Repaired { history, stands });
-            // A log that had skipped or dropped the branch is cut to before it, and the game starts there.
-            if !self.game.go_back(stands, &self.disk) {
+            let resumes = self.game.forget(&self.disk);
+            outside.observe(now, self.peer, What::Repaired { history, stands, resumes });
+            if resumes < stands {
                 disk = schedule::Disk::RolledBack { by: 0 };
             }
         }
-        self.obey(now, Order::Start { disk, port, contacts, trust: Trust::default() }, outside);
+        self.obey(now, Order::Start { disk, port, contacts }, outside);
     }
 
     fn report_upload(&mut self, now: Micros, outside: &mut Outside) {
@@ -387,11 +393,19 @@ impl Host {
 
     fn obey(&mut self, now: Micros, order: Order, outside: &mut Outside) {
         match order {
-            Order::Start { disk, port, contacts, trust } => {
+            Order::Start { disk, port, contacts } => {
                 self.stop(now, Exit::Crash, outside);
                 let empty_disk = disk == schedule::Disk::Empty;
+                self.transport.list(&self.roots.lasting_contacts, outside.stage);
                 self.transport.start(now, (port, empty_disk), &contacts, outside);
-                self.start(now, disk, (contacts, trust), outside);
+                self.roots.contacts = contacts;
+                self.start(now, disk, outside);
+            }
+            Order::Resolve(contact) => {
+                let listed = self.roots.lasting_contacts.iter_mut();
+                listed.filter(|it| it.id == contact.id).for_each(|it| *it = contact);
+                self.transport.list(&self.roots.lasting_contacts, outside.stage);
+                self.tell(now, order, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
                 self.stop(now, how, outside)
@@ -425,6 +439,11 @@ impl Host {
                 }
             }
             Order::JumpClock(jump) => process.node.jump_clock(local, jump),
+            Order::Resolve(_) => {
+                if let Some(core) = process.node.peer_mut() {
+                    core.set_roots(local, self.roots.clone());
+                }
+            }
             Order::Stop(_) if process.leave_by.is_none() => {
                 process.leave_by = Some(now + LEAVE_US);
                 process.node.leave(local);
@@ -434,13 +453,7 @@ impl Host {
         self.drain(now, outside);
     }
 
-    fn start(
-        &mut self,
-        now: Micros,
-        disk: schedule::Disk,
-        (contacts, trust): (Vec<Contact>, Trust),
-        outside: &mut Outside,
-    ) {
+    fn start(&mut self, now: Micros, disk: schedule::Disk, outside: &mut Outside) {
         let (stage, peer) = (outside.stage, self.peer);
         let forgot = self.swap_disk(disk);
         let Contact { id, addr, relay } =
@@ -456,8 +469,7 @@ impl Host {
             relay,
             found: peer == 0 && self.stopped_at == 0,
             never_ran: self.stopped_at == 0,
-            contacts,
-            trust,
+            roots: self.roots.clone(),
         };
         self.interceptor.defer(now);
         self.timer.restart(now, Time(self.rng.random_range(0..1 << 40)));

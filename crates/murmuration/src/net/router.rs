@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use murmuration_core::{Contact, PeerId};
+use murmuration_core::{Contact, PeerId, Roots};
 
 use super::address_hints::AddressHints;
 use super::certificate_check::CertificateCheck;
@@ -17,7 +17,7 @@ use super::scope::Scope;
 use super::{Far, Packet, Path, Tag};
 use crate::owner::SharedGate;
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
-use crate::{Options, WireStats, random};
+use crate::{NewRoots, Options, WireStats, random};
 
 /// For this long after its first answer a peer may still be joining. Later, news of a relay must
 /// not silence it, or the first relay in a world would stop everyone.
@@ -50,13 +50,10 @@ impl Router {
         let is_relay = budget.is_some();
         let certificate_check = CertificateCheck::new(&options.world.world, options.certificate);
         let home = last.filter(|last| last.own == own).and_then(|last| last.home);
-        let given = match last {
-            Some(last) if options.join.is_empty() => last.given.clone(),
-            _ => options.join.iter().flat_map(|it| [Some(it.addr), it.relay]).flatten().collect(),
-        };
+        let given = last.map(|last| last.given.clone()).unwrap_or_default();
         let is_fixed = is_relay || options.advertise.is_some();
         let homes = Homes::new(now, (own, is_fixed), given, home, random());
-        Self {
+        let mut router = Self {
             links: Links::new(
                 now,
                 Invite(options.world.link_key()),
@@ -70,6 +67,23 @@ impl Router {
             next_ask: now,
             first_heard: None,
             incoming: VecDeque::new(),
+        };
+        router.set_roots(&NewRoots::of(options).resolved(&Default::default()));
+        router
+    }
+
+    /// Notes the contacts that the player and the owner have named. A restart needs none of the
+    /// player's, so the last ones stay. If there never were any, an only lasting contact stands in.
+    pub fn set_roots(&mut self, roots: &Roots) {
+        let addresses = |contacts: &[Contact]| {
+            let all = contacts.iter().flat_map(|it| [Some(it.addr), it.relay]).flatten();
+            Vec::from_iter(all.filter(|&it| Scope::of(it).is_some()))
+        };
+        self.homes.listed = addresses(&roots.lasting_contacts);
+        if !roots.contacts.is_empty() {
+            self.homes.given = addresses(&roots.contacts);
+        } else if self.homes.given.is_empty() && roots.lasting_contacts.len() == 1 {
+            self.homes.given.clone_from(&self.homes.listed);
         }
     }
 
@@ -149,7 +163,8 @@ impl Router {
 
     fn dial(&mut self, now: Instant, far: Far, path: Path) {
         if self.homes.may_dial(path.first_hop()) {
-            self.links.dial(now, far, path, self.homes.given.contains(&path.first_hop()));
+            let is_given = self.homes.named_by_people().any(|it| it == path.first_hop());
+            self.links.dial(now, far, path, is_given);
         }
     }
 

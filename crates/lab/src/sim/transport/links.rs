@@ -52,6 +52,8 @@ pub struct Links {
     backoff: Backoff<FxBuildHasher>,
     /// The addresses and relays in the contacts that its player gave.
     pub given: Vec<Endpoint>,
+    /// The addresses of the world's lasting contacts.
+    pub listed: Vec<Endpoint>,
 }
 
 struct Connection {
@@ -94,15 +96,16 @@ impl Far {
 
 impl Links {
     pub fn new(wire: Wire) -> Self {
-        let (open, dials, failed, backoff, given) = Default::default();
-        Self { wire, open, dials, failed, backoff, given }
+        let (open, dials, failed, backoff, given, listed) = Default::default();
+        Self { wire, open, dials, failed, backoff, given, listed }
     }
 
     fn target(&self, far: Far, at: Endpoint) -> Target {
         let (hop, client) =
             if let Way::Via(relay) = far.1 { (relay, Some(far.0)) } else { (at, None) };
         let key = (far.0, std::mem::discriminant(&far.1));
-        let is_given = self.given.contains(&Endpoint { run: 0, ..hop });
+        let is_given =
+            self.given.iter().chain(&self.listed).any(|&it| it == Endpoint { run: 0, ..hop });
         self.backoff.target((hop.peer, client), hop.port, key, is_given)
     }
 

@@ -120,7 +120,7 @@ impl Internet {
 
     /// Starts a host again, with another's contact as the one that its player gave.
     pub fn give_contact(&mut self, host: usize, of: usize) {
-        self.hosts[host].options.join = vec![self.contact(of)];
+        self.hosts[host].options.join = vec![self.contact(of).into()];
         self.restart(host);
     }
 
