@@ -166,7 +166,7 @@ static class Contract
         options.After = after;
         var peer = new Peer(options);
         Seen[peer] = new List<Item>();
-        Until(() => peer.Status.State == State.Live);
+        Until(() => peer.Status.Reason == "publishing and delivering");
         return peer;
     }
 

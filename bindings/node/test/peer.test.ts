@@ -21,6 +21,7 @@ async function enter(t: TestContext, world: string, dataDir: string, contact?: s
   const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", ...how });
   t.after(() => peer.stop());
   await peer.live();
+  await waitUntil(async () => !(await peer.status()).reason.includes("its seat"));
   return peer;
 }
 

@@ -61,7 +61,7 @@ export async function threePeers(test: TestContext): Promise<Daemon[]> {
     const peer = new Daemon(join(folder, name), ["--world", world, ...how]);
     peers.push(peer);
     await peer.start();
-    await waitUntil(async () => (await peer.client.status()).state === "live");
+    await waitUntil(async () => (await peer.client.status()).reason === "publishing and delivering");
   }
   return peers;
 }

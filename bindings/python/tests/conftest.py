@@ -27,7 +27,7 @@ class Daemon:
         self.command = [PROGRAM, "run", "--world", str(world), "--data", str(self.data), *how]
         self.start("127.0.0.1:0")
         self.client = Client.from_data_dir(self.data, timeout=120)
-        wait_until(lambda: self.client.status().state == "live")
+        wait_until(lambda: self.client.status().reason == "publishing and delivering")
         self.contact = self.client.status().contact
 
     def start(self, listen: str) -> None:

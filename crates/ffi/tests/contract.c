@@ -14,6 +14,7 @@ static MurmurationPeer *start_live(MurmurationOptions options) {
   MurmurationStatus status;
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_OK);
   while (!murmuration_status(peer, &status) && status.state != MURMURATION_STATE_LIVE) nap();
+  while (!murmuration_status(peer, &status) && strstr(status.reason, "its seat")) nap();
   return peer;
 }
 

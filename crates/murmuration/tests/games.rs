@@ -27,6 +27,7 @@ fn options(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Options {
 fn enter(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
     let node = Node::start(options(world, dir, join)).unwrap();
     answer(node.live()).unwrap();
+    until(|| node.status().council.seated);
     node
 }
 

@@ -191,7 +191,7 @@ mod tests {
             "members": 9, "position": 5, "retained_after": 0, "retained_bytes": 0, "round": 50,
             "rounds_behind": 0, "round_ms": 100, "clock_error_us": 0, "uplink_bytes_per_s": 125_000,
             "links": [], "gaps": [], "snapshots": [], "totals": {}, "uptime_s": 9, "version": "",
-            "council": council(json!({})), "is_copy": false, "history": HistoryId::default(),
+            "council": council(json!({})), "is_copy": false, "time_ms": 5000, "rules": "", "history": HistoryId::default(),
         });
         report.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         serde_json::from_value(report).unwrap()
