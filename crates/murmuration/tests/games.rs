@@ -19,7 +19,7 @@ fn options(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Options {
     let mut options = Options::new(world.clone(), dir.path());
     options.listen = "127.0.0.1:0".parse().unwrap();
     options.found = join.is_none();
-    options.join.extend(join.map(|node| node.status().contact));
+    options.join.extend(join.map(|node| node.status().contact.into()));
     options.publish_timeout = PATIENCE;
     options
 }
