@@ -18,18 +18,22 @@
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
 //!    that names the round (`publish/publisher.rs`).
-//! 2. *Upon signing a parcel,* push it to up to 32 links as a *ball*, with 0.7 copies for each member
-//!    to be shared out among them (`gossip/push.rs`).
+//! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again if none admits it by
+//!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
+//!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
 //! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
-//!    on if it has copies left, and announce its name to a few near listeners (`peer/inbound.rs`).
-//! 4. *Upon hearing the name of a parcel that is lacking,* ask for it (`gossip/pool.rs`).
+//!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
+//!    a few listeners (`peer/inbound.rs`).
+//! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
-//! precommit to its log before it sends it. Collectors add the votes up (`council/exchange.rs`).
+//! precommit to its log before it sends it. Hubs add the votes up (`council/exchange.rs`).
 //!
-//! 5. *Upon a round becoming stable,* prevote the set of parcels in its pool, and sync those with the
+//! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
+//!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
 //!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`vote.rs`).
+//!    In attempt 0, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
 //!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
@@ -69,7 +73,7 @@
 //!
 //! | EpTO | Here | Why | Journal |
 //! |---|---|---|---|
-//! | Relays every young event to K peers in every round: K = 23 for 55 rounds, at 10,000 peers | Pushes a parcel until half the peers have it, and the rest pull: 1.2 copies each | Its upload was 480 to 860 times the payload, and its rounds overran our 40 | 02, 11 |
+//! | Relays every young event to K peers in every round: K = 23 for 55 rounds, at 10,000 peers | Gossips names, and sends each parcel down a tree, or pushes it to half the peers while the rest pull: 1.1 or 1.2 copies each | Its upload was 480 to 860 times the payload, and its rounds overran our 40 | 02, 11, 113 |
 //! | Delivers an event when it is old enough | Votes when its round is old enough, and delivers on the proof | A peer cannot tell a quiet world from a cut. A cut of 5 s left two worlds, and no report | 02, 10, 72 |
 //! | Is done with an event when its time to live runs out | Asks again until it has the sealed set | Dead links then cost time, and not events | 70 |
 //! | Takes the highest clock that it hears | Steers toward the median, and never follows an event | One packet could drag every clock to its maximum | 02, 14 |
@@ -97,6 +101,10 @@
 //! | attempt | One try at sealing a round | Tendermint's round, view |
 //! | suggestion | A set that is put forward for a later attempt | proposal |
 //! | sum, collector | Votes added up into one BLS signature; a seat that adds them | aggregate, aggregator |
+//! | hub, crew, standby | A seat on a strong line that admits parcels and collects votes; the hubs, or as many seats that can collect in their place; one of the second crew | super-peer |
+//! | cutoff, draft | When hubs stop admitting a round's parcels; a hub's list of what all of them admitted | |
+//! | feeder, parent, child | A standby at the top of a tree; the link that pushes this peer every parcel; one that it pushes to | broadcast tree |
+//! | leaf | A peer on a weak line, which does nothing for others | |
 //! | certificate | A sum with a quorum of signers. The type [`Certificate`] is something else: the owner's admission of a player | quorum certificate |
 //! | proof, seal | A certificate of precommits; to make a round final with one | commit, finalise |
 //! | notary | What signs and checks votes | |

@@ -23,6 +23,8 @@ pub const NEIGHBOURS: usize = 32;
 pub const FULL_MESH: usize = 48;
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
+/// See [`heartbeat_rounds`]. A leaf's heartbeats are always this slow.
+pub(crate) const SLOW_HEARTBEAT_ROUNDS: u32 = 4;
 /// A leaf, and a peer that a tree feeds, listen to this many near sources instead.
 pub const FEW_SOURCES: usize = 3;
 /// The most of its uplink that a peer plans to give to others.
@@ -93,10 +95,16 @@ pub fn wave_rounds(round_trip: f64) -> f64 {
     4.0 + 3.0 * round_trip
 }
 
+/// The rounds between two heartbeats on a link that carries no parcels or names. A straggler finds
+/// holders by them, so they are slow only where short round trips leave time for that.
+pub fn heartbeat_rounds(members: usize, round_trip: f64) -> u32 {
+    if members > FULL_MESH && round_trip <= 3.25 { SLOW_HEARTBEAT_ROUNDS } else { 1 }
+}
+
 /// How long a peer that no push reaches takes to get a proof from its neighbours, with no loss: it
 /// waits for a heartbeat, for its own review, and for one more round, and then asks.
-pub fn proof_rounds(round_trip: f64) -> f64 {
-    3.0 + 1.5 * round_trip
+pub fn proof_rounds(members: usize, round_trip: f64) -> f64 {
+    f64::from(heartbeat_rounds(members, round_trip)) + 2.0 + 1.5 * round_trip
 }
 
 /// The chance that asking one holder does not bring a proof. It takes two packets.
@@ -123,7 +131,7 @@ pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
     let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
     let left = f64::from(DEADLINE_ROUNDS)
         - wave_rounds(round_trip)
-        - proof_rounds(round_trip)
+        - proof_rounds(members, round_trip)
         - SPARE_ROUNDS;
     ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
 }

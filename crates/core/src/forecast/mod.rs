@@ -112,7 +112,9 @@ impl Conditions {
     pub fn repair_failure(&self, rounds: f64, parcels: f64) -> f64 {
         let (trip, width) = (self.trip_rounds(), self.hedge_width());
         let (neighbours, holds) = self.holders();
-        let unheard = |heartbeats: i32| {
+        let period = params::heartbeat_rounds(self.peers, trip) as i32;
+        let unheard = |tries: i32| {
+            let heartbeats = (tries + period - 1) / period;
             let heard = holds * (1.0 - self.loss.powi(heartbeats));
             (0..width).map(|count| binomial(neighbours, count, heard)).sum()
         };
@@ -120,7 +122,7 @@ impl Conditions {
         let unfetched = |hedges| {
             (parcels * params::hedge_failure(self.loss).powi(width as i32 * hedges)).min(1.0)
         };
-        let spare = params::hedges(rounds - params::proof_rounds(trip), trip) as i32;
+        let spare = params::hedges(rounds - params::proof_rounds(self.peers, trip), trip) as i32;
         outlasts(spare, unheard, |spare| outlasts(spare, unproved, unfetched))
     }
 
@@ -147,13 +149,16 @@ impl Conditions {
     }
 
     /// An estimate of the 99th percentile of the time from a call to a delivery: the rest of the
-    /// round, the stable age, the vote, and fitted allowances for collectors, followers and repairs.
+    /// round, the wait for a draft or the stable age, the vote, and fitted allowances for hubs, followers and repairs.
     pub fn latency(&self) -> Duration {
         let seats = self.draw().fresh().seats;
         let near_trips = 2 * u32::from(seats > params::ALL_COLLECT) + u32::from(seats < self.peers);
         let slack = self.near_round_trip * near_trips + self.round * 4 / 5;
         let repairs = self.round_trip.mul_f64(5.0 * self.loss + 5.0 * self.dead);
-        self.round + self.stable_age() + self.vote_delay() + slack + repairs
+        // A draft is ready one crossing of the world after the cutoff, and a seat's hub is near it.
+        let drafted = 2 * params::cutoff(self.round) + self.round_trip / 2;
+        let first_vote = if seats > params::ALL_COLLECT { drafted } else { self.stable_age() };
+        self.round + first_vote + self.vote_delay() + slack + repairs
     }
 
     /// The world's payload, in bytes a second.
@@ -182,12 +187,17 @@ impl Conditions {
     /// An estimate of the mean peer's upload, in bytes a second. The counts of packets are fitted.
     pub fn upload_bytes_per_s(&self) -> f64 {
         let packet = PACKET_OVERHEAD_BYTES as f64;
+        let (seats, parcels) = (self.draw().fresh().seats as f64, self.parcels_per_s());
         let pushed = params::balls(self.peers) as f64 / self.peers as f64;
-        // Every ball is a copy, and so is the answer to each bin that they leave empty.
-        let copies = (pushed + (-pushed).exp()) / (1.0 - self.loss);
-        let parcels = self.parcels_per_s();
-        let names = parcels * 2.0 * (params::SOURCES + 1) as f64;
-        let seats = self.draw().fresh().seats as f64;
+        let (copies, sources) = if seats > params::ALL_COLLECT as f64 {
+            // A tree brings one copy. Feeders and hubs get more, and so do those that gossip reaches.
+            let spare = (params::FEEDERS + params::INGRESS_HUBS) as f64 / self.peers as f64;
+            (1.05 + spare + 1.0 / params::GOSSIPED_ONE_IN as f64, params::FEW_SOURCES)
+        } else {
+            // Every ball is a copy, and so is the answer to each bin that they leave empty.
+            (pushed + (-pushed).exp(), params::SOURCES)
+        };
+        let (copies, names) = (copies / (1.0 - self.loss), parcels * 2.0 * (sources + 1) as f64);
         let (vote, collectors) = (packet + 110.0, params::hubs(seats as usize) as f64);
         let certificate = vote + seats / 8.0;
         // In each of two steps a seat's vote brings a certificate, and collectors swap two sums each.
@@ -195,9 +205,12 @@ impl Conditions {
         let swap = collectors * collectors * vote;
         let step =
             if collectors < seats { seats * (vote + certificate) + 2.0 * swap } else { swap };
-        let each_round = self.neighbours() as f64 * (packet + 20.0)
+        let period = params::heartbeat_rounds(self.peers, self.trip_rounds());
+        let heartbeats = (self.neighbours() as f64 / f64::from(period) + 2.0 * sources as f64)
+            .min(self.neighbours() as f64);
+        let each_round = heartbeats * (packet + 20.0)
             + 2.0 * step / self.peers as f64
-            + (params::SOURCES / 2 + params::PROOF_PUSHES) as f64 * certificate;
+            + (sources / 2 + params::PROOF_PUSHES) as f64 * certificate;
         let bodies = self.stream_bytes_per_s() * copies + parcels * 2.0 * packet;
         if self.peers == 1 { 0.0 } else { bodies + names + each_round / self.round.as_secs_f64() }
     }

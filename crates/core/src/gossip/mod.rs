@@ -1,4 +1,8 @@
-//! Brings each parcel to every peer: a push after EpTO's balls and bins, then a pull of the rest.
+//! Brings each parcel to every peer.
+//!
+//! Gossip always runs: a push after EpTO's balls and bins ([`push`]), then a pull of the rest
+//! ([`pool`]). In a large world with strong lines, most copies take a quicker and cheaper way: through
+//! the hubs ([`ingress`]) and down a [`tree`]. Whatever both miss is fetched by [`repair`].
 
 pub(crate) mod ingress;
 pub(crate) mod neighbours;
