@@ -133,7 +133,7 @@
 //! These follow one event from its call to its delivery, in under 2,000 lines with this page.
 //!
 //! 1. `peer/tick.rs`: the loop that calls everything else.
-//! 2. `gossip/push.rs`: how a parcel reaches everyone.
+//! 2. `gossip/tree.rs`: how a parcel reaches everyone in a large world.
 //! 3. `vote.rs`: all the rules that safety rests on, with no time, network or signatures.
 //! 4. `order/round.rs`: when a seat votes, and how a peer gets the sealed set.
 //! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
