@@ -32,7 +32,7 @@ pub(super) const TOTALS: &[Total] = &[
     ("restamped_events", "Own events stamped again after missing a round.", |c, _| c.restamped_events),
     ("contested_rounds", "Rounds that took more than one attempt.", |c, _| c.contested_rounds),
     ("throttles", "Floods that made this peer limit every publisher.", |c, _| c.throttles),
-    ("muted_rounds", "Rounds for which this peer was muted for flooding.", |c, _| c.muted_rounds),
+    ("suspended_rounds", "Rounds for which this peer was suspended for flooding.", |c, _| c.suspended_rounds),
     ("snapshots_fetched", "Snapshots fetched from other peers.", |c, _| c.snapshots_fetched),
     ("log_written_bytes", "Bytes appended to the log.", |_, s| s.log.bytes_written),
     ("log_syncs", "Syncs of the log.", |_, s| s.log.syncs),

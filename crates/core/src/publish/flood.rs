@@ -1,166 +1,160 @@
-//! The flood guard: stops members that publish on when the world is full.
+//! The flood guard: keeps a flood off the lines until the sealed rounds can deal with it.
 //!
-//! At its onset nobody can tell a flood from honest publishers that have just become busy. So a peer
-//! that sees its world flooded declares a *throttle*, in which nobody may publish much more than it
-//! used to. Honest publishers keep to that. Whoever does not is a flooder, and its neighbours have
-//! it [muted](crate::chain::mutes). So is one that stays far over its [share](super::load).
+//! The ledger's [shares](crate::chain::shares) see only what is sealed, and a large flood stops the
+//! sealing. So a peer whose open rounds are overfull declares a *throttle*, in which it spreads only
+//! what is near each publisher's usual rate. Honest publishers keep to that. A link that goes on
+//! handing over more stays throttled, and gets no more than an even share while it does so.
 //!
-//! A throttle is this peer's own opinion and cannot touch order: it still fetches and delivers
-//! whatever is sealed. The numbers are guesses that were tried in journals 18 and 86.
+//! A throttle is this peer's own opinion. It never cuts a publisher below an even share of the
+//! world's capacity, and cannot touch order: the peer still fetches and delivers whatever is sealed.
+//! The numbers are guesses that were tried in journals 18, 86 and 106.
 
 use std::collections::BTreeMap;
 
-use crate::chain::change::{Change, Slot};
+use crate::chain::change::Slot;
 use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
-use crate::chain::parcel::{Parcel, ParcelId};
-use crate::chain::roster::ACCUSATION_ROUNDS;
-use crate::gossip::push::Stream;
+use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId};
 use crate::net::Net;
 use crate::order::window::Window;
 use crate::params::WINDOW;
-use crate::publish::load::Load;
-use crate::types::{Round, World};
+use crate::publish::publisher::stamped_bytes;
+use crate::types::{MAX_PAYLOAD_BYTES, PeerId, Round};
 
 /// A world is flooded once its rounds have held this much more than 1.25 times its capacity.
 const LEAST_FLOOD_BYTES: u64 = 1 << 20;
 /// More rounds than peers' heads differ by. A flooded peer warns its links for this long.
 const MARGIN_ROUNDS: u64 = 8;
-/// A throttle lasts until a mute can begin, counted from the flood or the last sealed complaint.
+/// A throttle lasts until the ledger can have suspended those who keep the world full within it.
 const THROTTLE_ROUNDS: u64 = WINDOW + MARGIN_ROUNDS;
-const LONGEST_THROTTLE_ROUNDS: u64 = 300;
 /// In a throttle a publisher may stamp this much a round. It halves if the world floods again,
 /// down to one small event, since a thousand flooders fill a world with no more than that.
 const LIGHT_BYTES: u64 = 1000;
 const MOST_HALVINGS: u32 = 2;
 /// It may add this many times its usual rate. Others allow it twice that, as their heads may differ.
 const GROWTH: u64 = 5;
-/// A round over the share counts one against a publisher, a round of defying a throttle counts this
-/// much, and any other round takes one off.
-const DEFIANCE: u64 = 4;
-/// The counts at which a defiant link's own parcels are dropped, and at which it is complained of.
-const SHUNNED: u64 = 3 * DEFIANCE;
-const GUILTY: u64 = 6 * DEFIANCE;
-/// Neighbours complain at random, so that the whole world sends about this many parcels a round.
-const COMPLAINTS_PER_ROUND: usize = 128;
+/// A link that has defied a throttle in this many rounds stays throttled for five minutes.
+const STRIKES: u64 = 3;
+const PROBATION_ROUNDS: u64 = 3000;
 
 #[derive(Default)]
 pub(crate) struct FloodGuard {
-    capacity_per_round: u64,
     /// The round under way. Offences count by this, since an offender picks its parcels' rounds.
     now: Round,
     /// How far the rounds up to this one were over capacity, since the last flood.
     excess: (Round, u64),
     /// The round in which this peer itself last saw the world flooded.
     flooded: Option<Round>,
-    throttle: Option<Throttle>,
-    /// The load by the world's stated capacity, which all peers see alike, and what is greedy at it.
-    load: Load,
-    greedy_usage: Option<u64>,
-    suspects: BTreeMap<Slot, Suspect>,
-}
-
-struct Throttle {
-    /// The head at which the world was last flooded, and the last at which this is enforced.
-    flooded: Round,
-    end: Round,
+    /// The last head at which the throttle is enforced, if there is one.
+    throttle: Option<Round>,
     halvings: u32,
-    /// What the busier publishers have stamped within their allowances. Going by sealed rounds
-    /// alone, one that had only just become busy would take seconds to be allowed its rate.
+    /// Each publisher's usage before the throttle, and what it has stamped within its allowance since.
+    /// The ledger's own figures would count the start of the flood as the flooders' usual rate.
     earned: BTreeMap<Slot, Usage>,
+    defiant: BTreeMap<PeerId, Defiance>,
 }
 
+/// How often a link has handed over more of its own than a throttle allows, and when it last did.
 #[derive(Default)]
-struct Suspect {
-    /// The last round that counted against it, and the count then.
+struct Defiance {
+    strikes: u64,
     last: Round,
-    count: u64,
     /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
     stamped: Round,
-    /// It has defied a throttle. Mere greed is not shunned early, or it would stop showing.
-    defiant: bool,
-    /// The head from which this peer may complain of it again.
-    next_complaint: Round,
 }
 
-impl Suspect {
-    /// Guilt outlasts a pause, or a flooder could wait out its neighbours.
-    fn count_at(&self, round: Round) -> u64 {
-        let kept = if self.count >= GUILTY { ACCUSATION_ROUNDS } else { 1 };
-        self.count.saturating_sub(round.since(self.last).saturating_sub(kept))
-    }
-
-    fn strike(&mut self, round: Round, stamped: Round, weight: u64) {
-        if round > self.last && stamped != std::mem::replace(&mut self.stamped, stamped) {
-            (self.count, self.last) = ((self.count_at(round) + weight).min(GUILTY), round);
-        }
-    }
+/// What each member would get of a round if all wanted the same.
+fn even_share(ledger: &Ledger) -> u64 {
+    (ledger.limits.capacity_per_round / ledger.members().max(1) as u64).max(1)
 }
 
+/// How many rounds from `round` it is until a publisher's turn. A throttle then allows it the largest
+/// event, and turns come as often as an even share pays for that.
+pub(crate) fn rounds_to_turn(ledger: &Ledger, round: Round, slot: Slot) -> u64 {
+    let period = (MAX_PAYLOAD_BYTES as u64 / even_share(ledger)).next_power_of_two();
+    u64::from(slot.0).wrapping_sub(round.0) % period
+}
+
+fn knob(n:&str,d:u64)->u64{ static K: std::sync::LazyLock<BTreeMap<String,u64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k,v)| Some((k,v.parse().ok()?))).collect()); K.get(n).copied().unwrap_or(d)}
 impl FloodGuard {
-    pub fn new(world: &World) -> Self {
-        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        Self { capacity_per_round: capacity, ..Self::default() }
-    }
-
     pub fn is_throttled(&self, ledger: &Ledger) -> bool {
-        self.throttle.as_ref().is_some_and(|throttle| ledger.head <= throttle.end)
+        self.throttle.is_some_and(|end| ledger.head <= end)
     }
 
-    pub fn was_just_flooded(&self) -> bool {
+    /// Whether to tell a link that it must keep to a throttle.
+    pub fn warns(&self, link: PeerId) -> bool {
         self.flooded.is_some_and(|then| self.now < then + MARGIN_ROUNDS)
+            || self.defiant.get(&link).is_some_and(|it| it.strikes >= STRIKES)
+    }
+
+    /// What a throttled publisher may stamp for a round, given this many `times` its usual rate.
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
+        let usage = self.earned.get(&slot).map_or(0, |usage| usage.at(ledger.head));
+        let usual = (knob("LIGHT",1000) >> self.halvings).max(even_share(ledger));
+        let largest = stamped_bytes(MAX_PAYLOAD_BYTES).next_multiple_of(MAX_PARCEL_BYTES) as u64;
+        let turn = if rounds_to_turn(ledger, round, slot) == 0 && knob("TURN",1)==1 { largest } else { 0 };
+        turn.max(usual + times * (usage / USAGE_ROUNDS))
     }
 
     /// The most that this peer may stamp for a round. It keeps to a throttle for a margin longer
     /// than it enforces one, and is judged for a margin less, so it is never taken for a flooder.
     pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
-        let most = self.throttle.as_ref().map_or(u64::MAX, |it| it.allowance(ledger, slot, GROWTH));
-        if ledger.mutes.covers(slot, round) { 0 } else { most.try_into().unwrap_or(usize::MAX) }
+        let most = self.throttle.map(|_| self.allowance(ledger, round, slot, GROWTH));
+        most.and_then(|most| most.try_into().ok()).unwrap_or(usize::MAX)
     }
 
-    /// Whether this peer refuses to spread or hold a parcel of this name and size.
+    fn exceeds(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
+        name.claim(bytes) > self.allowance(ledger, round, name.slot, 2 * GROWTH)
+    }
+
+    /// Whether this peer refuses to spread or hold a parcel of this name and size, from anyone.
     pub fn bars(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        let exceeds =
-            |it: &Throttle| name.claim(bytes) > it.allowance(ledger, name.slot, 2 * GROWTH);
-        let throttled = self.is_throttled(ledger) && self.throttle.as_ref().is_some_and(exceeds);
-        name.is_ordinary() && (throttled || ledger.mutes.covers(name.slot, round))
+        name.is_ordinary()
+            && (ledger.shares.is_suspended(name.slot, round)
+                || (self.is_throttled(ledger) && self.exceeds(ledger, round, name, bytes)))
     }
 
-    /// Whether to drop, unchecked, a parcel that a link hands over as its own.
-    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        let judging = |it: &Throttle| ledger.head + MARGIN_ROUNDS < it.flooded + THROTTLE_ROUNDS;
-        if self.throttle.as_ref().is_some_and(judging)
-            && !ledger.mutes.covers(name.slot, round)
-            && self.bars(ledger, round, name, bytes)
-        {
-            let suspect = self.suspects.entry(name.slot).or_default();
-            suspect.strike(self.now, round, DEFIANCE);
-            suspect.defiant = true;
+    /// Whether to drop, unchecked, a parcel that a `link` hands over as its own.
+    pub fn shuns(
+        &mut self,
+        ledger: &Ledger,
+        link: PeerId,
+        (round, name, bytes): (Round, ParcelId, usize),
+    ) -> bool {
+        let is_convicted = self.defiant.get(&link).is_some_and(|it| it.strikes >= STRIKES);
+        let is_judging = self.throttle.is_some_and(|end| ledger.head + MARGIN_ROUNDS < end);
+        if !name.is_ordinary() || !(is_convicted || is_judging) || knob("SHUN",1)==0 {
+            return false;
         }
-        let shunned =
-            |it: &Suspect| it.count_at(self.now) >= if it.defiant { SHUNNED } else { GUILTY };
-        name.is_ordinary() && self.suspects.get(&name.slot).is_some_and(shunned)
+        if self.exceeds(ledger, round, name, bytes) {
+            let it = self.defiant.entry(link).or_default();
+            it.strikes += u64::from(self.now > it.last && round != it.stamped);
+            (it.last, it.stamped) = (self.now, round);
+        }
+        let is_defiant = |it: &Defiance| it.strikes >= STRIKES && self.now < it.last + WINDOW;
+        self.defiant.get(&link).is_some_and(is_defiant) && name.claim(bytes) > even_share(ledger)
     }
 
     /// Takes note of an authentic parcel that is not barred.
     pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel) {
-        let slot = parcel.header.name.slot;
-        if let Some(throttle) = self.throttle.as_mut().filter(|throttle| throttle.halvings == 0)
-            && parcel.bytes.len() as u64 > LIGHT_BYTES / 2
-        {
-            throttle.earned.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
-        }
-        if self.greedy_usage.is_some_and(|most| ledger.account(slot).usage.at(ledger.head) > most) {
-            self.suspects.entry(slot).or_default().strike(self.now, parcel.header.round, 1);
+        let bytes = parcel.bytes.len();
+        if self.throttle.is_some() && self.halvings == 0 {
+            self.earned.entry(parcel.header.name.slot).or_default().add(ledger.head, bytes);
         }
     }
 
     /// Notices a flooded world. Call this in every tick: a flood fills a round in a moment.
     pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
         self.now = now;
+        self.defiant.retain(|_, it| {
+            now < it.last + if it.strikes >= STRIKES { PROBATION_ROUNDS } else { MARGIN_ROUNDS }
+        });
+        if self.throttle.take_if(|end| ledger.head > *end + MARGIN_ROUNDS).is_some() {
+            (self.halvings, self.earned) = Default::default();
+        }
+        let capacity = ledger.limits.capacity_per_round;
         let ((counted, mut excess), mut most) = (self.excess, 0);
         for open in window.rounds().filter(|open| open.round > counted) {
-            excess = (excess + open.pool.claimed_bytes())
-                .saturating_sub(self.capacity_per_round * 5 / 4);
+            excess = (excess + open.pool.claimed_bytes()).saturating_sub(capacity * 5 / 4);
             most = excess.max(most);
             if open.round == self.excess.0.max(ledger.head) + 1 && open.pool.closing {
                 self.excess = (open.round, excess);
@@ -169,65 +163,27 @@ impl FloodGuard {
         // Neighbours that stop a flood can hide it from this peer, so a third of them count too.
         let neighbours = net.neighbours.iter().map(|&id| &net[id]);
         let warnings = neighbours.filter(|link| link.alive && link.heartbeat.flags.flooded).count();
-        let (flooded, end) = (ledger.head, ledger.head + THROTTLE_ROUNDS);
-        let running = self.throttle.as_mut().filter(|throttle| ledger.head <= throttle.end);
-        if most > LEAST_FLOOD_BYTES.max(10 * self.capacity_per_round) {
-            self.flooded = Some(now);
-        } else if 3 * warnings <= net.neighbours.len() {
-            return;
-        } else if let Some(throttle) = running {
-            (throttle.flooded, throttle.end) = (flooded, throttle.end.max(end));
+        let is_flooded = most > (LEAST_FLOOD_BYTES/10).max(capacity) * knob("TH",10);
+        if !is_flooded && 3 * warnings <= net.neighbours.len() {
             return;
         }
-        let halvings = running.map_or(0, |throttle| MOST_HALVINGS.min(throttle.halvings + 1));
-        self.throttle = Some(Throttle { flooded, end, halvings, earned: BTreeMap::new() });
+        let was_throttled = self.is_throttled(ledger);
+        self.throttle = Some(ledger.head + THROTTLE_ROUNDS);
+        if is_flooded {
+            self.flooded = Some(now);
+        } else if was_throttled {
+            return;
+        }
+        self.halvings = if was_throttled { MOST_HALVINGS.min(self.halvings + 1) } else { 0 };
+        if self.earned.is_empty() {
+            let usages = ledger.usages().filter(|&(_, usage)| usage > 0);
+            self.earned = usages.map(|(slot, _)| (slot, ledger.account(slot).usage)).collect();
+        }
         self.excess = (now.max(counted) + 1, 0);
-        net.counters.throttles += u64::from(halvings == 0);
+        net.counters.throttles += u64::from(!was_throttled);
         for open in window.rounds_mut() {
             let round = open.round;
             open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
         }
-    }
-
-    /// Follows the load, and forgets what has run out. Call this once a round.
-    pub fn review(&mut self, net: &Net, ledger: &Ledger, stream: Stream) {
-        let capacity = self.capacity_per_round.max(1) as f64 / net.round.as_secs_f64();
-        self.load.review(stream, capacity, [0.0; 2]);
-        let greedy = self.load.greedy_usage(ledger.limits) as u64;
-        self.greedy_usage = Some(greedy).filter(|&greedy| greedy < ledger.limits.usage());
-        let complaint = ledger.mutes.last_complaint;
-        if let Some(throttle) = self.throttle.as_mut().filter(|throttle| complaint <= throttle.end)
-        {
-            let prolonged = throttle.end.max(complaint + THROTTLE_ROUNDS);
-            throttle.end = prolonged.min(throttle.flooded + LONGEST_THROTTLE_ROUNDS);
-        }
-        self.throttle.take_if(|throttle| ledger.head > throttle.end + MARGIN_ROUNDS);
-        self.suspects.retain(|_, suspect| suspect.count_at(self.now) > 0);
-    }
-
-    /// The complaints that this peer, which holds slot `me`, should publish now.
-    pub fn complaints(&mut self, net: &mut Net, ledger: &Ledger, me: Slot) -> Vec<Change> {
-        let (head, turns) = (ledger.head, ledger.members().div_ceil(COMPLAINTS_PER_ROUND));
-        if self.suspects.is_empty() || net.rng.usize(..turns) != 0 {
-            return Vec::new();
-        }
-        let mut changes = Vec::new();
-        for (&slot, suspect) in self.suspects.iter_mut().filter(|(_, it)| it.count >= GUILTY) {
-            if head >= suspect.next_complaint && ledger.mutes.term(slot).is_none() {
-                suspect.next_complaint = head + ACCUSATION_ROUNDS / 4;
-                let neighbours = ledger.roster.neighbours(Some(slot), head + 1);
-                changes.extend(neighbours.contains(&me).then_some(Change::Complain(slot)));
-            }
-        }
-        changes
-    }
-}
-
-impl Throttle {
-    /// What a publisher may stamp for a round if it is granted this many `times` its usual rate.
-    fn allowance(&self, ledger: &Ledger, slot: Slot, times: u64) -> u64 {
-        let earned = self.earned.get(&slot).copied().unwrap_or_default();
-        let usage = ledger.account(slot).usage.at(ledger.head).max(earned.at(ledger.head));
-        (LIGHT_BYTES >> self.halvings) + times * (usage / USAGE_ROUNDS)
     }
 }

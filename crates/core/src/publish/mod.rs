@@ -3,5 +3,4 @@
 pub(crate) mod admission;
 pub(crate) mod equivocation;
 pub(crate) mod flood;
-pub(crate) mod load;
 pub(crate) mod publisher;

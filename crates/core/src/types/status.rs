@@ -204,8 +204,8 @@ pub struct Counters {
     pub contested_rounds: u64,
     /// How often a flood made it limit every publisher for a while.
     pub throttles: u64,
-    /// Rounds in which it could not publish, because its neighbours had it muted for flooding.
-    pub muted_rounds: u64,
+    /// Rounds in which it could not publish, because it was suspended for flooding.
+    pub suspended_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
 }

@@ -20,6 +20,7 @@ mod liars;
 mod owner;
 mod reopening;
 mod snapshots;
+mod surrounded;
 mod village;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};

@@ -322,9 +322,9 @@ impl Node for Cheater {
     }
 
     fn status(&self, now: Time) -> Status {
-        // The report's `muted_rounds` are then the honest peers' alone.
+        // The report's `suspended_rounds` are then the honest peers' alone.
         let mut status = self.peer.status(now);
-        status.counters.muted_rounds = 0;
+        status.counters.suspended_rounds = 0;
         status
     }
 
@@ -338,7 +338,7 @@ impl Node for Cheater {
 
     fn deeds(&self) -> BTreeMap<String, u64> {
         let deeds = self.deeds.iter().map(|(&way, &count)| (counter(way), count));
-        let muted = self.peer.status(self.now).counters.muted_rounds.min(1);
-        deeds.chain(self.pen.backdated.clone()).chain([("cheaters_muted".into(), muted)]).collect()
+        let suspended = self.peer.status(self.now).counters.suspended_rounds.min(1);
+        deeds.chain(self.pen.backdated.clone()).chain([("cheaters_suspended".into(), suspended)]).collect()
     }
 }

@@ -28,7 +28,7 @@ const FLOOD_PARCELS: usize = 16;
 const FLOOD_COPIES: usize = 3;
 /// A quiet flood's payloads in one round, from the whole gang: the default world's capacity.
 const QUIET_FLOOD_BYTES: usize = 100_000;
-/// So many accusations and complaints fit in one parcel.
+/// So many accusations fit in one parcel.
 const MOST_ACCUSED: usize = 100;
 /// It backdates by up to this many rounds, well past where that stops working.
 const MOST_BACKDATING: u64 = 16;
@@ -129,12 +129,11 @@ impl Cheater {
             }
             Cheat::LastMoment => self.publish(way, header, &bid, half),
             Cheat::Accuse => {
-                let accuse =
-                    |&slot| [Change::Accuse(slot), Change::Complain(slot)].map(Item::Change);
+                let accuse = |&slot| Item::Change(Change::Accuse(slot));
                 self.publish(
                     way,
                     header,
-                    &Vec::from_iter(slots.iter().take(MOST_ACCUSED).flat_map(accuse)),
+                    &Vec::from_iter(slots.iter().take(MOST_ACCUSED).map(accuse)),
                     victims,
                 );
             }

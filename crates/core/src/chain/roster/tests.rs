@@ -69,22 +69,22 @@ fn even_all_its_neighbours_cannot_evict_a_member_that_answers() {
         }
     };
     accuse(&mut roster, Round(1));
-    assert_eq!(roster.evict(Round(WINDOW)), 0, "it has a whole window");
+    assert_eq!(roster.evict(Round(ANSWER_ROUNDS)), 0, "it has all of that time");
     roster.acquit(VICTIM);
-    assert_eq!(roster.evict(Round(2 * WINDOW)), 0);
-    accuse(&mut roster, Round(2 * WINDOW));
-    assert_eq!(roster.evict(Round(3 * WINDOW)), 1);
+    assert_eq!(roster.evict(Round(2 * ANSWER_ROUNDS)), 0);
+    accuse(&mut roster, Round(2 * ANSWER_ROUNDS));
+    assert_eq!(roster.evict(Round(3 * ANSWER_ROUNDS)), 1);
 }
 
-/// A roster in which the victim has been dismissed in round 32, and the victim's new application.
+/// A roster in which the victim has been dismissed in round 64, and the victim's new application.
 fn with_a_returning_member(dismiss: fn(&mut Roster)) -> (Roster, Application) {
     let (mut roster, world) = (Roster::of(200), World::new(identity(0).id()));
     dismiss(&mut roster);
     let victim = identity(0).with_vote_secret(Some(crate::types::VoteSecret([0; 32])));
-    let application = Application::new((&world.id(), SCHEME), &victim, contact(0), Round(40), 0);
+    let application = Application::new((&world.id(), SCHEME), &victim, contact(0), Round(72), 0);
     let (join, mut gate) = (Change::Join(Box::new(application.clone())), Gate::new(&world));
     let rules = (&world.id(), &mut gate, SCHEME);
-    assert_eq!(roster.apply(rules, (Round(50), &[0; 32]), Slot(1), &join).unwrap(), None);
+    assert_eq!(roster.apply(rules, (Round(82), &[0; 32]), Slot(1), &join).unwrap(), None);
     (roster, application)
 }
 
@@ -92,9 +92,9 @@ fn with_a_returning_member(dismiss: fn(&mut Roster)) -> (Roster, Application) {
 fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes() {
     let (roster, application) = with_a_returning_member(|roster| {
         roster.member_mut(VICTIM).unwrap().suspected = Some(Round(0));
-        assert_eq!(roster.evict(Round(WINDOW)), 1);
+        assert_eq!(roster.evict(Round(ANSWER_ROUNDS)), 1);
     });
-    let active = [50, 64, 65, 81, 82].map(|round| roster.active(VICTIM, Round(round)).is_some());
+    let active = [82, 96, 97, 113, 114].map(|round| roster.active(VICTIM, Round(round)).is_some());
     assert_eq!(active, [true, true, false, false, true]);
     assert!(roster.is_candidate(VICTIM) && !roster.has_departing());
     assert!(!roster.has_use_for(&application));
@@ -102,6 +102,6 @@ fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes
 
 #[test]
 fn an_application_does_not_undo_a_leave() {
-    let (roster, _) = with_a_returning_member(|roster| roster.dismiss(VICTIM, Round(WINDOW)));
-    assert!(roster.active(VICTIM, Round(82)).is_none() && roster.has_departing());
+    let (roster, _) = with_a_returning_member(|roster| roster.dismiss(VICTIM, Round(2 * WINDOW)));
+    assert!(roster.active(VICTIM, Round(114)).is_none() && roster.has_departing());
 }

@@ -1,0 +1,74 @@
+//! Keeps a member in touch with the world when its neighbours on the rings are a gang.
+//!
+//! Places on the rings are public, and liars can leave and join until they surround a member: an
+//! eclipse attack. They cannot choose its private sample. So a member that sees a sign of an eclipse
+//! takes such a sample for its neighbours, for a while. It may have been kept from seeing any, so
+//! peers that have a suspect in their own samples also link to it. A healthy world pays for neither.
+
+use crate::chain::ledger::Ledger;
+use crate::gossip::neighbours::sample;
+use crate::net::Net;
+use crate::net::link::LinkId;
+use crate::net::links::MAX_GUESTS;
+use crate::params::{FULL_MESH, QUIET_BATCH};
+use crate::timeouts;
+use crate::types::{Contact, PeerId, Time};
+
+/// A tenth of liars are half of this many private neighbours once in a million draws.
+const PRIVATE_NEIGHBOURS: usize = 24;
+/// The most suspects that a peer links to. After a large outage it would otherwise dial many dead.
+const MOST_SUSPECTS: usize = 4;
+/// It is a sign if this many guests are further ahead than a quiet batch explains.
+const WITNESSES: usize = 3;
+const FAR_AHEAD_ROUNDS: u64 = QUIET_BATCH + 4;
+/// It is a sign if this many of a peer's stampings in a row have missed their rounds.
+const MISSES: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct EclipseGuard {
+    /// The seed of the private neighbours, and until when they are used.
+    fallback: Option<(u64, Time)>,
+}
+
+/// Opens a link, or keeps it, until the review after next.
+fn keep(net: &mut Net, contact: Contact) -> LinkId {
+    let (id, until) = (net.open(contact.id), net.now + 2 * net.round);
+    (net[id].route, net[id].kept_until) = (Some(contact), net[id].kept_until.max(until));
+    id
+}
+
+impl EclipseGuard {
+    /// Call this once a round, just after choosing neighbours. `seed` chooses the members that this
+    /// peer looks out for, and its own parcels have had this many `misses` in a row.
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, (me, seed): (PeerId, u64), misses: u32) {
+        if ledger.members() <= FULL_MESH {
+            return;
+        }
+        let is_suspect = |id| ledger.roster.find(id).is_some_and(|(_, it)| it.suspected.is_some());
+        for suspect in sample(ledger, me, seed).filter(|it| is_suspect(it.id)).take(MOST_SUSPECTS) {
+            keep(net, suspect);
+        }
+
+        let guests = || net.links().map(|(_, link)| link).filter(|link| !link.is_neighbour);
+        let far = ledger.head + FAR_AHEAD_ROUNDS;
+        let ahead = guests().filter(|link| link.alive && link.heartbeat.head > far).count();
+        // A gang that fills the guests' places keeps the witnesses out.
+        let is_besieged = guests().count() >= MAX_GUESTS;
+        let has_sign = is_suspect(me) || misses >= MISSES || ahead >= WITNESSES || is_besieged;
+        // While the signs last it keeps drawing new samples, since one may be unlucky.
+        self.fallback.take_if(|(_, until)| *until <= net.now);
+        if has_sign && self.fallback.is_none() {
+            self.fallback = Some((net.rng.u64(..), net.now + net.duration(timeouts::PRIVATE_NEIGHBOURS)));
+        }
+        let Some((seed, _)) = self.fallback else { return };
+        let private = sample(ledger, me, seed).take(PRIVATE_NEIGHBOURS);
+        let private = Vec::from_iter(private.map(|contact| keep(net, contact)));
+        if 3 * private.iter().filter(|&&id| net[id].alive).count() > private.len() {
+            // It keeps its links on the rings, in order to accuse the silent there.
+            for id in std::mem::replace(&mut net.neighbours, private.clone()) {
+                (net[id].is_neighbour, net[id].kept_until) = (false, net.now + 2 * net.round);
+            }
+            private.iter().for_each(|&id| net[id].is_neighbour = true);
+        }
+    }
+}
