@@ -109,7 +109,7 @@
 //! | note | A log record for the peer's own use, such as its votes | write-ahead record |
 //! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
-//! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
+//! | bar, throttle, suspension | One peer's ban on an equivocator; its limit on all publishers in a flood; the ledger's ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
 //! | owner, recovery | Who holds the world's key; its command to go on without a lost quorum | forced reconfiguration |
 //!

@@ -2,8 +2,8 @@
 //!
 //! This is fair queueing (Demers, Keshav and Shenker, SIGCOMM 1989), kept as accounts. Each sealed
 //! byte is a debt of its publisher's, and each round repays one round's capacity, split evenly among
-//! the debtors. A publisher within its max-min fair share is therefore never in debt. One that is in
-//! debt may publish in [`OVERDRAFT_ROUNDS`] rounds more, and must then wait until it has paid.
+//! the debtors. A publisher within its max-min fair share is therefore never in debt. One that falls
+//! into debt may publish for [`OVERDRAFT_ROUNDS`] more, and must then wait until it has paid.
 //!
 //! An honest publisher can always keep to that rule, so breaking it is proof of cheating, and the
 //! cheater is suspended. No peer's opinion plays a part.
@@ -33,11 +33,11 @@ pub(crate) struct Shares {
     suspensions: BTreeMap<Slot, Range<Round>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Debt {
     bytes: u64,
-    /// The rounds that the publisher has published in since it last owed nothing.
-    rounds: u64,
+    /// The first round that the publisher may not publish in, unless it has paid.
+    due: Round,
 }
 
 /// The max-min fair share of `capacity`: the most that each demand gets, if the small ones are met
@@ -59,11 +59,11 @@ impl Shares {
         self.suspensions.get(&slot).is_some_and(|rounds| rounds.contains(&round))
     }
 
-    /// Whether a publisher that has parcels in `unsealed` open rounds can use one more, and be sure
-    /// to keep to the rule whatever the others publish.
-    pub fn may_publish(&self, slot: Slot, unsealed: usize) -> bool {
-        let used = self.debts.get(&slot).map_or(0, |debt| debt.rounds);
-        used + (unsealed as u64) < OVERDRAFT_ROUNDS && !self.suspensions.contains_key(&slot)
+    /// Whether a publisher may publish in an open round. Once this is true, no round that is sealed in
+    /// between can make it false: a debt that starts later is not due within the window.
+    pub fn may_publish(&self, slot: Slot, round: Round) -> bool {
+        self.debts.get(&slot).is_none_or(|debt| round < debt.due)
+            && !self.suspensions.contains_key(&slot)
     }
 
     /// Charges publishers for the parcels that `round` has sealed, and repays `capacity` bytes.
@@ -76,9 +76,10 @@ impl Shares {
             if bytes == 0 || self.suspensions.contains_key(&slot) {
                 continue;
             }
-            let debt = self.debts.entry(slot).or_default();
-            (debt.bytes, debt.rounds) = (debt.bytes + bytes, debt.rounds + 1);
-            if debt.rounds > OVERDRAFT_ROUNDS {
+            let debt =
+                self.debts.entry(slot).or_insert(Debt { bytes: 0, due: round + OVERDRAFT_ROUNDS });
+            debt.bytes += bytes;
+            if round >= debt.due {
                 self.debts.remove(&slot);
                 let start = round + NOTICE_ROUNDS;
                 self.suspensions.insert(slot, start..start + SUSPENSION_ROUNDS);
@@ -95,5 +96,52 @@ impl Shares {
     pub fn forget(&mut self, slot: Slot) {
         self.debts.remove(&slot);
         self.suspensions.remove(&slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::parcel::{Header, Item, Parcel, ParcelId};
+    use crate::types::Identity;
+
+    const CAPACITY: u64 = 4000;
+
+    /// A round in which each slot has published this many parcels of about 1,000 bytes.
+    fn set(round: Round, parcels: &[u32]) -> ParcelSet {
+        let (identity, mut items) = (Identity::from_secret([1; 32]), Vec::new());
+        Item::Event(&[0; 900], None).write(&mut items);
+        let names = (0..).zip(parcels).flat_map(|(slot, &count)| {
+            (0..count).map(move |index| ParcelId { slot: Slot(slot), index })
+        });
+        let headers = names.map(|name| Header { round, name, sequence: 0, fraction: 0 });
+        Vec::from_iter(headers.map(|it| Parcel::sign(&[0; 32], &identity, it, &items).into()))
+            .into()
+    }
+
+    #[test]
+    fn small_demands_are_met_and_the_rest_is_split_evenly() {
+        assert_eq!(fair_share(vec![900, 10, 500, 20], 330), 150);
+        assert_eq!(fair_share(vec![300, 30], 330), u64::MAX);
+    }
+
+    /// Slot 0 keeps within its share, and slot 1 floods. Slot 2 wants as much, but keeps to the rule,
+    /// and has to choose for each round when that is the last of the window.
+    #[test]
+    fn only_a_publisher_that_breaks_the_rule_is_suspended() {
+        let (mut shares, mut chosen) = (Shares::default(), vec![false; WINDOW as usize + 1]);
+        let mut taken = 0;
+        for round in (1..=400).map(Round) {
+            let parcels = if chosen[round.0 as usize] { 8 } else { 0 };
+            taken += u64::from(parcels) * 1000;
+            shares.settle(round, &set(round, &[1, 8, parcels]), CAPACITY);
+            assert!(shares.may_publish(Slot(0), round + WINDOW));
+            chosen.push(shares.may_publish(Slot(2), round + WINDOW));
+        }
+        let suspended = [0, 1, 2].map(|slot| shares.is_suspended(Slot(slot), Round(400)));
+        assert_eq!(suspended, [false, true, false]);
+        assert!((400 * CAPACITY / 3..400 * CAPACITY).contains(&taken), "{taken}");
+        shares.settle(Round(3100), &ParcelSet::default(), CAPACITY);
+        assert!(shares.may_publish(Slot(1), Round(3101)));
     }
 }

@@ -21,8 +21,6 @@ const MOST_SUSPECTS: usize = 4;
 /// It is a sign if this many guests are further ahead than a quiet batch explains.
 const WITNESSES: usize = 3;
 const FAR_AHEAD_ROUNDS: u64 = QUIET_BATCH + 4;
-/// It is a sign if this many of a peer's stampings in a row have missed their rounds.
-const MISSES: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct EclipseGuard {
@@ -39,8 +37,14 @@ fn keep(net: &mut Net, contact: Contact) -> LinkId {
 
 impl EclipseGuard {
     /// Call this once a round, just after choosing neighbours. `seed` chooses the members that this
-    /// peer looks out for, and its own parcels have had this many `misses` in a row.
-    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, (me, seed): (PeerId, u64), misses: u32) {
+    /// peer looks out for, and it `is_hindered` if something keeps it from publishing.
+    pub fn review(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        (me, seed): (PeerId, u64),
+        is_hindered: bool,
+    ) {
         if ledger.members() <= FULL_MESH {
             return;
         }
@@ -54,11 +58,12 @@ impl EclipseGuard {
         let ahead = guests().filter(|link| link.alive && link.heartbeat.head > far).count();
         // A gang that fills the guests' places keeps the witnesses out.
         let is_besieged = guests().count() >= MAX_GUESTS;
-        let has_sign = is_suspect(me) || misses >= MISSES || ahead >= WITNESSES || is_besieged;
+        let has_sign = is_suspect(me) || is_hindered || ahead >= WITNESSES || is_besieged;
         // While the signs last it keeps drawing new samples, since one may be unlucky.
         self.fallback.take_if(|(_, until)| *until <= net.now);
         if has_sign && self.fallback.is_none() {
-            self.fallback = Some((net.rng.u64(..), net.now + net.duration(timeouts::PRIVATE_NEIGHBOURS)));
+            self.fallback =
+                Some((net.rng.u64(..), net.now + net.duration(timeouts::PRIVATE_NEIGHBOURS)));
         }
         let Some((seed, _)) = self.fallback else { return };
         let private = sample(ledger, me, seed).take(PRIVATE_NEIGHBOURS);

@@ -88,6 +88,15 @@ impl Peer {
         (me.is_active(round) && me.until.is_none()).then(|| neighbours.contains(&slot))
     }
 
+    /// Whether a parcel of this name and size would be spread, and would not have its publisher suspended.
+    pub fn would_get_away_with(&self, round: Round, name: ParcelId, bytes: usize) -> bool {
+        self.replica.as_ref().is_some_and(|Replica { ledger, .. }| {
+            round <= ledger.head + crate::params::WINDOW
+                && ledger.shares.may_publish(name.slot, round)
+                && !self.flood_guard.bars(ledger, round, name, bytes)
+        })
+    }
+
     /// Publishes a change to the roster, whether or not it has cause.
     pub fn publish_change(&mut self, now: Time, change: Change) {
         self.wake(now);

@@ -1,13 +1,13 @@
-//! The flood guard: keeps a flood off the lines until the sealed rounds can deal with it.
+//! The flood guard: keeps a flood off the lines.
 //!
 //! The ledger's [shares](crate::chain::shares) see only what is sealed, and a large flood stops the
 //! sealing. So a peer whose open rounds are overfull declares a *throttle*, in which it spreads only
 //! what is near each publisher's usual rate. Honest publishers keep to that. A link that goes on
-//! handing over more stays throttled, and gets no more than an even share while it does so.
+//! handing over more gets only an even share of the world's capacity, and prolongs the throttle.
 //!
-//! A throttle is this peer's own opinion. It never cuts a publisher below an even share of the
-//! world's capacity, and cannot touch order: the peer still fetches and delivers whatever is sealed.
-//! The numbers are guesses that were tried in journals 18, 86 and 106.
+//! A throttle is this peer's own opinion. It never cuts a publisher below that even share, and cannot
+//! touch order: the peer still fetches and delivers whatever is sealed. The numbers are guesses that
+//! were tried in journals 18, 86 and 106.
 
 use std::collections::BTreeMap;
 
@@ -18,13 +18,15 @@ use crate::net::Net;
 use crate::order::window::Window;
 use crate::params::WINDOW;
 use crate::publish::publisher::stamped_bytes;
-use crate::types::{MAX_PAYLOAD_BYTES, PeerId, Round};
+use crate::types::{MAX_PAYLOAD_BYTES, Round};
 
-/// A world is flooded once its rounds have held this much more than 1.25 times its capacity.
-const LEAST_FLOOD_BYTES: u64 = 1 << 20;
+/// A world is flooded once its rounds have held this many rounds' capacity more than 1.25 times their
+/// own. In a world of little capacity, a few large events must not be enough.
+const FLOOD_ROUNDS: u64 = 3;
+const LEAST_FLOOD_BYTES: u64 = 300 << 10;
 /// More rounds than peers' heads differ by. A flooded peer warns its links for this long.
 const MARGIN_ROUNDS: u64 = 8;
-/// A throttle lasts until the ledger can have suspended those who keep the world full within it.
+/// A throttle lasts this long after the last sign of a flood.
 const THROTTLE_ROUNDS: u64 = WINDOW + MARGIN_ROUNDS;
 /// In a throttle a publisher may stamp this much a round. It halves if the world floods again,
 /// down to one small event, since a thousand flooders fill a world with no more than that.
@@ -32,9 +34,8 @@ const LIGHT_BYTES: u64 = 1000;
 const MOST_HALVINGS: u32 = 2;
 /// It may add this many times its usual rate. Others allow it twice that, as their heads may differ.
 const GROWTH: u64 = 5;
-/// A link that has defied a throttle in this many rounds stays throttled for five minutes.
+/// A link is defiant once it has exceeded that in this many rounds, with no long pause between.
 const STRIKES: u64 = 3;
-const PROBATION_ROUNDS: u64 = 3000;
 
 #[derive(Default)]
 pub(crate) struct FloodGuard {
@@ -42,23 +43,28 @@ pub(crate) struct FloodGuard {
     now: Round,
     /// How far the rounds up to this one were over capacity, since the last flood.
     excess: (Round, u64),
-    /// The round in which this peer itself last saw the world flooded.
-    flooded: Option<Round>,
-    /// The last head at which the throttle is enforced, if there is one.
-    throttle: Option<Round>,
-    halvings: u32,
-    /// Each publisher's usage before the throttle, and what it has stamped within its allowance since.
-    /// The ledger's own figures would count the start of the flood as the flooders' usual rate.
-    earned: BTreeMap<Slot, Usage>,
-    defiant: BTreeMap<PeerId, Defiance>,
+    /// This peer warns its links until this round, having seen a flood for itself.
+    warns_until: Round,
+    throttle: Option<Throttle>,
 }
 
-/// How often a link has handed over more of its own than a throttle allows, and when it last did.
 #[derive(Default)]
-struct Defiance {
+struct Throttle {
+    /// The last head at which it is enforced.
+    end: Round,
+    /// How often the world has flooded in spite of it, and the head at which that is forgotten.
+    halvings: (u32, Round),
+    /// Each publisher's usage before the throttle, and what it has stamped within its allowance since.
+    /// The ledger's figures would count the start of the flood as the flooders' usual rate.
+    usual: BTreeMap<Slot, Usage>,
+    offenders: BTreeMap<Slot, Offences>,
+}
+
+#[derive(Default)]
+struct Offences {
     strikes: u64,
+    /// When the last was, and its parcel's round. A slow uplink takes long over one round's parcels.
     last: Round,
-    /// The round of the parcel that did. A slow uplink takes long over what it stamped in good faith.
     stamped: Round,
 }
 
@@ -68,89 +74,123 @@ fn even_share(ledger: &Ledger) -> u64 {
 }
 
 /// How many rounds from `round` it is until a publisher's turn. A throttle then allows it the largest
-/// event, and turns come as often as an even share pays for that.
+/// event, and turns come about as often as an even share pays for that.
 pub(crate) fn rounds_to_turn(ledger: &Ledger, round: Round, slot: Slot) -> u64 {
     let period = (MAX_PAYLOAD_BYTES as u64 / even_share(ledger)).next_power_of_two();
     u64::from(slot.0).wrapping_sub(round.0) % period
 }
 
-fn knob(n:&str,d:u64)->u64{ static K: std::sync::LazyLock<BTreeMap<String,u64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k,v)| Some((k,v.parse().ok()?))).collect()); K.get(n).copied().unwrap_or(d)}
+impl Throttle {
+    /// What a publisher may stamp for a round if it is granted this many `times` its usual rate.
+    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
+        let usage = self.usual.get(&slot).map_or(0, |usage| usage.at(ledger.head));
+        let light = (LIGHT_BYTES >> self.halvings.0).max(even_share(ledger));
+        let largest = stamped_bytes(MAX_PAYLOAD_BYTES).next_multiple_of(MAX_PARCEL_BYTES) as u64;
+        let turn = if rounds_to_turn(ledger, round, slot) == 0 { largest } else { 0 };
+        turn.max(light + times * (usage / USAGE_ROUNDS))
+    }
+
+    fn forbids(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
+        ledger.head <= self.end
+            && name.claim(bytes) > self.allowance(ledger, round, name.slot, 2 * GROWTH)
+    }
+}
+
 impl FloodGuard {
     pub fn is_throttled(&self, ledger: &Ledger) -> bool {
-        self.throttle.is_some_and(|end| ledger.head <= end)
+        self.throttle.as_ref().is_some_and(|throttle| ledger.head <= throttle.end)
     }
 
-    /// Whether to tell a link that it must keep to a throttle.
-    pub fn warns(&self, link: PeerId) -> bool {
-        self.flooded.is_some_and(|then| self.now < then + MARGIN_ROUNDS)
-            || self.defiant.get(&link).is_some_and(|it| it.strikes >= STRIKES)
-    }
-
-    /// What a throttled publisher may stamp for a round, given this many `times` its usual rate.
-    fn allowance(&self, ledger: &Ledger, round: Round, slot: Slot, times: u64) -> u64 {
-        let usage = self.earned.get(&slot).map_or(0, |usage| usage.at(ledger.head));
-        let usual = (knob("LIGHT",1000) >> self.halvings).max(even_share(ledger));
-        let largest = stamped_bytes(MAX_PAYLOAD_BYTES).next_multiple_of(MAX_PARCEL_BYTES) as u64;
-        let turn = if rounds_to_turn(ledger, round, slot) == 0 && knob("TURN",1)==1 { largest } else { 0 };
-        turn.max(usual + times * (usage / USAGE_ROUNDS))
+    /// Whether to tell links that the world is flooded.
+    pub fn warns(&self) -> bool {
+        self.now < self.warns_until
     }
 
     /// The most that this peer may stamp for a round. It keeps to a throttle for a margin longer
     /// than it enforces one, and is judged for a margin less, so it is never taken for a flooder.
     pub fn own_allowance(&self, ledger: &Ledger, round: Round, slot: Slot) -> usize {
-        let most = self.throttle.map(|_| self.allowance(ledger, round, slot, GROWTH));
+        let most = self.throttle.as_ref().map(|it| it.allowance(ledger, round, slot, GROWTH));
         most.and_then(|most| most.try_into().ok()).unwrap_or(usize::MAX)
-    }
-
-    fn exceeds(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
-        name.claim(bytes) > self.allowance(ledger, round, name.slot, 2 * GROWTH)
     }
 
     /// Whether this peer refuses to spread or hold a parcel of this name and size, from anyone.
     pub fn bars(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
+        let is_forbidden = |it: &Throttle| it.forbids(ledger, round, name, bytes);
         name.is_ordinary()
             && (ledger.shares.is_suspended(name.slot, round)
-                || (self.is_throttled(ledger) && self.exceeds(ledger, round, name, bytes)))
+                || self.throttle.as_ref().is_some_and(is_forbidden))
     }
 
-    /// Whether to drop, unchecked, a parcel that a `link` hands over as its own.
-    pub fn shuns(
-        &mut self,
-        ledger: &Ledger,
-        link: PeerId,
-        (round, name, bytes): (Round, ParcelId, usize),
-    ) -> bool {
-        let is_convicted = self.defiant.get(&link).is_some_and(|it| it.strikes >= STRIKES);
-        let is_judging = self.throttle.is_some_and(|end| ledger.head + MARGIN_ROUNDS < end);
-        if !name.is_ordinary() || !(is_convicted || is_judging) || knob("SHUN",1)==0 {
-            return false;
-        }
-        if self.exceeds(ledger, round, name, bytes) {
-            let it = self.defiant.entry(link).or_default();
+    /// Whether to drop, unchecked, a parcel that a link hands over as its own.
+    pub fn shuns(&mut self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
+        let is_judged = name.is_ordinary() && !ledger.shares.is_suspended(name.slot, round);
+        let Some(throttle) = self.throttle.as_mut().filter(|_| is_judged) else { return false };
+        if ledger.head + MARGIN_ROUNDS < throttle.end
+            && throttle.forbids(ledger, round, name, bytes)
+        {
+            let it = throttle.offenders.entry(name.slot).or_default();
             it.strikes += u64::from(self.now > it.last && round != it.stamped);
             (it.last, it.stamped) = (self.now, round);
+            if it.strikes >= STRIKES {
+                (throttle.end, self.warns_until) =
+                    (ledger.head + THROTTLE_ROUNDS, self.now + MARGIN_ROUNDS);
+            }
         }
-        let is_defiant = |it: &Defiance| it.strikes >= STRIKES && self.now < it.last + WINDOW;
-        self.defiant.get(&link).is_some_and(is_defiant) && name.claim(bytes) > even_share(ledger)
+        throttle.offenders.get(&name.slot).is_some_and(|it| it.strikes >= STRIKES)
+            && name.claim(bytes) > even_share(ledger)
     }
 
-    /// Takes note of an authentic parcel that is not barred.
+    /// Takes note of an authentic parcel that is not barred. What it uses of a turn is not usual.
     pub fn weigh(&mut self, ledger: &Ledger, parcel: &Parcel) {
-        let bytes = parcel.bytes.len();
-        if self.throttle.is_some() && self.halvings == 0 {
-            self.earned.entry(parcel.header.name.slot).or_default().add(ledger.head, bytes);
+        let (round, slot) = (parcel.header.round, parcel.header.name.slot);
+        if let Some(throttle) = self.throttle.as_mut().filter(|it| it.halvings.0 == 0)
+            && rounds_to_turn(ledger, round, slot) > 0
+        {
+            throttle.usual.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
         }
     }
 
     /// Notices a flooded world. Call this in every tick: a flood fills a round in a moment.
     pub fn watch(&mut self, net: &mut Net, window: &mut Window, ledger: &Ledger, now: Round) {
         self.now = now;
-        self.defiant.retain(|_, it| {
-            now < it.last + if it.strikes >= STRIKES { PROBATION_ROUNDS } else { MARGIN_ROUNDS }
-        });
-        if self.throttle.take_if(|end| ledger.head > *end + MARGIN_ROUNDS).is_some() {
-            (self.halvings, self.earned) = Default::default();
+        self.throttle.take_if(|throttle| ledger.head > throttle.end + MARGIN_ROUNDS);
+        if let Some(throttle) = &mut self.throttle {
+            throttle.offenders.retain(|_, it| now < it.last + WINDOW / 2);
+            throttle.halvings.0 *= u32::from(ledger.head <= throttle.halvings.1);
         }
+        let is_flooded = self.is_overfull(window, ledger);
+        // Neighbours that stop a flood can hide it from this peer, so a third of them count too.
+        let neighbours = net.neighbours.iter().map(|&id| &net[id]);
+        let warnings = neighbours.filter(|link| link.alive && link.heartbeat.flags.flooded).count();
+        if !is_flooded && 3 * warnings <= net.neighbours.len() {
+            return;
+        }
+        let was_throttled = self.is_throttled(ledger);
+        let throttle = self.throttle.get_or_insert_with(|| {
+            let usages = ledger.usages().filter(|&(_, usage)| usage > 0);
+            let usual = usages.map(|(slot, _)| (slot, ledger.account(slot).usage)).collect();
+            Throttle { usual, ..Throttle::default() }
+        });
+        throttle.end = ledger.head + THROTTLE_ROUNDS;
+        match (is_flooded, was_throttled) {
+            (false, true) => return,
+            (true, true) => {
+                throttle.halvings = (MOST_HALVINGS.min(throttle.halvings.0 + 1), throttle.end)
+            }
+            (_, false) => net.counters.throttles += 1,
+        }
+        if is_flooded {
+            self.warns_until = now + MARGIN_ROUNDS;
+        }
+        self.excess = (now.max(self.excess.0) + 1, 0);
+        for open in window.rounds_mut() {
+            let round = open.round;
+            open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
+        }
+    }
+
+    /// Whether the rounds since the last flood have held too much, counting what their parcels claim.
+    fn is_overfull(&mut self, window: &Window, ledger: &Ledger) -> bool {
         let capacity = ledger.limits.capacity_per_round;
         let ((counted, mut excess), mut most) = (self.excess, 0);
         for open in window.rounds().filter(|open| open.round > counted) {
@@ -160,30 +200,6 @@ impl FloodGuard {
                 self.excess = (open.round, excess);
             }
         }
-        // Neighbours that stop a flood can hide it from this peer, so a third of them count too.
-        let neighbours = net.neighbours.iter().map(|&id| &net[id]);
-        let warnings = neighbours.filter(|link| link.alive && link.heartbeat.flags.flooded).count();
-        let is_flooded = most > (LEAST_FLOOD_BYTES/10).max(capacity) * knob("TH",10);
-        if !is_flooded && 3 * warnings <= net.neighbours.len() {
-            return;
-        }
-        let was_throttled = self.is_throttled(ledger);
-        self.throttle = Some(ledger.head + THROTTLE_ROUNDS);
-        if is_flooded {
-            self.flooded = Some(now);
-        } else if was_throttled {
-            return;
-        }
-        self.halvings = if was_throttled { MOST_HALVINGS.min(self.halvings + 1) } else { 0 };
-        if self.earned.is_empty() {
-            let usages = ledger.usages().filter(|&(_, usage)| usage > 0);
-            self.earned = usages.map(|(slot, _)| (slot, ledger.account(slot).usage)).collect();
-        }
-        self.excess = (now.max(counted) + 1, 0);
-        net.counters.throttles += u64::from(!was_throttled);
-        for open in window.rounds_mut() {
-            let round = open.round;
-            open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
-        }
+        most > LEAST_FLOOD_BYTES.max(FLOOD_ROUNDS * capacity)
     }
 }

@@ -76,7 +76,8 @@ fn a_member_is_not_evicted_by_neighbours_that_tell_it_nothing() {
 /// Liars that rank first as suggesters can keep a hello out of its round. Here that works twelve times.
 #[test]
 fn a_member_is_not_evicted_when_many_of_its_hellos_are_censored() {
-    let mut village = Village::of(12);
+    let mut village = Village::of(50);
+    let gang = surround(&mut village);
     let censored = Rc::new(RefCell::new(BTreeSet::new()));
     let rounds = censored.clone();
     village.forger = Some(Box::new(move |_, _, frame| {
@@ -88,8 +89,29 @@ fn a_member_is_not_evicted_when_many_of_its_hellos_are_censored() {
             *frame = Frame::Message(Message::Ping(0));
         }
     }));
-    assert_outlasts_accusations(&mut village, &[2, 3, 4, 5], 12);
+    assert_outlasts_accusations(&mut village, &gang, 12);
     assert_eq!(censored.borrow().len(), 12);
+}
+
+#[test]
+fn a_member_gets_its_share_although_its_neighbours_say_that_the_world_is_full() {
+    let mut village = Village::of(MEMBERS);
+    let gang = surround(&mut village);
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if let (VICTIM, Frame::Heartbeat(heartbeat)) = (to, frame)
+            && gang.contains(&from)
+        {
+            (heartbeat.uplink, heartbeat.mean_uplink) = (1, 1);
+        }
+    }));
+    village.houses[VICTIM].expired = Some(Vec::new());
+    // Ten others publish 10 kB/s each. The victim wants as much, which is an even share.
+    let refusals = (0..100).filter(|&turn| {
+        (2..12).for_each(|other| _ = village.publish(other, vec![0; 900]));
+        village.run(0.1);
+        village.publish(VICTIM, vec![0; 900]).is_err() && turn >= 80
+    });
+    assert_eq!(refusals.count(), 0);
 }
 
 #[test]

@@ -22,6 +22,7 @@ impl Cheater {
             (heartbeat.uplink, heartbeat.flags.full) = (AMPLE_UPLINK, false);
             heartbeat.flags.announcing = true;
         }
+        heartbeat.flags.flooded |= self.does(Cheat::Accuse);
         if self.does(Cheat::LieClock) {
             // For a while the gang is three seconds ahead, and then as far behind as it can be.
             let ahead = (heartbeat.head.0 / 64).is_multiple_of(2);

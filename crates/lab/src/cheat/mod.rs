@@ -339,6 +339,9 @@ impl Node for Cheater {
     fn deeds(&self) -> BTreeMap<String, u64> {
         let deeds = self.deeds.iter().map(|(&way, &count)| (counter(way), count));
         let suspended = self.peer.status(self.now).counters.suspended_rounds.min(1);
-        deeds.chain(self.pen.backdated.clone()).chain([("cheaters_suspended".into(), suspended)]).collect()
+        deeds
+            .chain(self.pen.backdated.clone())
+            .chain([("cheaters_suspended".into(), suspended)])
+            .collect()
     }
 }

@@ -70,6 +70,14 @@ impl Cheater {
             let some = self.rng.choose_multiple(victims.iter().copied(), FLOOD_COPIES);
             self.publish(Cheat::FloodEvents, header, &[Item::Event(&[0; 1000], None)], &some);
         }
+        let patient = if self.does(Cheat::FloodPatiently) { FLOOD_PARCELS } else { 0 };
+        for index in 0..patient as u32 {
+            if !self.peer.would_get_away_with(bearings.round, ParcelId { slot, index }, 1000) {
+                break;
+            }
+            let header = self.pen.header(bearings, slot, bearings.round);
+            self.publish(Cheat::FloodPatiently, header, &[Item::Event(&[0; 900], None)], victims);
+        }
         if self.does(Cheat::FloodQuietly) {
             let header = self.pen.header(bearings, slot, bearings.round);
             let bytes = (QUIET_FLOOD_BYTES / self.plot.members.len()).clamp(100, 900);
@@ -149,7 +157,9 @@ impl Cheater {
             name.index < SUGGESTION_INDEX
                 && self.peer.slot_of(self.identity.id()) == Some(name.slot)
         };
-        (self.does(Cheat::FloodEvents) || self.does(Cheat::FloodQuietly))
+        [Cheat::FloodEvents, Cheat::FloodQuietly, Cheat::FloodPatiently]
+            .iter()
+            .any(|&way| self.does(way))
             && Header::peek(bytes).is_ok_and(is_own)
     }
 

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Item, Message, Object, Parcel, ParcelId, Statement};
+use murmuration_core::wire::{
+    Frame, HELLO_INDEX, Header, Item, Message, Object, Parcel, ParcelId, Statement,
+};
 use murmuration_core::{Bearings, PeerId, Round};
 
 use super::Cheater;
@@ -63,7 +65,17 @@ impl Cheater {
 
     /// What is left of a frame that the peer inside would pass on.
     pub(super) fn mistreat<'a>(&mut self, frame: Frame<'a>) -> Option<Frame<'a>> {
+        let is_hello = |bytes| Header::peek(bytes).is_ok_and(|it| it.name.index == HELLO_INDEX);
+        let is_others = |bytes| {
+            Header::peek(bytes)
+                .is_ok_and(|it| Some(it.name.slot) != self.peer.slot_of(self.identity.id()))
+        };
         let ways: &[Cheat] = match frame {
+            Frame::Ball(_, bytes)
+                if self.does(Cheat::Accuse) && is_hello(bytes) && is_others(bytes) =>
+            {
+                return None;
+            }
             // Forgers and flooders relay some, or they would have nothing to alter or to inflate.
             Frame::Ball(..) => {
                 &[Cheat::RelayNothing, Cheat::WithholdBodies, Cheat::FloodEvents, Cheat::Forge]

@@ -53,29 +53,37 @@ fn neighbours_that_falsely_claim_to_be_ahead_hold_nobody_up() {
     assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
 }
 
+/// Each flood meets another defence: the throttle, a suspension, or only the limit on debts.
 #[test]
-fn flooders_are_muted_and_nobody_else_is() {
-    for (way, capacity) in [(Cheat::FloodEvents, 200_000), (Cheat::FloodQuietly, 60_000)] {
+fn no_flood_keeps_honest_publishers_from_their_share() {
+    let floods = [
+        (Cheat::FloodEvents, 200_000, 0),
+        (Cheat::FloodQuietly, 60_000, 6),
+        (Cheat::FloodPatiently, 200_000, 0),
+    ];
+    floods.into_par_iter().for_each(|(way, capacity, suspended)| {
         let mut scenario = scenario(&[]);
         scenario.cheaters.behaviours.push(way);
         scenario.world.capacity_bytes_per_s = Some(capacity);
         let report = simulate(&scenario, true);
-        assert_eq!((report.figures.violations, report.figures.misses), (0, 0));
-        assert_eq!(report.counters["throttles"] > 0, way == Cheat::FloodEvents);
-        assert_eq!((report.counters["cheaters_muted"], report.counters["muted_rounds"]), (6, 0));
-    }
+        let (figures, counters) = (&report.figures, &report.counters);
+        assert_eq!((figures.violations, figures.misses), (0, 0));
+        assert_eq!(report.failures, [""; 0], "{way:?}");
+        assert_eq!(counters["throttles"] > 0, way != Cheat::FloodQuietly);
+        assert_eq!((counters["cheaters_suspended"], counters["suspended_rounds"]), (suspended, 0));
+    });
 }
 
 #[test]
-fn honest_publishers_that_swamp_the_world_are_not_muted() {
+fn honest_publishers_that_swamp_the_world_are_not_suspended() {
     let text = include_str!("../../../../scenarios/stampede.toml");
-    // A quarter of the peers is refused before it sets off a throttle. Three quarters are not.
+    // Three quarters of the peers are sure to set off a throttle.
     [20, 60].into_par_iter().for_each(|stampeders| {
         let text = text.replace("on.random = 20", &format!("on.random = {stampeders}"));
         let report = simulate(&Scenario::parse(&text).unwrap(), false);
         assert_eq!(report.failures, [""; 0]);
         assert!(stampeders == 20 || report.counters["throttles"] > 0);
-        assert_eq!(report.counters["muted_rounds"], 0);
+        assert_eq!(report.counters["suspended_rounds"], 0);
     });
 }
 

@@ -76,7 +76,9 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     }
     // A flood costs a hundred times what a seed otherwise does.
     let mut ways = Cheat::value_variants().to_vec();
-    ways.retain(|way| ![Cheat::FloodEvents, Cheat::FloodQuietly].contains(way));
+    ways.retain(|way| {
+        ![Cheat::FloodEvents, Cheat::FloodQuietly, Cheat::FloodPatiently].contains(way)
+    });
     let count = dice.0.random_range(1..=4);
     ways.choose_multiple(&mut dice.0, count).copied().collect()
 }

@@ -261,9 +261,11 @@ pub enum Cheat {
     FloodEvents,
     /// Fill the world together, with one small parcel each in every round.
     FloodQuietly,
+    /// Publish all that the throttle and the ledger's shares allow, and never a byte more.
+    FloodPatiently,
     /// Ask for things as fast as possible.
     FloodRequests,
-    /// Accuse honest peers of silence and of flooding.
+    /// Accuse honest peers of silence, drop their answers, and claim that the world is flooded.
     Accuse,
     /// Vote for whatever each listener holds, and suggest different sets to different peers.
     LieVotes,
