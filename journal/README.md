@@ -42,7 +42,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [15](15-admission.md) | Refusing what does not fit | **In part.** The fair share does. Its bars on heavy publishers are gone: 18 |
 | [86](86-publishing.md) | One decision on publishing, expiry, and repair of lost pushes | Yes |
 | [87](87-after-a-cut.md) | Being usable after a cut: rejoining while replaying, and a stall that renewed itself | Yes |
-| [18](18-floods.md) | Floods: a throttle, and then a mute | Yes, in outline |
+| [18](18-floods.md) | Floods: a throttle, and then a mute | **In part.** The throttle does. 106 replaced the mute |
+| [106](106-gangs-and-fair-shares.md) | Fair shares in place of mutes, surrounded members, and room for bursts | Yes |
 | [35](35-cheaters.md) | The first cheaters, and the first defences | **In part.** The attacks do. 17 and 18 replaced the defences |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
