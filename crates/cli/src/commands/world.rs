@@ -39,7 +39,7 @@ pub struct New {
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(MIN_BYTES_PER_S..))]
     publisher_bytes_per_s: Option<u32>,
 
-    /// The most that all peers together may publish, counted the same way [default: 1048576]
+    /// The most that all peers together may publish, counted the same way [default: 1310720]
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(MIN_BYTES_PER_S..))]
     capacity_bytes_per_s: Option<u32>,
 

@@ -20,9 +20,9 @@ use crate::params::WINDOW;
 use crate::publish::publisher::stamped_bytes;
 use crate::types::{MAX_PAYLOAD_BYTES, Round};
 
-/// A world is flooded once its rounds have held this many rounds' capacity more than 1.25 times their
+/// A world is flooded once its rounds have held this many rounds' capacity more than 1.1 times their
 /// own. In a world of little capacity, a few large events must not be enough.
-const FLOOD_ROUNDS: u64 = 3;
+const FLOOD_ROUNDS: u64 = 2;
 const LEAST_FLOOD_BYTES: u64 = 300 << 10;
 /// More rounds than peers' heads differ by. A flooded peer warns its links for this long.
 const MARGIN_ROUNDS: u64 = 8;
@@ -33,7 +33,8 @@ const THROTTLE_ROUNDS: u64 = WINDOW + MARGIN_ROUNDS;
 const LIGHT_BYTES: u64 = 1000;
 const MOST_HALVINGS: u32 = 2;
 /// It may add this many times its usual rate. Others allow it twice that, as their heads may differ.
-const GROWTH: u64 = 5;
+/// This halves too, since the start of a flood can pass for a flooder's usual rate.
+const GROWTH: u64 = 3;
 /// A link is defiant once it has exceeded that in this many rounds, with no long pause between.
 const STRIKES: u64 = 3;
 
@@ -87,7 +88,7 @@ impl Throttle {
         let light = (LIGHT_BYTES >> self.halvings.0).max(even_share(ledger));
         let largest = stamped_bytes(MAX_PAYLOAD_BYTES).next_multiple_of(MAX_PARCEL_BYTES) as u64;
         let turn = if rounds_to_turn(ledger, round, slot) == 0 { largest } else { 0 };
-        turn.max(light + times * (usage / USAGE_ROUNDS))
+        turn.max(light + ((times * usage / USAGE_ROUNDS) >> self.halvings.0))
     }
 
     fn forbids(&self, ledger: &Ledger, round: Round, name: ParcelId, bytes: usize) -> bool {
@@ -194,7 +195,7 @@ impl FloodGuard {
         let capacity = ledger.limits.capacity_per_round;
         let ((counted, mut excess), mut most) = (self.excess, 0);
         for open in window.rounds().filter(|open| open.round > counted) {
-            excess = (excess + open.pool.claimed_bytes()).saturating_sub(capacity * 5 / 4);
+            excess = (excess + open.pool.claimed_bytes()).saturating_sub(capacity * 11 / 10);
             most = excess.max(most);
             if open.round == self.excess.0.max(ledger.head) + 1 && open.pool.closing {
                 self.excess = (open.round, excess);

@@ -75,7 +75,7 @@ impl World {
             owner,
             round_ms: 100,
             publisher_bytes_per_s: 512 * 1024,
-            capacity_bytes_per_s: 1024 * 1024,
+            capacity_bytes_per_s: 1280 * 1024,
             certified: false,
             council: CouncilSettings::default(),
         }
