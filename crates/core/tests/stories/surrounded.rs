@@ -81,6 +81,10 @@ fn a_member_is_not_evicted_when_many_of_its_hellos_are_censored() {
     let censored = Rc::new(RefCell::new(BTreeSet::new()));
     let rounds = censored.clone();
     village.forger = Some(Box::new(move |_, _, frame| {
+        // Applying again would hide an eviction from the count of members.
+        if matches!(frame, Frame::Message(Message::Apply(_))) {
+            *frame = Frame::Message(Message::Ping(0));
+        }
         let Frame::Ball(_, bytes) = frame else { return };
         let (header, mut rounds) = (Header::peek(bytes).unwrap(), rounds.borrow_mut());
         if header.name.index == HELLO_INDEX && (rounds.len() < 12 || rounds.contains(&header.round))
