@@ -78,6 +78,8 @@ pub enum Phase {
     Holding,
     /// Its history is not the world's. It has stopped delivering.
     Diverged,
+    /// It has left, was shut down or has failed. It does nothing until it is started again.
+    Stopped,
 }
 
 impl std::fmt::Display for Phase {
@@ -88,6 +90,7 @@ impl std::fmt::Display for Phase {
             Self::Live => "live",
             Self::Holding => "holding",
             Self::Diverged => "diverged",
+            Self::Stopped => "stopped",
         })
     }
 }
@@ -119,6 +122,8 @@ pub struct Status {
     pub desync: Option<Desync>,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: HistoryId,
+    /// The last position that stands, if a recovery has given up the end of its log.
+    pub stands_through: Option<Position>,
     /// The last position that it delivered.
     pub position: Position,
     /// The last round that it delivered.

@@ -201,6 +201,8 @@ fn one_false_outline_does_not_make_a_newcomer_give_up_its_checkpoint() {
 #[test]
 fn a_server_cannot_put_events_in_a_members_mouth() {
     let mut village = Village::of(SIZE);
+    // The liar forges only what fits one datagram, so the event must not be served with the joins.
+    village.run(10.0);
     assert!(village.accepts(1, "I keep my gold"));
     village.run(10.0);
     // Whoever serves the event first is the liar. It keeps the round's true proof.

@@ -82,7 +82,24 @@ impl Target {
     }
 }
 
+impl Fault {
+    /// From its first strike to the end of its last, if it takes time and does not go on for good.
+    pub fn span_s(&self) -> Option<f64> {
+        let repeats_s = match self.every_s {
+            Some(every_s) => every_s * f64::from(self.times? - 1),
+            None => 0.0,
+        };
+        Some(repeats_s + self.for_s?).filter(|&span_s| span_s > 0.0)
+    }
+}
+
 impl FaultKind {
+    /// Whether its peers are sure to be unhealthy, and so are not judged for a while after it.
+    pub fn takes_peers_away(&self) -> bool {
+        use FaultKind::*;
+        matches!(self, Pause | Isolate | Partition(_) | Stop { .. } | FullDisk | Intercept(_))
+    }
+
     /// Whether it does anything to the peers that it is `on`.
     pub fn strikes_peers(&self) -> bool {
         !matches!(self, Self::RateTimes(_) | Self::Join(_))
@@ -144,6 +161,8 @@ pub enum FaultKind {
     FullDisk,
     /// The peers' games stop reading.
     StopReading,
+    /// The owner sits at the peers' machines, and recovers the world at each whenever it cannot go on.
+    Recover,
     /// The network reads what is sent to the peers, and delays or drops it by what it says.
     Intercept(Tactic),
     /// The peers join the cheaters, for good.
@@ -327,6 +346,9 @@ pub enum Cheat {
     Rejoin,
     /// Run twice under one identity, and show each side of the world one twin.
     Twins,
+    /// Have pairs of vote keys that cancel, and make honest collectors pass on sums of those alone.
+    /// Keys cancel only with real signatures.
+    CancelKeys,
 }
 
 impl Amount {
@@ -344,6 +366,7 @@ impl Default for Cheaters {
         let mut behaviours = <Cheat as clap::ValueEnum>::value_variants().to_vec();
         behaviours.retain(|way| {
             !matches!(way, Cheat::Twins | Cheat::LyingContact | Cheat::Rejoin | Cheat::Resign)
+                && *way != Cheat::CancelKeys
         });
         Self { share: 0.0, behaviours }
     }

@@ -96,7 +96,7 @@ fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes
     });
     let active = [82, 96, 97, 113, 114].map(|round| roster.active(VICTIM, Round(round)).is_some());
     assert_eq!(active, [true, true, false, false, true]);
-    assert!(roster.member(VICTIM).unwrap().is_candidate() && !roster.has_departing());
+    assert!(roster.member(VICTIM).unwrap().is_voter() && !roster.has_departing());
     assert!(!roster.has_use_for(&application));
 }
 
