@@ -66,15 +66,11 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sim("heal-split", 100),
         "recovery.publishing_ms",
     ),
+    ("a burst that the lines can carry is refused", Sim("auction", 60), FIXED),
     (
-        "a burst that the lines can carry is refused",
-        Sim("auction", 60),
-        "accepted_share latency_ms.p99",
-    ),
-    (
-        "flooders get honest calls refused",
+        "calls hang at a slow line while flooders keep the world full",
         Sim("known/flooders", 60),
-        "accepted_share hung_calls unrefused_share",
+        "hung_calls",
     ),
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
