@@ -44,6 +44,7 @@ mod options;
 mod owner;
 mod pending;
 mod repair;
+mod roots;
 pub mod seam;
 mod secret_file;
 mod snapshot_store;
@@ -58,7 +59,7 @@ pub use murmuration_core::{
     Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase,
     Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
-    Timestamp, Trust, Validity, World,
+    Timestamp, Validity, World,
 };
 
 pub use bookmark::Bookmark;
@@ -71,6 +72,7 @@ pub use options::Options;
 pub use owner::describe_recovery;
 pub use pending::Pending;
 pub use repair::{Repaired, repair};
+pub use roots::{NamedContact, NewRoots};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use snapshots::SnapshotError;

@@ -53,6 +53,9 @@ pub struct Homes {
     is_fixed: bool,
     /// The addresses and relays in the contacts that the player gave.
     pub given: Vec<SocketAddr>,
+    /// Those of the world's lasting contacts. They are dialled like the player's, but have no more say
+    /// than any member about where this peer is.
+    pub listed: Vec<SocketAddr>,
     /// Where the witnesses last agreed that we are.
     seen_at: Option<SocketAddr>,
     /// The kinds of network from which members have reached us.
@@ -80,6 +83,7 @@ impl Homes {
             own,
             is_fixed,
             given,
+            listed: Vec::new(),
             seen_at: last.map(|last| last.addr),
             met_on: Vec::new(),
             offers: Vec::new(),
@@ -117,13 +121,18 @@ impl Homes {
         waiting && !self.homes.is_empty() && self.named.is_none()
     }
 
+    /// The addresses that the player or the owner has named.
+    pub fn named_by_people(&self) -> impl Iterator<Item = SocketAddr> {
+        self.given.iter().chain(&self.listed).copied()
+    }
+
     /// Whether a member that names `addr` can mean a machine that this peer would reach there.
     ///
     /// An address that is not public is meant only on a kind of network that the player has named,
     /// that a member has reached us from, or that the whole world seems to be on.
     pub fn may_dial(&self, addr: SocketAddr) -> bool {
         let Some(scope) = Scope::of(addr) else { return false };
-        let is_given = |scope| self.given.iter().any(|&given| Scope::of(given) == Some(scope));
+        let is_given = |scope| self.named_by_people().any(|given| Scope::of(given) == Some(scope));
         let is_world_local = || {
             let own = Scope::of(self.contact().0);
             !is_given(Scope::Public) && (own == Some(scope) || own == Some(Scope::Loopback))

@@ -150,6 +150,12 @@ impl Transport {
         Meter { other, ..std::mem::take(&mut self.meter) }
     }
 
+    /// Notes where the world's lasting contacts are.
+    pub fn list(&mut self, lasting_contacts: &[Contact], stage: &Stage) {
+        self.links.listed =
+            lasting_contacts.iter().filter_map(|it| locate(it.addr, stage)).collect();
+    }
+
     /// Listens on `port`, and goes back to its last relay and contacts if its disk still names them.
     pub fn start(
         &mut self,
