@@ -123,7 +123,7 @@
 //! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
 //! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
 //! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
-//! | bar, throttle, mute | One peer's ban on an equivocator; its limit on all publishers in a flood; a sealed ban on a flooder | |
+//! | bar, throttle, suspension | One peer's ban on an equivocator; its limit on all publishers in a flood; the ledger's ban on a flooder | |
 //! | uplink | A peer's line out, which all its links share | |
 //! | history, branch | The rounds as one recovery left them; where one history leaves another | timeline, fork point |
 //! | owner, recovery | Who holds the world's key; its command to go on without a lost quorum | forced reconfiguration |
