@@ -61,6 +61,10 @@ pub struct RunArgs {
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
     pub follow_only: bool,
 
+    /// The most that this peer should upload for others, on average; the default is half of its line
+    #[arg(long, value_name = "KBIT_S", env = "MURMURATION_UPLOAD_KBIT_S")]
+    pub upload_kbit_s: Option<u32>,
+
     /// Take --data for the latest there is, although it is a copy: for one start, after a move
     ///
     /// If a newer copy has run, events that it accepted can be lost, and its world can split.
@@ -134,6 +138,7 @@ impl RunArgs {
         options.counter_file = self.counter_file.clone();
         options.join = self.join.clone();
         options.trust = self.trust;
+        options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);
         options.follow_only = self.follow_only;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());

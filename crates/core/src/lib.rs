@@ -103,7 +103,7 @@
 //! | sum, collector | Votes added up into one BLS signature; a seat that adds them | aggregate, aggregator |
 //! | hub, crew, standby | A seat on a strong line that admits parcels and collects votes; the hubs, or as many seats that can collect in their place; one of the second crew | super-peer |
 //! | cutoff, draft | When hubs stop admitting a round's parcels; a hub's list of what all of them admitted | |
-//! | feeder, parent, child | A standby at the top of a tree; the link that pushes this peer every parcel; one that it pushes to | broadcast tree |
+//! | feeder, parent, child | One of 32 strong members at the tops of the trees; the link that pushes this peer every parcel; one that it pushes to | broadcast tree |
 //! | leaf | A peer on a weak line, which does nothing for others | |
 //! | certificate | A sum with a quorum of signers. The type [`Certificate`] is something else: the owner's admission of a player | quorum certificate |
 //! | proof, seal | A certificate of precommits; to make a round final with one | commit, finalise |

@@ -42,6 +42,9 @@ pub struct Options {
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
     pub follow_only: bool,
+    /// The most bytes a second that this peer should upload for others. The default is half of its line.
+    /// Its own events, votes and heartbeats are sent even at zero, and the limit is kept on average.
+    pub upload_limit: Option<u64>,
     /// Take the data directory for the latest there is, although it is a [copy](crate::Status::is_copy).
     /// Set this for one start, after moving a stopped peer to another disk or machine. If a newer copy
     /// has run, events that it accepted can be lost, and a world that it was in can split.
@@ -71,6 +74,7 @@ impl Options {
             join: Vec::new(),
             trust: None,
             follow_only: false,
+            upload_limit: None,
             trust_folder: false,
             counter_file: None,
             retention_bytes: 1 << 30,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::change::{Line, Slot};
-use crate::chain::roster::Roster;
+use crate::chain::change::Slot;
+use crate::chain::roster::{Member, Roster};
 use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::params::{self, MAX_SEATS};
 use crate::types::bls::Cosigners;
@@ -29,11 +29,9 @@ pub(crate) struct Council {
     /// The keys of the hubs, in order.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
-    /// The keys of the feeders, in order.
-    #[serde(skip)]
-    feeder_ids: Vec<PeerId>,
-    /// Whether all the hubs had strong lines when the council was drawn.
-    has_strong_hubs: bool,
+
+    /// The members from which the [trees](crate::gossip::tree) grow, in the order of their keys.
+    feeders: Vec<PeerId>,
 }
 
 /// A member's place in a lot. The lowest come first.
@@ -60,23 +58,32 @@ impl Council {
             (Reverse(line), rank(&seed, member.contact.id))
         });
 
-        let weakest = roster.member(slots[usize::from(hubs[params::hubs(slots.len()) - 1])]);
-        let has_strong_hubs =
-            weakest.is_some_and(|it| it.line == Line::Strong && it.contact.relay.is_none());
-        let (members, hub_ids, feeder_ids) = Default::default();
-        let mut council = Self {
-            seed,
-            slots,
-            liars,
-            rollbacks,
-            hubs,
-            members,
-            hub_ids,
-            feeder_ids,
-            has_strong_hubs,
-        };
+        let (members, hub_ids, feeders) = Default::default();
+        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
+        council.feeders = council.choose_feeders(roster);
         council
+    }
+
+    /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
+    /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
+    fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
+        let is_strong = |&seat: &u16| {
+            roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
+        };
+        if !self.is_large() || !self.hubs().iter().all(is_strong) {
+            return Vec::new();
+        }
+        let members = roster.members().map(|(_, it)| it);
+        let fit =
+            members.filter(|it| it.is_strong() && it.until.is_none() && it.suspected.is_none());
+        let mut lots = Vec::from_iter(
+            fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
+        );
+        lots.sort_unstable();
+        let mut feeders = Vec::from_iter(lots.into_iter().take(params::FEEDERS).map(|(_, id)| id));
+        feeders.sort_unstable();
+        feeders
     }
 
     /// Works out the fields that are not stored.
@@ -89,13 +96,18 @@ impl Council {
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
         let has_hubs = self.hubs.len() == self.len()
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
-        if !is_sorted || !has_hubs || self.len() > MAX_SEATS || self.liars >= self.len() {
+        let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
+        if !is_sorted
+            || !has_hubs
+            || !has_feeders
+            || self.len() > MAX_SEATS
+            || self.liars >= self.len()
+        {
             return Err(Malformed);
         }
         self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
         self.hub_ids.sort_unstable();
-        self.feeder_ids = self.feeders().collect();
-        self.feeder_ids.sort_unstable();
+
         Ok(())
     }
 
@@ -131,16 +143,12 @@ impl Council {
         self.crews().nth(1).unwrap_or_default()
     }
 
-    /// The standbys from which the [trees](crate::gossip::tree) grow.
     pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
-        self.standbys()
-            .iter()
-            .take(if self.has_ingress() { params::FEEDERS } else { 0 })
-            .map(|&seat| self.id(seat))
+        self.feeders.iter().copied()
     }
 
     pub fn is_feeder(&self, member: PeerId) -> bool {
-        self.feeder_ids.binary_search(&member).is_ok()
+        self.feeders.binary_search(&member).is_ok()
     }
 
     /// The seats with which a seat swaps sums: its crew, if it is in one.
@@ -155,7 +163,7 @@ impl Council {
     /// Whether its hubs admit parcels and draft sets, and trees carry the parcels. That takes strong lines.
     /// Otherwise publishers gossip their parcels, and each seat prevotes those that it has.
     pub fn has_ingress(&self) -> bool {
-        self.is_large() && self.has_strong_hubs
+        !self.feeders.is_empty()
     }
 
     pub fn is_hub(&self, member: PeerId) -> bool {

@@ -32,8 +32,9 @@ const MAX_CHILDREN: usize = 8;
 const FASTER_STEPS: u8 = 8;
 /// How many of its nearest feeders a peer links to, if it may be a feeder's child.
 const LINKED_FEEDERS: usize = 3;
-/// What a parent costs, in rounds, if its child has to ask elsewhere for every parcel.
-const FAILURE_ROUNDS: u32 = 3;
+/// What a parent costs, in rounds, if it pushes nothing. Loss and chance may explain this share.
+const FAILURE_ROUNDS: u32 = 10;
+const EXCUSED_SHARE: f32 = 0.25;
 /// A new parent must save this much lag, in rounds. With less, peers keep changing parents.
 const MARGIN_ROUNDS: f64 = 0.35;
 /// A parent is judged by about this many of the latest parcels.
@@ -50,8 +51,8 @@ pub(crate) struct Tree {
     is_feeder: bool,
     /// Whether hubs or a parent push parcels to this peer.
     is_fed: bool,
-    /// How many parcels have come since the last review, and how many of those not from a parent.
-    arrivals: (u32, u32),
+    /// How many new parcels have come since the last review.
+    arrivals: u32,
 }
 
 /// A peer's lag, as its heartbeats give it.
@@ -85,11 +86,10 @@ impl Tree {
         &mut self,
         net: &mut Net,
         (parcel, is_its_feeder): (&Parcel, bool),
-        from: Option<LinkId>,
+
         holders: &[LinkId],
     ) {
-        self.arrivals.0 += 1;
-        self.arrivals.1 += u32::from(from.is_none_or(|id| !net[id].parent));
+        self.arrivals += 1;
         if (is_its_feeder || !self.is_feeder) && net.backlog() < ANSWER_BACKLOG {
             for &id in self.children.iter().filter(|id| !holders.contains(id)) {
                 net.post(id, &Frame::Ball(0, &parcel.bytes));
@@ -147,15 +147,17 @@ impl Tree {
         self.admit_children(net, ledger, level, streams);
     }
 
-    /// Charges each parent for the parcels that came from elsewhere.
+    /// Charges each parent for the parcels that it has not pushed. Those that it pushed late do not count:
+    /// the fault is then most likely further up, and if all below that moved, the tree would fall apart.
     fn judge_parents(&mut self, net: &mut Net) {
-        let (all, unfed) = std::mem::take(&mut self.arrivals);
+        let all = std::mem::take(&mut self.arrivals) as f32;
         for link in net.links_mut() {
-            if link.parent && link.heartbeat.flags.feeding && all > 0 {
-                let weight = (all as f32 / REMEMBERED_PARCELS).min(0.25);
-                link.unfed += (unfed as f32 / all as f32 - link.unfed) * weight;
+            let pushed = std::mem::take(&mut link.balls) as f32;
+            if link.parent && link.heartbeat.flags.feeding && all > 0.0 {
+                let weight = (all / REMEMBERED_PARCELS).min(0.2);
+                link.unfed += ((1.0 - pushed / all).max(-1.0) - link.unfed) * weight;
             }
-            link.unfed *= 0.995;
+            link.unfed *= 0.998;
         }
     }
 
@@ -191,6 +193,6 @@ fn offer(net: &Net, ledger: &Ledger, council: &Council, id: LinkId) -> Option<Of
     let is_above = its_lag.is_zero() || (!link.child && net.lag.is_none_or(|own| its_lag < own));
     // A hop also takes a tick, jitter, and the time to send to the other children.
     let lag = its_lag + link.distance() / 2 + net.round / 8;
-    let cost = lag + (net.round * FAILURE_ROUNDS).mul_f32(link.unfed);
+    let cost = lag + (net.round * FAILURE_ROUNDS).mul_f32((link.unfed - EXCUSED_SHARE).max(0.0));
     (is_feeding || is_above).then_some(Offer { cost, lag, link: id, is_feeding })
 }

@@ -32,6 +32,7 @@ enum Arrival {
 
 impl Peer {
     pub(super) fn queue_ball(&mut self, from: LinkId, parcel: &[u8]) {
+        self.net[from].balls = self.net[from].balls.saturating_add(1);
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
         self.queue(from, Arrival::Ball(start..start + parcel.len()));

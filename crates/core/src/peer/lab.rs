@@ -226,6 +226,11 @@ impl Peer {
         council.is_some_and(|it| it.is_hub(self.me))
     }
 
+    /// Whether it is a feeder of a council that it knows of.
+    pub fn feeds(&self) -> bool {
+        self.replica.as_ref().is_some_and(|it| it.ledger.is_feeder(self.me))
+    }
+
     /// Whether it stands by for the next round's hubs.
     pub fn stands_by(&self) -> bool {
         let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());

@@ -63,8 +63,10 @@ pub enum Target {
 pub enum Role {
     /// They admit parcels and add up the council's votes. In a small council every seat does.
     Hubs,
-    /// They add up votes if the hubs fail. The feeders of the trees are among them.
+    /// They add up votes if the hubs fail.
     Standbys,
+    /// They are the tops of the trees.
+    Feeders,
 }
 
 impl Role {
@@ -73,6 +75,7 @@ impl Role {
         match self {
             Self::Hubs => peer.collects(),
             Self::Standbys => peer.stands_by(),
+            Self::Feeders => peer.feeds(),
         }
     }
 }
