@@ -45,6 +45,8 @@ as stories and on real peers in Skyreach's own test.
 - **A world with no lasting contacts** no longer takes a member back from beyond retention by itself. The member waits, says so, and takes a checkpoint while it runs.
 - **In such a world a newcomer needs more than half of its contacts.** [Entry 101](101-finding-the-world.md) has the figures.
 - **While half of the lasting contacts are down,** nobody joins without a checkpoint.
+- **A recovery that leaves out most lasting contacts needs one more step from the owner,** who gives them a checkpoint. Without it, 16 of 332 fuzzed worlds with recoveries stayed stuck
+  (`murmuration-lab fuzz --from 4000000 --seeds 400 --max-peers 8`). Believing the peer that a recovery names would save the step, but would make that one peer a fourth root for good.
 
 ## What we got wrong
 

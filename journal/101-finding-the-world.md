@@ -25,7 +25,7 @@ All simulated. `murmuration-lab fuzz --scenario scenarios/regressions/stale-cont
 The second row is the price of counting all contacts. On four seeds a newcomer lost most of its contacts before they had named a checkpoint. It waits, says that too few have answered,
 and takes other contacts while it runs. Believing the one that is left is what a liar in an old list waits for.
 
-Five seeds of the fuzzer were stuck for want of a meeting point: 2311542, 2362646, 2366858, 2381182 and 2399920. All now recover.
+Five seeds of the fuzzer were stuck for want of a meeting point: 2311542, 2362646, 2366858, 2381182 and 2399920. All then recovered. Since the change to seating, 2366858 runs differently, and ends with a lone seat that has lost its log.
 In `scenarios/regressions/no-meeting-point.toml`, all of seeds 0 to 23 recover with lasting contacts. Without them, none of the 23 that were tried did.
 
 ## Wrong guesses

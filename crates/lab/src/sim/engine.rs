@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::iter::Peekable;
 
-use murmuration_core::{Contact, Identity, Peer, PeerId, Round, Shared, Status};
+use murmuration_core::{CheckpointId, Contact, Identity, Peer, PeerId, Round, Shared, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -168,6 +168,11 @@ impl<'a> Simulation<'a> {
     /// The same for a step.
     pub fn act(&mut self, action: &Action) {
         self.hand_out_step(self.now, action);
+    }
+
+    /// Gives a running peer a checkpoint to trust, as `murmuration join --trust` does.
+    pub fn give_checkpoint(&mut self, peer: PeerIx, checkpoint: CheckpointId) {
+        self.order(peer, self.now, Order::Trust(checkpoint));
     }
 
     /// What a peer says of itself, if it is running.

@@ -5,8 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Contact, HistoryId, Identity, Output, Peer, Phase, Read, Record, Refused,
-    Roots, Status, Ticket, Time,
+    CheckpointId, ClockJump, Config, Contact, HistoryId, Identity, Output, Peer, Phase, Read,
+    Record, Refused, Roots, Status, Ticket, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -47,6 +47,8 @@ pub enum Order {
     },
     /// The host name of a lasting contact now leads to this address.
     Resolve(Contact),
+    /// Its operator gives the running peer a checkpoint.
+    Trust(CheckpointId),
     Stop(Exit),
     JumpClock(ClockJump),
     /// A condition on this machine begins or ends.
@@ -398,13 +400,17 @@ impl Host {
                 let empty_disk = disk == schedule::Disk::Empty;
                 self.transport.list(&self.roots.lasting_contacts, outside.stage);
                 self.transport.start(now, (port, empty_disk), &contacts, outside);
-                self.roots.contacts = contacts;
+                (self.roots.contacts, self.roots.checkpoint) = (contacts, None);
                 self.start(now, disk, outside);
             }
             Order::Resolve(contact) => {
                 let listed = self.roots.lasting_contacts.iter_mut();
                 listed.filter(|it| it.id == contact.id).for_each(|it| *it = contact);
                 self.transport.list(&self.roots.lasting_contacts, outside.stage);
+                self.tell(now, order, outside);
+            }
+            Order::Trust(checkpoint) => {
+                self.roots.checkpoint = Some(checkpoint);
                 self.tell(now, order, outside);
             }
             Order::Stop(how @ (Exit::Crash | Exit::PowerLoss { .. })) => {
@@ -439,7 +445,7 @@ impl Host {
                 }
             }
             Order::JumpClock(jump) => process.node.jump_clock(local, jump),
-            Order::Resolve(_) => {
+            Order::Resolve(_) | Order::Trust(_) => {
                 if let Some(core) = process.node.peer_mut() {
                     core.set_roots(local, self.roots.clone());
                 }

@@ -110,7 +110,7 @@ impl Trial<'_> {
                     self.simulation.act(&Action::Start { peer, disk, new_address, contacts });
                 }
             }
-            let Some((host, Status { history, position, .. })) = latest else {
+            let Some((host, Status { history, position, checkpoint, .. })) = latest else {
                 self.run_for(PERIOD_US);
                 continue;
             };
@@ -122,6 +122,17 @@ impl Trial<'_> {
             };
             if peers.clone().all(is_done) {
                 return true;
+            }
+            // A recovery can give up the logs of most lasting contacts. Their owner does as `docs/owner.md` says.
+            for &peer in self.simulation.schedule().lasting_contacts() {
+                let asks = |it: Status| {
+                    it.reason.contains("give it a checkpoint") || it.reason.contains("a fresh one")
+                };
+                if let Some(checkpoint) = checkpoint
+                    && self.simulation.status(peer).is_some_and(asks)
+                {
+                    self.simulation.give_checkpoint(peer, checkpoint);
+                }
             }
             idle =
                 if self.simulation.statuses().any(|(_, it)| is_live(&it)) { 0 } else { idle + 1 };
