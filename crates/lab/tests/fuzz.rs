@@ -12,6 +12,10 @@ use rayon::prelude::*;
 /// Seeds that once split: a fence was set from the clocks of neighbours that were themselves behind.
 const SPLITS: [u64; 2] = [1519, 2859];
 
+/// This seed once got stuck for want of a meeting point. Its run now ends with a lone seat that has lost
+/// its log, where the world must hold, so `regressions/no-meeting-point` pins the bug in its place.
+const NOW_HOLDS: u64 = 2_366_858;
+
 /// Seeds that once got stuck. They must recover, with no excuse. They are no more than a sample: a
 /// seed's run changes with the core, so these no longer show their bugs. `scenarios/regressions` does.
 const ONCE_STUCK: &[u64] = &[
@@ -120,7 +124,7 @@ fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
 
 #[test]
 fn seeds_that_found_bugs_pass() {
-    try_all(SPLITS.into_iter());
+    try_all(SPLITS.into_iter().chain([NOW_HOLDS]));
     assert_eq!(try_all(ONCE_STUCK.iter().copied()), ONCE_STUCK.len(), "some were excused");
 }
 
