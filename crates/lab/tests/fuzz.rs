@@ -97,6 +97,17 @@ fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_los
     assert_eq!(try_all(seeds), 100);
 }
 
+#[test]
+fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
+    let text = "peers = 13\nseconds = 5\ncalm_s = 0\nload.rate = 10\nchurn.per_minute = 0\n\
+        [[fault]]\nname = 'move'\nat_s = 1\nfor_s = 1\n\
+        do.stop = { how = 'power_loss', new_address = true }";
+    for lasting_contacts in [0, 3] {
+        let scenario = Scenario { lasting_contacts, ..Scenario::parse(text).unwrap() };
+        assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+    }
+}
+
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
 #[test]
 fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
@@ -120,7 +131,7 @@ fn one_batch_draws_from_every_family_and_names_each_seed_that_it_gives_up() {
         .output()
         .unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
-    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME] {
+    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_RECOVERY, FIRST_HOME] {
         assert!(said.contains(&format!("--seed {} --trace", first + 7)), "{said}");
     }
     assert_eq!(output.status.code(), Some(1));
