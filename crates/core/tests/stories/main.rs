@@ -26,6 +26,7 @@ mod reopening;
 mod roots;
 mod seating;
 mod snapshots;
+mod surrounded;
 mod village;
 mod waiting;
 
