@@ -166,6 +166,10 @@ namespace Murmuration
         ///  Publish and deliver, but never sit on the council: for a weak line or machine.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool follow_only;
+        /// <summary>
+        ///  Never ask the home router to forward a port.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool no_port_mapping;
     }
 
     /// <summary>

@@ -20,6 +20,8 @@ namespace Murmuration
         public string Trust { get; set; }
         /// <summary>Publish and deliver, but never sit on the council: for a weak line or machine.</summary>
         public bool FollowOnly { get; set; }
+        /// <summary>Never ask the home router to forward a port.</summary>
+        public bool NoPortMapping { get; set; }
         /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
         public string Listen { get; set; }
         /// <summary>The owner's certificate for this peer's key, if the world asks for one.</summary>

@@ -28,6 +28,8 @@ export interface PeerOptions {
   listen?: string;
   /** The address that others should dial, when a forwarded port makes it differ from `listen`. */
   advertise?: string;
+  /** Never ask the home router to forward a port. */
+  noPortMapping?: boolean;
   /** The owner's certificate for this peer's key, if the world asks for one. */
   certificate?: string;
   /** How much log to keep. 1 GiB by default. */

@@ -73,6 +73,8 @@ pub(crate) struct Start {
     trust: Option<String>,
     listen: Option<String>,
     advertise: Option<String>,
+    #[serde(default)]
+    no_port_mapping: bool,
     certificate: Option<String>,
     retention_bytes: Option<u64>,
     relay_bytes_per_s: Option<u64>,
@@ -89,6 +91,7 @@ impl Start {
         options.trust = self.trust.map_or(Ok(options.trust), |it| parse("trust", &it))?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
+        options.no_port_mapping = self.no_port_mapping;
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
         options.retention_bytes = self.retention_bytes.unwrap_or(options.retention_bytes);
         options.relay_bytes_per_s = self.relay_bytes_per_s;

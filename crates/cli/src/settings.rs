@@ -28,6 +28,10 @@ pub struct RunArgs {
     #[arg(long, value_name = "ADDR", env = "MURMURATION_ADVERTISE")]
     pub advertise: Option<SocketAddr>,
 
+    /// Never ask the home router to forward a port (by PCP, NAT-PMP or UPnP)
+    #[arg(long, env = "MURMURATION_NO_PORT_MAPPING", value_parser = BoolishValueParser::new())]
+    pub no_port_mapping: bool,
+
     /// Relay for members behind home routers; others must be able to dial this peer
     #[arg(long, env = "MURMURATION_RELAY", value_parser = BoolishValueParser::new())]
     pub relay: bool,
@@ -123,6 +127,7 @@ impl RunArgs {
         let mut options = Options::new(WorldFile::load(&self.world)?, &self.data);
         options.listen = self.listen;
         options.advertise = self.advertise;
+        options.no_port_mapping = self.no_port_mapping;
         options.relay_bytes_per_s = self.relay.then(|| u64::from(self.relay_mbit_s) * 125_000);
         options.found = self.found;
         options.trust_folder = self.trust_folder;

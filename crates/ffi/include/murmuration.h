@@ -141,6 +141,8 @@ typedef struct {
   bool trust_folder;
   // Publish and deliver, but never sit on the council: for a weak line or machine.
   bool follow_only;
+  // Never ask the home router to forward a port.
+  bool no_port_mapping;
 } MurmurationOptions;
 
 // Something that happened. Numbers that its kind does not name are zero.

@@ -61,6 +61,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         options.found = given.found;
         options.trust_folder = given.trust_folder;
         options.follow_only = given.follow_only;
+        options.no_port_mapping = given.no_port_mapping;
         peer.write(Box::into_raw(Box::new(Peer::start(options, Position(given.after))?)));
         Ok(Code::Ok)
     })

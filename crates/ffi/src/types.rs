@@ -50,6 +50,8 @@ pub struct Options {
     pub trust_folder: bool,
     /// Publish and deliver, but never sit on the council: for a weak line or machine.
     pub follow_only: bool,
+    /// Never ask the home router to forward a port.
+    pub no_port_mapping: bool,
 }
 
 /// What an item is.

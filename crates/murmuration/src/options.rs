@@ -18,11 +18,15 @@ pub struct Options {
     /// file `certificate` in the data directory is used.
     pub certificate: Option<Certificate>,
     /// The UDP address to bind. The default is every IPv4 interface and port 0, which means the
-    /// port of the last run if that is free, and else any.
+    /// port of the last run if that is free, and else any. On a machine with a public IPv6 address,
+    /// every IPv4 interface means every IPv6 interface too.
     pub listen: SocketAddr,
     /// The address that others should dial, when a forwarded port makes it differ from `listen`.
     /// Without it, a peer behind NAT finds its address and a relay by itself.
     pub advertise: Option<SocketAddr>,
+    /// Never ask the home router to forward a port. Otherwise a peer asks, by PCP, NAT-PMP or UPnP,
+    /// once members on the internet have shown it that it is behind NAT.
+    pub no_port_mapping: bool,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
     /// Start the world, as its first peer. Ignored on a restart. The world's file is marked with the
@@ -61,6 +65,7 @@ impl Options {
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             certificate: None,
             advertise: None,
+            no_port_mapping: false,
             relay_bytes_per_s: None,
             found: false,
             join: Vec::new(),

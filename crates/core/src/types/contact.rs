@@ -20,6 +20,19 @@ pub struct Contact {
     pub relay: Option<SocketAddr>,
 }
 
+impl Contact {
+    /// The port in the contact of a peer whose router shows each far end another. As in WebRTC, the
+    /// discard port stands for one that is not known.
+    pub const RANDOM_PORTS: u16 = 9;
+
+    /// Whether a link between the two is likely to stay on a relay: both are behind NAT, and no
+    /// hole can be punched, because a router has random ports.
+    pub(crate) fn needs_relay_to(self, other: Self) -> bool {
+        [self, other].iter().all(|it| it.relay.is_some_and(|relay| relay != it.addr))
+            && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)
+    }
+}
+
 impl FromStr for Contact {
     type Err = ParseError;
     fn from_str(text: &str) -> Result<Self, ParseError> {

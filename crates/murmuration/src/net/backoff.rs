@@ -107,6 +107,12 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
         self.older.remove(&target.key_at_host);
     }
 
+    /// Whether a host has been knocked at, or has had a connection.
+    pub fn has_met(&mut self, host: impl Hash) -> bool {
+        let record = self.get(self.hasher.hash_one(host));
+        record.has_answered || record.unanswered > 0
+    }
+
     fn get(&mut self, name: u64) -> Record {
         if let Some(record) = self.older.remove(&name) {
             self.put(name, record);

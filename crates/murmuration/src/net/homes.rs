@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(4500);
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// A relay is forgotten when it has been silent, and no member has named it, for this long.
 const FORGET: Duration = Duration::from_secs(30);
+/// A router that restarts loses its mappings and tells nobody, so proof of one lasts only this long.
+const PROOF_LIFE: Duration = Duration::from_secs(600);
 
 struct Offer {
     relay: SocketAddr,
@@ -55,6 +57,10 @@ pub struct Homes {
     pub given: Vec<SocketAddr>,
     /// Where the witnesses last agreed that we are.
     seen_at: Option<SocketAddr>,
+    /// The outside address that our router says it forwards to us.
+    mapped: Option<SocketAddr>,
+    /// When a member last got in unasked, which shows that the mapping works.
+    pub reached: Option<Instant>,
     /// The kinds of network from which members have reached us.
     met_on: Vec<Scope>,
     offers: Vec<Offer>,
@@ -81,6 +87,8 @@ impl Homes {
             is_fixed,
             given,
             seen_at: last.map(|last| last.addr),
+            mapped: None,
+            reached: None,
             met_on: Vec::new(),
             offers: Vec::new(),
             homes: Vec::from_iter(relay.map(|relay| Home {
@@ -103,7 +111,31 @@ impl Homes {
     /// The address and the relay for our contact. There is no relay only if the peer can be dialled
     /// directly, as far as it can tell.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
-        self.sighting().map_or((self.own, None), |it| (it.addr, Some(it.relay)))
+        match (self.sighting(), self.mapped) {
+            (None, _) => (self.own, None),
+            // A router behind a second one grants an address that the witnesses do not see.
+            (Some(seen), Some(mapped)) if mapped.ip() == seen.addr.ip() => {
+                (mapped, self.reached.is_none().then_some(seen.relay))
+            }
+            (Some(seen), _) => (seen.addr, Some(seen.relay)),
+        }
+    }
+
+    /// Our own and our public address, if a router stands between a private IPv4 network and the
+    /// internet. Only then is it asked for a port, so a world on one machine or LAN never asks.
+    pub fn router_between(&self) -> Option<(SocketAddr, SocketAddr)> {
+        let ends = (self.own, SocketAddr::new(self.seen_at?.ip(), self.own.port()));
+        let scopes = (Scope::of(ends.0), Scope::of(ends.1));
+        (self.own.is_ipv4() && scopes == (Some(Scope::Private), Some(Scope::Public)))
+            .then_some(ends)
+    }
+
+    /// Notes the outside address that the router forwards, if any. A firewall may still block it,
+    /// so the contact goes on naming a relay until a member has been seen to get in.
+    pub fn set_mapping(&mut self, mapped: Option<SocketAddr>) {
+        if std::mem::replace(&mut self.mapped, mapped) != mapped {
+            self.reached = None;
+        }
     }
 
     /// Whether the player or the witnesses have said where this peer is.
@@ -196,6 +228,7 @@ impl Homes {
     /// Drops the homes that are silent or not needed, and fills the vacancies. Among the offers
     /// that never failed, the player's come first and the rest are drawn at random.
     pub fn renew(&mut self, now: Instant) {
+        self.reached.take_if(|reached| now - *reached >= PROOF_LIFE);
         for dead in self.homes.extract_if(.., |home| now - home.heard >= PATIENCE) {
             let offers = self.offers.iter_mut().filter(|offer| offer.relay == dead.relay);
             offers.for_each(|offer| offer.failed = Some(now));

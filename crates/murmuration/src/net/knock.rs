@@ -36,13 +36,14 @@ pub type Pass = [u8; 16];
 /// The first byte is the variant's number, and no QUIC packet of ours begins with one so small.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Greeting {
-    Knock(Nonce, Code),
+    /// Through a relay it also gives the sender's public IPv6 address, if that has one.
+    Knock(Nonce, Code, Option<SocketAddr>),
     Answer {
         nonce: Nonce,
         code: Code,
         pass: Pass,
-        /// Where the knock came from.
-        you_are_at: SocketAddr,
+        /// Where the knock came from. Through a relay, it is the answerer's own IPv6 address.
+        addr: Option<SocketAddr>,
     },
     /// The knock was for another world, version or key, or for a relay where there is none.
     Refusal(Nonce),

@@ -1,4 +1,4 @@
-//! The real transport: QUIC datagrams on one UDP socket. It contacts members and nobody else.
+//! The real transport: QUIC datagrams on one UDP socket. It contacts only members and its own router.
 //!
 //! | Module | Its job |
 //! |---|---|
@@ -9,13 +9,15 @@
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `witnesses` | This peer's public address, by the word of most of its connections |
+//! | `port_mapping` | Asking the home router to forward a port |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
 //!
 //! A peer behind NAT stays connected to two relays, and names one in its contact. Whoever dials it
 //! knocks at its public address and through the relay at once. Since both ends of a link knock,
 //! their knocks open both routers, and the direct connection takes over.
-//! Where they cannot, the link stays on the relay, which sees only encrypted QUIC packets.
+//! Where they cannot, they try IPv6 if both have it. Otherwise the link stays on the relay, which
+//! sees only encrypted QUIC packets.
 
 mod address_hints;
 mod backoff;
@@ -26,6 +28,7 @@ mod homes;
 mod inbox;
 mod knock;
 mod links;
+mod port_mapping;
 mod quic;
 mod relay;
 mod router;
@@ -88,6 +91,10 @@ impl Path {
     fn first_hop(self) -> SocketAddr {
         let (Self::Direct(addr) | Self::Relayed { relay: addr, .. }) = self;
         addr
+    }
+
+    fn is_relayed(self) -> bool {
+        matches!(self, Self::Relayed { .. })
     }
 
     fn host(self) -> Host {

@@ -111,6 +111,22 @@ impl Router {
         self.report_contact();
     }
 
+    /// Our own and our public address, if there is a router between them to ask for a port.
+    pub fn router_between(&self) -> Option<(SocketAddr, SocketAddr)> {
+        self.homes.router_between()
+    }
+
+    /// Notes the outside address that the router forwards, if any.
+    pub fn set_mapping(&mut self, mapped: Option<SocketAddr>) {
+        self.homes.set_mapping(mapped);
+        self.report_contact();
+    }
+
+    /// Notes this machine's public IPv6 address, which links on a relay then try too.
+    pub fn set_ipv6(&mut self, own: Option<SocketAddr>) {
+        self.links.own_ipv6 = own;
+    }
+
     fn report_contact(&mut self) {
         let (addr, home) = self.homes.contact();
         let relay = if self.budget.is_some() { Some(addr) } else { home };
@@ -132,6 +148,11 @@ impl Router {
             return;
         }
         let lack = self.links.send(now, Far::Peer(to), datagram, route.is_some());
+        if lack.is_some()
+            && let Some(ipv6) = self.links.ipv6_of(Far::Peer(to))
+        {
+            self.dial(now, Far::Peer(to), Path::Direct(ipv6));
+        }
         let (Some(Contact { addr, .. }), Some(lack)) = (route, lack) else { return };
         self.dial(now, Far::Peer(to), Path::Direct(addr));
         if lack == Lack::DirectPath || relay == Some(addr) {
@@ -204,6 +225,7 @@ impl Router {
                 }
                 // A newcomer cannot wait for the next round of questions.
                 News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
+                News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
                 News::Barred(Far::Peer(by), why) => {
                     self.incoming.push_back(Incoming::Barred(by, why))

@@ -10,12 +10,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use murmuration_core::{Contact, PeerId};
 use quinn_udp::{Transmit, UdpSocketState};
+use socket2::{Domain, Type};
 use tokio::time::Sleep;
 
 use super::address_hints::AddressHints;
 use super::inbox::Inbox;
+use super::port_mapping::PortMapping;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
+use super::scope::Scope;
 use crate::owner::SharedGate;
 use crate::seam::{Incoming, Transport};
 use crate::{Options, StartError, WireStats};
@@ -23,11 +26,18 @@ use crate::{Options, StartError, WireStats};
 /// A second of the reference workload, for when the machine is too busy to run us.
 const KERNEL_BUFFER_BYTES: usize = 1 << 20;
 const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(2);
+/// Addresses set aside for documentation stand for the internet. Nothing is sent to them.
+const INTERNET: [SocketAddr; 2] = [
+    SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 9),
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 9),
+];
 
 pub(crate) struct Socket {
     socket: UdpSocket,
     udp: UdpSocketState,
     bound: SocketAddr,
+    /// Whether it is an IPv6 socket, which may also stand in for one on every IPv4 interface.
+    is_ipv6: bool,
     router: Router,
     alarm: Pin<Box<Sleep>>,
     inbox: Inbox,
@@ -35,6 +45,8 @@ pub(crate) struct Socket {
     is_relay: bool,
     /// Present if the socket is bound to every interface, so that our address can change.
     roaming: Option<Roaming>,
+    asks_router: bool,
+    port_mapping: Option<PortMapping>,
     /// Where to keep our address hints, and what is kept there.
     memory: Option<PathBuf>,
     remembered: Option<AddressHints>,
@@ -73,12 +85,17 @@ impl Socket {
         let old_port =
             remembered.as_ref().filter(|_| options.listen.port() == 0).map(|last| last.port);
         let choices = old_port.map(|port| (options.listen.ip(), port).into()).into_iter();
-        let socket = UdpSocket::bind(&choices.chain([options.listen]).collect::<Vec<_>>()[..])?;
+        let choices = Vec::from_iter(choices.chain([options.listen]));
+        let wants_both = options.listen.ip() == Ipv4Addr::UNSPECIFIED && public_ipv6().is_some();
+        let both = choices.iter().filter(|_| wants_both).find_map(|it| bind_both(it.port()).ok());
+        let socket = both.map_or_else(|| UdpSocket::bind(&choices[..]), Ok)?;
         let udp = UdpSocketState::new((&socket).into())?;
         // The system may allow less, which only makes loss likelier.
         let _ = udp.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
         let _ = udp.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
-        let (bound, now) = (socket.local_addr()?, Instant::now());
+        let (local, now) = (socket.local_addr()?, Instant::now());
+        let mut bound = options.listen;
+        bound.set_port(local.port());
         let roams = bound.ip().is_unspecified() && options.advertise.is_none();
         let roaming = roams.then(|| Roaming::new(now, bound, &options.join));
         let loopback = match bound {
@@ -93,9 +110,12 @@ impl Socket {
             socket,
             udp,
             bound,
+            is_ipv6: local.is_ipv6(),
             router: Router::new(now, options, secret, own, remembered.as_ref()),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             roaming,
+            asks_router: !options.no_port_mapping,
+            port_mapping: None,
             memory,
             remembered,
             sent: Traffic::default(),
@@ -134,10 +154,8 @@ impl Socket {
 
     fn flush(&mut self, now: Instant) {
         while let Some((to, src_ip, bytes)) = self.router.poll_packet(now) {
-            let destination = match (to, self.bound) {
-                (SocketAddr::V4(to), SocketAddr::V6(_)) => {
-                    (to.ip().to_ipv6_mapped(), to.port()).into()
-                }
+            let destination = match to {
+                SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),
                 _ => to,
             };
             let transmit =
@@ -171,7 +189,14 @@ impl Socket {
             if let Some(own) = roaming.address(self.router.farthest_member(now)) {
                 self.router.move_to(own);
             }
+            let ipv6 = self.is_ipv6.then(public_ipv6).flatten();
+            self.router.set_ipv6(ipv6.map(|ip| (ip, self.bound.port()).into()));
         }
+        let ends = self.router.router_between().filter(|_| self.asks_router);
+        if self.port_mapping.as_ref().map(|mapping| mapping.made_at) != ends {
+            self.port_mapping = ends.map(PortMapping::request);
+        }
+        self.router.set_mapping(self.port_mapping.as_ref().and_then(PortMapping::granted));
     }
 }
 
@@ -238,6 +263,26 @@ impl Drop for Socket {
     }
 }
 
+/// A socket on every interface, for both versions of IP.
+fn bind_both(port: u16) -> io::Result<UdpSocket> {
+    let socket = socket2::Socket::new(Domain::IPV6, Type::DGRAM, None)?;
+    socket.set_only_v6(false)?;
+    socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into())?;
+    Ok(socket.into())
+}
+
+/// The address that a socket on `bound` would send from. Connecting one picks a route, and sends nothing.
+fn source_toward(bound: IpAddr, toward: SocketAddr) -> Option<SocketAddr> {
+    let probe = UdpSocket::bind((bound, 0)).ok()?;
+    probe.connect(toward).ok()?;
+    probe.local_addr().ok()
+}
+
+fn public_ipv6() -> Option<IpAddr> {
+    let source = source_toward(Ipv6Addr::UNSPECIFIED.into(), INTERNET[0])?;
+    (Scope::of(source) == Some(Scope::Public)).then_some(source.ip())
+}
+
 /// Finds which of the machine's addresses leads to the other peers.
 struct Roaming {
     bound: SocketAddr,
@@ -251,17 +296,10 @@ impl Roaming {
         Self { bound, contact, next_check: now }
     }
 
-    /// Connecting a UDP socket picks a route, and sends nothing. The way to a connected `member`
-    /// serves on a network with no way to the internet.
+    /// The way to a connected `member` serves on a network with no way to the internet.
     fn address(&self, member: Option<SocketAddr>) -> Option<SocketAddr> {
-        // Addresses set aside for documentation stand for the internet.
-        let internet: [IpAddr; 2] =
-            [[0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into(), [192, 0, 2, 1].into()];
-        let internet = internet.map(|ip| SocketAddr::new(ip, 9));
-        self.contact.into_iter().chain(internet).chain(member).find_map(|toward| {
-            let probe = UdpSocket::bind((self.bound.ip(), 0)).ok()?;
-            probe.connect(toward).ok()?;
-            Some((probe.local_addr().ok()?.ip().to_canonical(), self.bound.port()).into())
-        })
+        let mut landmarks = self.contact.into_iter().chain(INTERNET).chain(member);
+        let source = landmarks.find_map(|toward| source_toward(self.bound.ip(), toward))?;
+        Some((source.ip().to_canonical(), self.bound.port()).into())
     }
 }

@@ -7,11 +7,13 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 
-use murmuration_core::PeerId;
+use murmuration_core::{Contact, PeerId};
 
 use super::scope::{Scope, host};
 
 const LEAST_VOTES: usize = 2;
+/// It takes this many different ports to show a router with random ones, since one may be a lie.
+const LEAST_PORTS: usize = 3;
 
 /// The far end of a direct connection that works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +65,11 @@ pub fn agreed_address(
     // A router with random ports shows each witness another port, and none is any use to others.
     winner(|a, b| a == b).or_else(|| {
         let ip = winner(|a, b| a.ip() == b.ip())?.ip();
+        let seen = witnesses.iter().filter_map(|it| it.sees_us_at).filter(|it| it.ip() == ip);
+        let ports = seen.clone().collect::<HashSet<_>>().len();
+        if ports >= LEAST_PORTS && 2 * ports > seen.count() {
+            return Some((ip, Contact::RANDOM_PORTS).into());
+        }
         Some(believed.filter(|old| old.ip() == ip).unwrap_or((ip, own.port()).into()))
     })
 }

@@ -1,6 +1,6 @@
 //! The start of a dial: knocking along a path, and answering others' knocks.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use constant_time_eq::constant_time_eq;
@@ -10,13 +10,16 @@ use crate::net::backoff::Target;
 use crate::net::connection::{Connection, UNANSWERED_DIAL};
 use crate::net::credentials::{Nonce, Purpose};
 use crate::net::knock::Greeting;
+use crate::net::scope::Scope;
 use crate::net::{Far, Packet, Path};
 use crate::random;
 
 /// The least time between two dials of a link along one path, which matters when they fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_secs(1);
-/// Two addresses with a relay each, and our own two homes.
+/// An address and its relay, our own two homes, an IPv6 address, and one left from an older contact.
 const ATTEMPTS_PER_LINK: usize = 6;
+/// How many relayed knocks' IPv6 addresses are kept until their handshakes end.
+const IPV6_HINTS: usize = 128;
 
 /// A link's wish to connect along one path. It knocks as often as the back-off allows.
 pub(super) struct Attempt {
@@ -63,7 +66,8 @@ impl Links {
     fn knock(&mut self, now: Instant, far: Far, (path, target, nonce): (Path, Target, Nonce)) {
         if self.backoff.allows(now, target) {
             let (code, _) = self.settings.invite.codes(nonce, far.purpose());
-            let bytes = Greeting::Knock(nonce, code).encode();
+            let bytes =
+                Greeting::Knock(nonce, code, self.own_ipv6.filter(|_| path.is_relayed())).encode();
             self.packets.push_back(Packet { path, source: None, bytes });
         }
     }
@@ -94,21 +98,25 @@ impl Links {
     ) {
         let invite = self.settings.invite;
         match greeting {
-            Greeting::Knock(nonce, code) => {
+            Greeting::Knock(nonce, code, ipv6) => {
                 let answer = self.purposes(path).find_map(|purpose| {
                     let (expected, answer) = invite.codes(nonce, purpose);
                     constant_time_eq(&code, &expected).then(|| Greeting::Answer {
                         nonce,
                         code: answer,
                         pass: self.passes.issue(now, nonce, path, purpose),
-                        you_are_at: path.remote(),
+                        addr: if path.is_relayed() { self.own_ipv6 } else { Some(path.remote()) },
                     })
                 });
+                self.note_ipv6(path, ipv6.filter(|_| answer.is_some()));
+                if answer.is_some() && self.is_unasked(path) {
+                    self.news.push_back(News::Reached);
+                }
                 self.stats.refused += u64::from(answer.is_none());
                 let bytes = answer.unwrap_or(Greeting::Refusal(nonce)).encode();
                 self.packets.push_back(Packet { path, source: local, bytes });
             }
-            Greeting::Answer { nonce, code, pass, you_are_at } => {
+            Greeting::Answer { nonce, code, pass, addr } => {
                 let is_genuine = |far: &Far| code == invite.codes(nonce, far.purpose()).1;
                 if self.knocks.get(&nonce).is_some_and(is_genuine)
                     && let Some((far, target)) = self.end_knock(nonce, path)
@@ -121,7 +129,8 @@ impl Links {
                     self.stats.dials += 1;
                     self.links.entry(far).or_default().dials.push(handle);
                     let mut connection = Box::new(Connection::new(now, quic, path, Some(far)));
-                    connection.sees_us_at = Some(you_are_at);
+                    connection.sees_us_at = addr;
+                    self.note_ipv6(path, addr);
                     self.connections.insert(handle, connection);
                     self.follow_up(now, handle);
                 }
@@ -134,6 +143,23 @@ impl Links {
                 }
             }
         }
+    }
+
+    fn is_unasked(&mut self, path: Path) -> bool {
+        let Path::Direct(from @ SocketAddr::V4(_)) = path else { return false };
+        Scope::of(from) == Some(Scope::Public) && !self.backoff.has_met(path.host())
+    }
+
+    fn note_ipv6(&mut self, path: Path, addr: Option<SocketAddr>) {
+        if let Some(addr) = addr.filter(|addr| addr.is_ipv6() && path.is_relayed()) {
+            self.ipv6_hints.truncate(IPV6_HINTS - 1);
+            self.ipv6_hints.push_front((path, addr));
+        }
+    }
+
+    /// The IPv6 address that a link's far end gave when they met on a relay, if we have one too.
+    pub fn ipv6_of(&self, far: Far) -> Option<SocketAddr> {
+        self.own_ipv6.and_then(|_| self.links.get(&far)?.ipv6)
     }
 
     /// Finds the unanswered knock that a reply along `path` is for, and marks it answered.

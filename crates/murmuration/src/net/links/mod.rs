@@ -9,7 +9,7 @@ mod dials;
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::RandomState;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -49,6 +49,8 @@ pub enum News {
     },
     /// A direct connection has opened, which may have word of our address.
     Witness,
+    /// A member has knocked from a public IPv4 host that we never sent to, so no hole was punched for it.
+    Reached,
     Refused(Far),
     Barred(Far, Barred),
 }
@@ -71,6 +73,8 @@ struct Link {
     dialled: Option<Instant>,
     /// Whether a dial has failed since a connection last opened.
     failed: bool,
+    /// The far end's IPv6 address. It is hearsay, like any other, since the relay could change it.
+    ipv6: Option<SocketAddr>,
     held: VecDeque<Bytes>,
 }
 
@@ -104,6 +108,9 @@ pub struct Links {
     backoff: Backoff<RandomState>,
     /// The link that each unanswered knock is for.
     knocks: HashMap<Nonce, Far>,
+    /// This machine's public IPv6 address, and those of the latest relayed knocks and answers.
+    pub own_ipv6: Option<SocketAddr>,
+    ipv6_hints: VecDeque<(Path, SocketAddr)>,
     is_relay: bool,
     connections: Connections,
     links: HashMap<Far, Link>,
@@ -138,6 +145,8 @@ impl Links {
             passes: Passes::new(now),
             backoff: Backoff::default(),
             knocks: HashMap::new(),
+            own_ipv6: None,
+            ipv6_hints: VecDeque::new(),
             is_relay,
             connections: HashMap::new(),
             links: HashMap::new(),
@@ -324,6 +333,7 @@ impl Links {
         link.open.push(handle);
         link.failed = false;
         let path = connection.path;
+        link.ipv6 = self.ipv6_hints.iter().find(|it| it.0 == path).map(|it| it.1).or(link.ipv6);
         for datagram in std::mem::take(&mut link.held) {
             connection.send(now, datagram);
         }

@@ -33,6 +33,10 @@ pub struct Host {
     pub is_cut_off: bool,
     /// Its address on the internet.
     pub outside: SocketAddr,
+    /// Its IPv6 address, behind a firewall that lets in only answers.
+    pub ipv6: Option<SocketAddr>,
+    /// The outside port at which its router lets everything in.
+    pub forwarded: Option<u16>,
     /// The NAT's table: the outside port for each destination.
     mappings: HashMap<SocketAddr, u16>,
     pub received: Vec<(PeerId, Bytes)>,
@@ -88,6 +92,8 @@ impl Internet {
                 site,
                 is_cut_off: false,
                 outside,
+                ipv6: None,
+                forwarded: None,
                 mappings: HashMap::new(),
                 received: Vec::new(),
                 refused_by: HashSet::new(),
@@ -165,7 +171,9 @@ impl Internet {
     pub fn arrive(&mut self, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
         let now = self.now();
         let reached = |host: &&mut Host| match host.site {
+            _ if to.is_ipv6() => host.ipv6 == Some(to) && host.mappings.contains_key(&from),
             _ if host.is_cut_off || host.frozen.is_some() || host.outside.ip() != to.ip() => false,
+            _ if host.forwarded == Some(to.port()) => true,
             Site::Public | Site::Relay => host.outside == to,
             Site::Nat | Site::RandomNat => host.mappings.get(&from) == Some(&to.port()),
         };
@@ -190,17 +198,19 @@ impl Internet {
             }
         }
         while let Some((to, _, mut packet)) = host.router.poll_packet(now) {
-            if let Some(you_are_at) = host.lie
+            if let addr @ Some(_) = host.lie
                 && let Some(Greeting::Answer { nonce, code, pass, .. }) = Greeting::decode(&packet)
             {
-                packet = Greeting::Answer { nonce, code, pass, you_are_at }.encode();
+                packet = Greeting::Answer { nonce, code, pass, addr }.encode();
             }
             if !inhabited.contains(&to.ip()) {
                 self.strays.push((index, to, packet.len()));
             }
             let fresh = 20_000 + host.mappings.len() as u16;
             let port = if host.site == Site::RandomNat { fresh } else { host.outside.port() };
+            let port = host.forwarded.unwrap_or(port);
             let from = (host.outside.ip(), *host.mappings.entry(to).or_insert(port)).into();
+            let from = host.ipv6.filter(|_| to.is_ipv6()).unwrap_or(from);
             host.sent.push(packet.clone());
             self.packets += 1;
             let luck = blake3::hash(&self.packets.to_le_bytes());

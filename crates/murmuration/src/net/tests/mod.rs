@@ -42,7 +42,7 @@ fn links_of(net: &Internet, host: usize) -> Links {
 fn get_pass(now: Instant, links: &mut Links, invite: Invite, path: Path) -> Pass {
     let nonce = crate::random();
     let (code, _) = invite.codes(nonce, Purpose::Reach(id(0)));
-    links.receive(now, path, None, Greeting::Knock(nonce, code).encode().into());
+    links.receive(now, path, None, Greeting::Knock(nonce, code, None).encode().into());
     match Greeting::decode(&links.packets.pop_back().unwrap().bytes) {
         Some(Greeting::Answer { pass, .. }) => pass,
         other => panic!("{other:?}"),
@@ -273,6 +273,59 @@ fn every_kind_of_router_links_with_every_other_and_only_random_ports_need_the_re
             assert_eq!(relayed_bytes(&net) - before > 10_000, needs_relay, "{a:?} and {b:?}");
         }
     }
+}
+
+#[test]
+fn routers_with_random_ports_need_no_relay_if_both_homes_have_ipv6() {
+    for with_ipv6 in [1, 2] {
+        let mut net = behind(RandomNat, RandomNat);
+        for (index, host) in net.hosts.iter_mut().enumerate().take(with_ipv6) {
+            host.ipv6 = Some(format!("[2001:db8:{index}::1]:7000").parse().unwrap());
+            host.router.set_ipv6(host.ipv6);
+        }
+        net.chat(PAIR, FULL, 50, 3000);
+        let before = relayed_bytes(&net);
+        assert!(net.chat(PAIR, FULL, 50, 20_000) >= 399);
+        assert_eq!(relayed_bytes(&net) - before > 10_000, with_ipv6 == 1);
+    }
+}
+
+#[test]
+fn a_contact_says_that_its_router_has_random_ports() {
+    for site in [Nat, RandomNat] {
+        let mut net = Internet::new(&[site, Relay, Public, Public]);
+        net.give_contact(0, 1);
+        net.chat(&[(0, 1), (0, 2), (0, 3)], 100, 500, 4000);
+        assert_eq!(net.contact(0).addr.port() == Contact::RANDOM_PORTS, site == RandomNat);
+    }
+}
+
+#[test]
+fn a_forwarded_port_replaces_the_relay_only_while_members_are_seen_to_get_in() {
+    let mut net = Internet::new(&[RandomNat, Relay, Public, Public, Public]);
+    let settle = |net: &mut Internet, ms| net.chat(&[(0, 1), (0, 2)], 100, 500, ms);
+    settle(&mut net, 3000);
+    let (relayed, mapped) = (net.contact(0), (net.hosts[0].outside.ip(), 7001).into());
+    let unproved = Contact { addr: mapped, ..relayed };
+    assert_eq!(relayed.relay, net.contact(1).relay);
+    assert!(net.hosts[0].router.router_between().is_some());
+    assert!(net.hosts[2].router.router_between().is_none());
+
+    // A router behind a carrier's NAT grants an address that nobody outside can reach.
+    net.hosts[0].router.set_mapping(Some(([100, 64, 0, 9], 7001).into()));
+    assert_eq!(net.contact(0), relayed);
+    net.hosts[0].router.set_mapping(Some(mapped));
+    for (newcomer, is_open, expected) in
+        [(3, false, unproved), (4, true, Contact { relay: None, ..unproved })]
+    {
+        net.hosts[0].forwarded = is_open.then_some(7001);
+        net.send(newcomer, net.contact(0), 100);
+        settle(&mut net, 3000);
+        assert_eq!(net.contact(0), expected);
+    }
+    net.hosts[0].forwarded = None;
+    settle(&mut net, 602_000);
+    assert_eq!(net.contact(0), unproved);
 }
 
 #[test]
