@@ -23,7 +23,7 @@ use murmuration_core::{Contact, PeerId};
 use rustc_hash::FxHashMap;
 
 use self::links::{Far, Links};
-use self::nat::{FIRST_RANDOM_PORT, Nat, PRIVATE_PORT};
+use self::nat::{Nat, PRIVATE_PORT};
 use self::relay::{Budget, Enclosed, Message};
 pub use self::wire::LEAST_MTU;
 use self::wire::{DATAGRAM_FRAME_BYTES, PACKET_BYTES, Way, Wire};
@@ -70,7 +70,7 @@ pub fn first_contact(stage: &Stage, peer: PeerIx) -> Contact {
 fn first_sighting(stage: &Stage, peer: PeerIx) -> Option<Sighting> {
     let port = match stage.schedule.peers[peer as usize].reach {
         Reach::PortKeeping => 1,
-        Reach::RandomPort => FIRST_RANDOM_PORT,
+        Reach::RandomPort => Contact::RANDOM_PORTS,
         Reach::Open | Reach::Relay => return None,
     };
     let relays = &stage.schedule.groups[Reach::Relay.name()];

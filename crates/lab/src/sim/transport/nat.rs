@@ -7,7 +7,7 @@ use crate::schedule::{Micros, PeerIx};
 use crate::sim::mail::Endpoint;
 
 /// A router with random ports hands them out in turn from here. Nobody guesses them.
-pub const FIRST_RANDOM_PORT: u16 = 1 << 15;
+const FIRST_RANDOM_PORT: u16 = 1 << 15;
 /// Stands for an address on a home's own network, which no packet from outside reaches.
 pub const PRIVATE_PORT: u16 = u16::MAX;
 
