@@ -67,6 +67,8 @@ pub struct Homes {
     homes: Vec<Home>,
     /// The home that our contact names, and when it last answered. It outlasts a short outage.
     named: Option<(SocketAddr, Instant)>,
+    /// The same for the home that it named before, which invitations may still name.
+    former: Option<(SocketAddr, Instant)>,
     first_asked: Option<Instant>,
     random: blake3::OutputReader,
 }
@@ -97,6 +99,7 @@ impl Homes {
                 has_answered: true,
             })),
             named: relay.map(|relay| (relay, now)),
+            former: None,
             first_asked: None,
             random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
         }
@@ -166,9 +169,14 @@ impl Homes {
             || is_world_local()
     }
 
-    /// The homes, whether or not they have answered yet.
+    /// The relays to stay connected to: the homes, answered or not, and the former home.
     pub fn relays(&self) -> impl Iterator<Item = SocketAddr> {
-        self.homes.iter().map(|home| home.relay)
+        let former = self.former.map(|it| it.0).filter(|&relay| !self.is_home(relay));
+        self.homes.iter().map(|home| home.relay).chain(former)
+    }
+
+    fn is_home(&self, relay: SocketAddr) -> bool {
+        self.homes.iter().any(|home| home.relay == relay)
     }
 
     /// Notes the address that we now have on our own network.
@@ -236,14 +244,15 @@ impl Homes {
         let keeps = |relay, heard| now - heard < FORGET || self.given.contains(&relay);
         self.offers.retain(|offer| keeps(offer.relay, offer.named));
         self.named.take_if(|&mut (relay, heard)| !keeps(relay, heard));
+        self.former.take_if(|&mut (_, heard)| now - heard >= FORGET);
         if self.seen_at.is_some() && self.contact().1.is_none() {
-            self.named = None;
+            (self.named, self.former) = (None, None);
             self.homes.clear();
         }
         while self.homes.len() < HOMES {
-            let is_unused = |relay| self.relays().all(|home| home != relay);
             let rank = |offer: &Offer| (offer.failed, !self.given.contains(&offer.relay));
-            let open = self.offers.iter().filter(|it| self.wants(it.relay) && is_unused(it.relay));
+            let open =
+                self.offers.iter().filter(|it| self.wants(it.relay) && !self.is_home(it.relay));
             let Some(best) = open.clone().map(rank).min() else { break };
             let best = Vec::from_iter(open.filter(|it| rank(it) == best).map(|it| it.relay));
             let relay = best[self.draw() as usize % best.len()];
@@ -254,10 +263,13 @@ impl Homes {
 
     /// Notes that a relay has answered. Our contact goes on naming its home until that one fails.
     pub fn answered(&mut self, now: Instant, relay: SocketAddr) {
+        self.former.iter_mut().filter(|it| it.0 == relay).for_each(|it| it.1 = now);
         let Some(home) = self.homes.iter_mut().find(|home| home.relay == relay) else { return };
         (home.heard, home.has_answered) = (now, true);
         let answering = || self.homes.iter().filter(|home| home.has_answered);
         let named = answering().find(|home| self.named.is_some_and(|it| it.0 == home.relay));
-        self.named = named.or_else(|| answering().next()).map(|home| (home.relay, home.heard));
+        let named = named.or_else(|| answering().next()).map(|home| (home.relay, home.heard));
+        let before = std::mem::replace(&mut self.named, named);
+        self.former = before.filter(|it| !self.is_home(it.0)).or(self.former);
     }
 }

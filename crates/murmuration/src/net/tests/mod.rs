@@ -354,6 +354,24 @@ fn a_peer_whose_router_gets_a_new_address_carries_on() {
 }
 
 #[test]
+fn an_invitation_outlasts_an_outage_of_the_relay_that_it_names() {
+    let mut net = Internet::new(&[Nat, Public, Relay, Relay, Relay]);
+    let others = [(0, 2), (0, 3), (0, 4)];
+    net.give_contact(0, 2);
+    net.chat(&others, 100, 500, 3000);
+    let invitation = net.contact(0);
+    assert_eq!(invitation.relay, net.contact(2).relay);
+    for is_cut_off in [true, false] {
+        net.hosts[2].is_cut_off = is_cut_off;
+        net.chat(&others, 100, 500, 10_000);
+        assert_ne!(net.contact(0).relay, invitation.relay);
+    }
+    net.send(1, invitation, 100);
+    net.run(1000);
+    assert!(net.hosts[0].received.iter().any(|(from, _)| *from == id(1)));
+}
+
+#[test]
 fn a_relay_carries_no_more_than_its_owner_offered_and_a_plain_peer_nothing() {
     let mut net = behind(RandomNat, RandomNat);
     net.chat(PAIR, FULL, 1, 4000);
