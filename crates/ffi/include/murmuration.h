@@ -34,6 +34,10 @@ enum MurmurationCode
   MURMURATION_CODE_STOPPED = -3,
   // The library has a bug. Free the peer.
   MURMURATION_CODE_BUG = -4,
+  // The owner's recovery gave up the events after the item's `position`, so your game's state is not
+  // the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
+  // position, and start again.
+  MURMURATION_CODE_GIVEN_UP = -5,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -102,6 +106,8 @@ enum MurmurationState
   MURMURATION_STATE_HOLDING,
   // Its history is not the world's. It has stopped delivering.
   MURMURATION_STATE_DIVERGED,
+  // It has left, was shut down or has failed. The reason says which.
+  MURMURATION_STATE_STOPPED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -134,6 +140,11 @@ typedef struct {
   uint64_t relay_bytes_per_s;
   // The last position that your saved game has applied. 0 is the very beginning.
   uint64_t after;
+  // The `history` of the item that had that position, if `has_history` is set.
+  uint64_t history;
+  // Whether your saved game knows its history. If not, a data directory that is new, restored or
+  // repaired refuses any position that a recovery has made ambiguous.
+  bool has_history;
   // Whether this is the world's first peer.
   bool found;
   // Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
@@ -151,6 +162,8 @@ typedef struct {
   MurmurationKind kind;
   // A place in the stream, counted from 1. It is the same at every peer.
   uint64_t position;
+  // For an event or a lost gap, the history of that place. Save it with the position.
+  uint64_t history;
   // How many events a gap stands for.
   uint64_t count;
   // What you passed to the call that this answers.
@@ -196,6 +209,10 @@ const char *murmuration_error(void);
 // Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
 MurmurationCode murmuration_world_new(const char *path);
 
+// Drops from the `data_dir` of a stopped peer all that the owner's recovery gave up, so that it can
+// join again. It returns `MURMURATION_CODE_EMPTY`, and changes nothing, if there is no such thing.
+MurmurationCode murmuration_repair(const char *data_dir);
+
 // Starts a peer, and sets `*peer` to it, or to NULL on failure. It returns once the log is
 // recovered; the peer then joins by itself.
 MurmurationCode murmuration_start(const MurmurationOptions *options, MurmurationPeer **peer);
@@ -207,6 +224,14 @@ MurmurationCode murmuration_publish(MurmurationPeer *peer,
                                     size_t length,
                                     const char *idempotency_key,
                                     uint64_t tag);
+
+// The same, for the first call with a key that has never been used, such as a random one. A peer
+// that has just restarted can then refuse the event, where it would have answered "unknown".
+MurmurationCode murmuration_publish_with_new_key(MurmurationPeer *peer,
+                                                 const uint8_t *payload,
+                                                 size_t length,
+                                                 const char *idempotency_key,
+                                                 uint64_t tag);
 
 // Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 // delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:

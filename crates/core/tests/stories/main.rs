@@ -15,14 +15,17 @@ mod attacks;
 mod council;
 mod disks;
 mod evictions;
+mod excess;
 mod gangs;
 mod histories;
 mod keys;
 mod liars;
 mod owner;
 mod reopening;
+mod seating;
 mod snapshots;
 mod village;
+mod waiting;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};
