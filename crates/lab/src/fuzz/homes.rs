@@ -7,9 +7,6 @@ use crate::link::OtherTraffic;
 use crate::scenario::{Amount, ClumpSize, Fault, FaultKind, LinkClass, Nat, Scenario, Target};
 use crate::schedule::{Action, PeerIx, Reach, Schedule};
 
-/// The least uplink of the fastest class of lines.
-const RELAY_MBIT_S: f64 = 20.0;
-
 /// Moves a medley of faults into homes. Every line can carry the load, so each world must recover.
 pub fn redraw(mut scenario: Scenario, dice: &mut Dice) -> Scenario {
     // Half the worlds have no other fault, so that what goes wrong there is down to the homes.
@@ -24,16 +21,9 @@ pub fn redraw(mut scenario: Scenario, dice: &mut Dice) -> Scenario {
         scenario.faults.push(other_traffic(nth, scenario.seconds, dice));
     }
     if dice.odds(0.6) {
-        let nat = routers(dice);
-        scenario.network.nat = Some(nat);
-        let schedule = Schedule::new(&scenario);
-        let relays = nat.relays.of(scenario.peers as usize);
-        let founder_line = &scenario.network.links[schedule.peers[0].link];
-        if !keeps_a_relay(&schedule) {
+        scenario.network.nat = Some(routers(dice));
+        if !keeps_a_relay(&Schedule::new(&scenario)) {
             scenario.network.nat = None;
-        } else if relays == 1 && founder_line.up_mbit_s < RELAY_MBIT_S {
-            // The founder relays whatever its line, and a slow one cannot carry a world alone.
-            scenario.network.nat = Some(Nat { relays: Amount::Count(2), ..nat });
         }
     }
     scenario
@@ -44,7 +34,7 @@ fn line(nth: u32, classes: u32, dice: &mut Dice) -> LinkClass {
         name: format!("line-{nth}"),
         share: 1.0 / f64::from(classes),
         // Relays are on the fastest class.
-        up_mbit_s: if nth == 0 { dice.scale(RELAY_MBIT_S, 100.0) } else { dice.scale(1.0, 50.0) },
+        up_mbit_s: if nth == 0 { dice.scale(20.0, 100.0) } else { dice.scale(1.0, 50.0) },
         down_mbit_s: dice.odds(0.7).then(|| dice.scale(if nth == 0 { 20.0 } else { 5.0 }, 200.0)),
         queue_ms: dice.scale(10.0, 1000.0),
         loss: dice.maybe(0.5, 0.001, 0.03),

@@ -178,11 +178,6 @@ impl<'a> Simulation<'a> {
         self.host(peer)?.node()?.peer()
     }
 
-    /// Whether the contact that a peer gives out now names a way to reach it.
-    pub fn can_be_found(&self, peer: PeerIx) -> bool {
-        self.host(peer).is_some_and(|host| host.transport.can_be_found())
-    }
-
     fn host(&self, peer: PeerIx) -> Option<&Host> {
         let (peer, shards) = (peer as usize, self.shards.len());
         self.shards[peer % shards].hosts.get(peer / shards)

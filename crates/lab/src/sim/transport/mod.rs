@@ -144,11 +144,6 @@ impl Transport {
         contact(stage, self.wire().me.peer, port, self.reported)
     }
 
-    /// Whether it can be dialled, or its contact names a relay.
-    pub fn can_be_found(&self) -> bool {
-        self.homes.is_none() || self.reported.is_some_and(|it| !it.relay.ip().is_unspecified())
-    }
-
     /// What its line has done for others since this was last asked.
     pub fn take_meter(&mut self, now: Micros) -> Meter {
         let other = self.links.wire.link.take_other_tally(now);
