@@ -120,7 +120,7 @@ impl Keeper {
                 Happening::Cue(Some(Cue::Call(call))) => self.call(call),
                 Happening::Cue(Some(Cue::Surround(surroundings))) => self.surround(surroundings),
                 Happening::Cue(Some(Cue::Order(order))) => self.order(&order),
-                Happening::Sighting(Sighting::Ready(position, api)) => self.ready(position, api),
+                Happening::Sighting(Sighting::Ready(position, api)) => self.ready(position, *api),
                 Happening::Sighting(Sighting::Live) => {
                     self.stage.live.send_modify(|live| *live += 1)
                 }

@@ -19,7 +19,7 @@ const LIVE_POLL: Duration = Duration::from_millis(100);
 /// What a monitor finds.
 pub enum Sighting {
     /// The peer's API answers, and it has delivered up to this position.
-    Ready(Position, Api),
+    Ready(Position, Box<Api>),
     /// It has become live, for the first time in this process.
     Live,
     /// It says that it has diverged, for the first time in this process.
@@ -81,7 +81,7 @@ async fn watch(
         }
         sleep(READY_POLL).await;
     };
-    report.send(Sighting::Ready(position, api.clone())).ok()?;
+    report.send(Sighting::Ready(position, Box::new(api.clone()))).ok()?;
     let (mut live, mut diverged, mut totals) = (false, false, Sample::default());
     loop {
         let tick = if live {
