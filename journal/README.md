@@ -73,6 +73,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [41](41-transport.md) | From iroh to plain QUIC | Yes |
 | [42](42-home-routers.md) | Getting through home routers | **In part.** Since 107 a relay no longer tells a peer its address |
 | [107](107-knocks-and-witnesses.md) | Knocks and witnesses: what one member could do to the transport | Yes |
+| [108](108-no-hidden-server.md) | Port mapping, IPv6, and keeping traffic off relays | Yes |
 | [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
