@@ -31,7 +31,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
 | [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
-| [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | Yes |
+| [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 
 ## Gossip, load and cheaters
 
@@ -55,6 +55,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 |---|---|---|
 | [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
 | [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
+| [100](100-roots-of-trust.md) | Three roots of trust, in place of members' vouching | Yes |
+| [101](101-finding-the-world.md) | Stale contacts, meeting points and host names | Yes |
 | [40](40-log.md) | Our own log, or an embedded store | Yes |
 | [46](46-snapshots.md) | The game's snapshots | **In part.** 103 replaced the survey |
 | [48](48-parcels-once.md) | Writing each parcel once | Yes. Now only seats write parcels before the block |
@@ -63,6 +65,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [95](95-copied-folders.md) | Recognising a copied folder, and a second founding | Yes |
 | [96](96-retention.md) | What a log may drop | Yes |
 | [97](97-recovery.md) | A recovery from any former member's folder | Yes |
+| [102](102-histories.md) | Histories: telling every peer and game what a recovery gave up | Yes |
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
 | [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 
@@ -77,6 +80,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
+| [120](120-world-time.md) | World time, joins and leaves, and commit and reveal | Yes |
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
 | [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |
@@ -102,3 +106,4 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [82](82-a-hostile-network.md) | A network that reads the votes | Yes |
 | [83](83-homes.md) | The internet as homes have it | Yes |
 | [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
+| [110](110-checks-that-can-fail.md) | Running every scenario, and regressions that can fail | Yes |

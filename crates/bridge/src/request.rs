@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Options, World, WorldFile};
+use murmuration::{NewRoots, Options, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{Problem, RollReport};
+use crate::{Problem, RollReport, ShowdownCall};
 
 /// One call. `Publish` and `PutSnapshot` also take the bytes that come with it.
 #[derive(Deserialize)]
@@ -52,6 +52,13 @@ pub(crate) enum Request {
     Snapshot {
         at_least: u64,
     },
+    Players,
+    CommitReveal {
+        showdown: ShowdownCall,
+    },
+    SetRoots {
+        roots: NewRoots,
+    },
     CallRoll,
     Recover {
         roll: RollReport,
@@ -68,6 +75,7 @@ pub(crate) enum Request {
 pub(crate) struct Start {
     world: PathBuf,
     data_dir: PathBuf,
+    rules: Option<String>,
     #[serde(default)]
     found: bool,
     #[serde(default)]
@@ -91,11 +99,12 @@ impl Start {
     pub fn options(self) -> Result<Options, Problem> {
         let mut options =
             Options::new(WorldFile::load(&self.world).map_err(failed)?, self.data_dir);
+        options.rules = self.rules;
         options.found = self.found;
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
         options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
         options.follow_only = self.follow_only;
-        options.trust = self.trust.map_or(Ok(options.trust), |it| parse("trust", &it))?;
+        options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?;
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
         options.no_port_mapping = self.no_port_mapping;
@@ -123,7 +132,7 @@ pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<
     WorldFile::create(path, adjust).map(drop).map_err(failed)
 }
 
-fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
+pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
     text.parse().map_err(|error| bad_request(format!("`{name}`: {error}")))
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
-use murmuration::{Contact, Options, Trust, WorldFile};
+use murmuration::{CheckpointId, NamedContact, Options, WorldFile};
 
 /// A peer's settings.
 #[derive(Args, Clone, Debug)]
@@ -19,6 +19,10 @@ pub struct RunArgs {
     /// Where this peer keeps its key, log and API token
     #[arg(long, value_name = "DIR", env = "MURMURATION_DATA")]
     pub data: PathBuf,
+
+    /// The rules that your game plays by; the peer does not start if the world names others
+    #[arg(long, value_name = "TEXT", env = "MURMURATION_RULES")]
+    pub rules: Option<String>,
 
     /// The UDP address for other peers; port 0 picks a free one
     #[arg(long, value_name = "ADDR", env = "MURMURATION_LISTEN", default_value = "0.0.0.0:7700")]
@@ -46,16 +50,16 @@ pub struct RunArgs {
     #[arg(conflicts_with = "join")]
     pub found: bool,
 
-    /// Join through these peers, as `murmuration status` prints them; one live peer is enough
+    /// Join through these peers, as `murmuration status` prints them, or as KEY@HOST:PORT; in a world
+    /// with no lasting contacts, more than half of them must be running
     #[arg(long, value_name = "CONTACT", env = "MURMURATION_JOIN")]
     #[arg(num_args = 1.., value_delimiter = ',')]
-    pub join: Vec<Contact>,
+    pub join: Vec<NamedContact>,
 
-    /// Whom to believe about a history that this peer cannot follow from its own log: a checkpoint
-    /// from a live peer's `murmuration status --checkpoint`; `contacts`; or `members`, which is the
-    /// members that it knew, or its contacts if it is new
-    #[arg(long, value_name = "WHOM", env = "MURMURATION_TRUST", default_value = "members")]
-    pub trust: Trust,
+    /// Start from this checkpoint if the history cannot be followed from this peer's own log; take it
+    /// from `murmuration status --checkpoint` at a peer that you trust
+    #[arg(long, value_name = "CHECKPOINT", env = "MURMURATION_TRUST")]
+    pub trust: Option<CheckpointId>,
 
     /// Publish and deliver, but never sit on the council: for a weak line or machine
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
@@ -125,6 +129,7 @@ impl RunArgs {
     /// Reads the world file, and gives what the library needs to start this peer.
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::new(WorldFile::load(&self.world)?, &self.data);
+        options.rules = self.rules.clone();
         options.listen = self.listen;
         options.advertise = self.advertise;
         options.no_port_mapping = self.no_port_mapping;

@@ -17,7 +17,7 @@ const SPLITS: [u64; 2] = [1519, 2859];
 const ONCE_STUCK: &[u64] = &[
     9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
     3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
-    2_001_452, 2_209_360, 2_216_662,
+    2_001_452, 2_209_360, 2_216_662, 2_311_542, 2_362_646, 2_366_858, 2_381_182, 2_399_920,
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -55,6 +55,22 @@ fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
 }
 
+/// Skyreach's own settings, in a world that forgets in seconds what a real one forgets in an hour.
+#[test]
+fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
+    let text = "peers = 16\nseed = 3\nseconds = 30\ncalm_s = 0\nchurn.per_minute = 0\n\
+        churn.stale_contacts = 4\nload = { rate = 100, payloads = [{ share = 1, bytes = [900, 900] }] }\n";
+    let absence =
+        "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
+    let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
+    for fault in [absence, arrival] {
+        let listed = Scenario::parse(&format!("{text}{fault}")).unwrap();
+        assert_eq!(trial(&listed, &Trace::default()), Outcome::Recovered);
+        let unlisted = Scenario { lasting_contacts: 0, ..listed };
+        assert_ne!(trial(&unlisted, &Trace::default()), Outcome::Recovered);
+    }
+}
+
 /// `scripts/plant-bugs` shows that each of these files fails on one of these seeds without its fix.
 #[test]
 fn pinned_regressions_pass_on_twelve_seeds_each() {
@@ -81,6 +97,17 @@ fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_los
     assert_eq!(try_all(seeds), 100);
 }
 
+#[test]
+fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
+    let text = "peers = 13\nseconds = 5\ncalm_s = 0\nload.rate = 10\nchurn.per_minute = 0\n\
+        [[fault]]\nname = 'move'\nat_s = 1\nfor_s = 1\n\
+        do.stop = { how = 'power_loss', new_address = true }";
+    for lasting_contacts in [0, 3] {
+        let scenario = Scenario { lasting_contacts, ..Scenario::parse(text).unwrap() };
+        assert_eq!(trial(&scenario, &Trace::default()), Outcome::Recovered);
+    }
+}
+
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
 #[test]
 fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
@@ -104,7 +131,7 @@ fn one_batch_draws_from_every_family_and_names_each_seed_that_it_gives_up() {
         .output()
         .unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
-    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_HOME] {
+    for first in [0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_RECOVERY, FIRST_HOME] {
         assert!(said.contains(&format!("--seed {} --trace", first + 7)), "{said}");
     }
     assert_eq!(output.status.code(), Some(1));

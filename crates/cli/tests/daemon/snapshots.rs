@@ -80,6 +80,8 @@ fn a_newcomer_gets_the_agreed_snapshot_and_then_every_event_after_it() {
     let desync = eventually("the liar is told", || {
         Some(liar.status()["desync"].clone()).filter(|it| !it.is_null())
     });
+    let told = liar.items(&format!("after={last}")).find(|item| item["type"] == "desync");
+    assert_eq!(told.unwrap()["position"], position);
     assert_eq!(desync["sealed"], a.status()["snapshots"][0]);
     liar.call(&format!("PUT /v1/snapshots/{last}"), &[], &state("newer and false", 1000)).is_error(
         409,
@@ -103,6 +105,7 @@ fn a_newcomer_gets_the_agreed_snapshot_and_then_every_event_after_it() {
 fn a_peer_past_retention_goes_on_from_a_snapshot() {
     let world = World::with(FAST);
     let a = world.start("a", "--found --retention-mib 4").live();
+    world.succeeds(&format!("world contacts --world world --add {}", a.contact));
     let join = format!("--join {} --retention-mib 4", a.contact);
     let [b, c] = ["b", "c"].map(|name| world.start(name, &join)).map(Peer::live);
     let away = world.join("away", &a);

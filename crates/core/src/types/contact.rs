@@ -31,12 +31,18 @@ impl Contact {
         [self, other].iter().all(|it| it.relay.is_some_and(|relay| relay != it.addr))
             && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)
     }
+
+    /// A peer whose address is not known. It can be reached only over a connection that is open.
+    pub fn unresolved(id: PeerId) -> Self {
+        Self { id, addr: ([0; 4], 0).into(), relay: None }
+    }
 }
 
 impl FromStr for Contact {
     type Err = ParseError;
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let error = || ParseError("a contact like KEY@IP:PORT, as `murmuration status` prints it");
+        let error =
+            || ParseError("a contact like KEY@HOST:PORT, as `murmuration status` prints it");
         let (id, route) = text.split_once('@').ok_or_else(error)?;
         let (addr, relay) = route.split_once('~').map_or((route, None), |(a, r)| (a, Some(r)));
         Ok(Self {

@@ -97,7 +97,9 @@ impl Socket {
         let mut bound = options.listen;
         bound.set_port(local.port());
         let roams = bound.ip().is_unspecified() && options.advertise.is_none();
-        let roaming = roams.then(|| Roaming::new(now, bound, &options.join));
+        let contacts = options.join.iter().chain(&options.world.lasting_contacts);
+        let contacts = Vec::from_iter(contacts.filter_map(crate::NamedContact::literal));
+        let roaming = roams.then(|| Roaming::new(now, bound, &contacts));
         let loopback = match bound {
             SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::LOCALHOST, bound.port())),
             SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::LOCALHOST, bound.port())),
@@ -203,6 +205,10 @@ impl Socket {
 impl Transport for Socket {
     fn send(&mut self, to: PeerId, route: Option<Contact>, datagram: Bytes) {
         self.router.send(Instant::now(), to, route, datagram);
+    }
+
+    fn set_roots(&mut self, roots: &murmuration_core::Roots) {
+        self.router.set_roots(roots);
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Incoming> {
