@@ -185,6 +185,8 @@ typedef struct {
   bool trust_folder;
   // Publish and deliver, but never sit on the council: for a weak line or machine.
   bool follow_only;
+  // Never ask the home router to forward a port.
+  bool no_port_mapping;
 } MurmurationOptions;
 
 // The terms of one commit and reveal. Every copy of the game must derive the same from its state.
