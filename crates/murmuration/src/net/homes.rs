@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(4500);
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// A relay is forgotten when it has been silent, and no member has named it, for this long.
 const FORGET: Duration = Duration::from_secs(30);
+/// A router that restarts loses its mappings and tells nobody, so proof of one lasts only this long.
+const PROOF_LIFE: Duration = Duration::from_secs(600);
 
 struct Offer {
     relay: SocketAddr,
@@ -58,12 +60,18 @@ pub struct Homes {
     pub listed: Vec<SocketAddr>,
     /// Where the witnesses last agreed that we are.
     seen_at: Option<SocketAddr>,
+    /// The outside address that our router says it forwards to us.
+    mapped: Option<SocketAddr>,
+    /// When a member last got in unasked, which shows that the mapping works.
+    pub reached: Option<Instant>,
     /// The kinds of network from which members have reached us.
     met_on: Vec<Scope>,
     offers: Vec<Offer>,
     homes: Vec<Home>,
     /// The home that our contact names, and when it last answered. It outlasts a short outage.
     named: Option<(SocketAddr, Instant)>,
+    /// The same for the home that it named before, which invitations may still name.
+    former: Option<(SocketAddr, Instant)>,
     first_asked: Option<Instant>,
     random: blake3::OutputReader,
 }
@@ -85,6 +93,8 @@ impl Homes {
             given,
             listed: Vec::new(),
             seen_at: last.map(|last| last.addr),
+            mapped: None,
+            reached: None,
             met_on: Vec::new(),
             offers: Vec::new(),
             homes: Vec::from_iter(relay.map(|relay| Home {
@@ -93,6 +103,7 @@ impl Homes {
                 has_answered: true,
             })),
             named: relay.map(|relay| (relay, now)),
+            former: None,
             first_asked: None,
             random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
         }
@@ -107,7 +118,31 @@ impl Homes {
     /// The address and the relay for our contact. There is no relay only if the peer can be dialled
     /// directly, as far as it can tell.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
-        self.sighting().map_or((self.own, None), |it| (it.addr, Some(it.relay)))
+        match (self.sighting(), self.mapped) {
+            (None, _) => (self.own, None),
+            // A router behind a second one grants an address that the witnesses do not see.
+            (Some(seen), Some(mapped)) if mapped.ip() == seen.addr.ip() => {
+                (mapped, self.reached.is_none().then_some(seen.relay))
+            }
+            (Some(seen), _) => (seen.addr, Some(seen.relay)),
+        }
+    }
+
+    /// Our own and our public address, if a router stands between a private IPv4 network and the
+    /// internet. Only then is it asked for a port, so a world on one machine or LAN never asks.
+    pub fn router_between(&self) -> Option<(SocketAddr, SocketAddr)> {
+        let ends = (self.own, SocketAddr::new(self.seen_at?.ip(), self.own.port()));
+        let scopes = (Scope::of(ends.0), Scope::of(ends.1));
+        (self.own.is_ipv4() && scopes == (Some(Scope::Private), Some(Scope::Public)))
+            .then_some(ends)
+    }
+
+    /// Notes the outside address that the router forwards, if any. A firewall may still block it,
+    /// so the contact goes on naming a relay until a member has been seen to get in.
+    pub fn set_mapping(&mut self, mapped: Option<SocketAddr>) {
+        if std::mem::replace(&mut self.mapped, mapped) != mapped {
+            self.reached = None;
+        }
     }
 
     /// Whether the player or the witnesses have said where this peer is.
@@ -143,9 +178,14 @@ impl Homes {
             || is_world_local()
     }
 
-    /// The homes, whether or not they have answered yet.
+    /// The relays to stay connected to: the homes, answered or not, and the former home.
     pub fn relays(&self) -> impl Iterator<Item = SocketAddr> {
-        self.homes.iter().map(|home| home.relay)
+        let former = self.former.map(|it| it.0).filter(|&relay| !self.is_home(relay));
+        self.homes.iter().map(|home| home.relay).chain(former)
+    }
+
+    fn is_home(&self, relay: SocketAddr) -> bool {
+        self.homes.iter().any(|home| home.relay == relay)
     }
 
     /// Notes the address that we now have on our own network.
@@ -205,6 +245,7 @@ impl Homes {
     /// Drops the homes that are silent or not needed, and fills the vacancies. Among the offers
     /// that never failed, the player's come first and the rest are drawn at random.
     pub fn renew(&mut self, now: Instant) {
+        self.reached.take_if(|reached| now - *reached >= PROOF_LIFE);
         for dead in self.homes.extract_if(.., |home| now - home.heard >= PATIENCE) {
             let offers = self.offers.iter_mut().filter(|offer| offer.relay == dead.relay);
             offers.for_each(|offer| offer.failed = Some(now));
@@ -212,14 +253,15 @@ impl Homes {
         let keeps = |relay, heard| now - heard < FORGET || self.given.contains(&relay);
         self.offers.retain(|offer| keeps(offer.relay, offer.named));
         self.named.take_if(|&mut (relay, heard)| !keeps(relay, heard));
+        self.former.take_if(|&mut (_, heard)| now - heard >= FORGET);
         if self.seen_at.is_some() && self.contact().1.is_none() {
-            self.named = None;
+            (self.named, self.former) = (None, None);
             self.homes.clear();
         }
         while self.homes.len() < HOMES {
-            let is_unused = |relay| self.relays().all(|home| home != relay);
             let rank = |offer: &Offer| (offer.failed, !self.given.contains(&offer.relay));
-            let open = self.offers.iter().filter(|it| self.wants(it.relay) && is_unused(it.relay));
+            let open =
+                self.offers.iter().filter(|it| self.wants(it.relay) && !self.is_home(it.relay));
             let Some(best) = open.clone().map(rank).min() else { break };
             let best = Vec::from_iter(open.filter(|it| rank(it) == best).map(|it| it.relay));
             let relay = best[self.draw() as usize % best.len()];
@@ -230,10 +272,13 @@ impl Homes {
 
     /// Notes that a relay has answered. Our contact goes on naming its home until that one fails.
     pub fn answered(&mut self, now: Instant, relay: SocketAddr) {
+        self.former.iter_mut().filter(|it| it.0 == relay).for_each(|it| it.1 = now);
         let Some(home) = self.homes.iter_mut().find(|home| home.relay == relay) else { return };
         (home.heard, home.has_answered) = (now, true);
         let answering = || self.homes.iter().filter(|home| home.has_answered);
         let named = answering().find(|home| self.named.is_some_and(|it| it.0 == home.relay));
-        self.named = named.or_else(|| answering().next()).map(|home| (home.relay, home.heard));
+        let named = named.or_else(|| answering().next()).map(|home| (home.relay, home.heard));
+        let before = std::mem::replace(&mut self.named, named);
+        self.former = before.filter(|it| !self.is_home(it.0)).or(self.former);
     }
 }
