@@ -157,7 +157,8 @@ impl SuiteArgs {
     }
 
     fn shrunk(&self, mut scenario: Scenario) -> Scenario {
-        scenario.peers = scenario.peers.min(self.max_peers.unwrap_or(u32::MAX));
+        scenario.peers =
+            scenario.peers.min(self.max_peers.unwrap_or(u32::MAX).max(scenario.least_peers));
         scenario.load.rate = scenario.load.rate.min(self.max_rate.unwrap_or(f64::MAX));
         scenario.resize(scenario.seconds.min(self.max_seconds.unwrap_or(f64::MAX)));
         scenario

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub name: String,
     /// How many peers the world starts with, or grows to.
     pub peers: u32,
+    /// A suite does not shrink it below this many, because a smaller world lacks what it tests.
+    pub least_peers: u32,
     /// How long the load lasts. All churn and faults fall within it.
     pub seconds: f64,
     /// Decides every random choice.
@@ -347,6 +349,7 @@ impl Default for Scenario {
         Self {
             name: "skyreach".into(),
             peers: 10_000,
+            least_peers: 0,
             seconds: 60.0,
             seed: 1,
             settle_s: 3.0,
