@@ -52,14 +52,14 @@ impl Proximity {
             link.kept_until = now + TRIAL;
         }
         // A peer that is replaying needs its uplink for other things.
-        if now < self.due || behind {
+        if now < self.due || behind || net.is_leaf {
             return;
         }
         let distances = net.links().filter_map(|(_, link)| link.round_trip.filter(|_| link.alive));
         let Some(far) = quantile(distances, 0.8) else { return };
         let near: Vec<&Link> = neighbours(net).collect();
-        let lacking =
-            params::SOURCES.saturating_sub(near.iter().filter(|link| link.source).count());
+        let lacking = params::SOURCES
+            .saturating_sub(near.iter().filter(|link| link.source || net.lag.is_some()).count());
         let fruitful = lacking < std::mem::replace(&mut self.lacked, lacking) || lacking == 0;
         self.pause = if fruitful { PAUSE.0 } else { (2 * self.pause).min(PAUSE.1) };
         self.due = now + self.pause;

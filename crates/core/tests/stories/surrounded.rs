@@ -40,7 +40,7 @@ fn swallow_its_parcels(village: &mut Village, gang: Vec<usize>) {
             && gang.contains(&to)
             && matches!(frame, Frame::Ball(..) | Frame::Message(Message::Apply(_)))
         {
-            *frame = Frame::Message(Message::Ping(0));
+            *frame = Frame::Message(Message::Ping(Default::default()));
         }
     }));
 }
@@ -83,14 +83,14 @@ fn a_member_is_not_evicted_when_many_of_its_hellos_are_censored() {
     village.forger = Some(Box::new(move |_, _, frame| {
         // Applying again would hide an eviction from the count of members.
         if matches!(frame, Frame::Message(Message::Apply(_))) {
-            *frame = Frame::Message(Message::Ping(0));
+            *frame = Frame::Message(Message::Ping(Default::default()));
         }
         let Frame::Ball(_, bytes) = frame else { return };
         let (header, mut rounds) = (Header::peek(bytes).unwrap(), rounds.borrow_mut());
         if header.name.index == HELLO_INDEX && (rounds.len() < 12 || rounds.contains(&header.round))
         {
             rounds.insert(header.round);
-            *frame = Frame::Message(Message::Ping(0));
+            *frame = Frame::Message(Message::Ping(Default::default()));
         }
     }));
     assert_outlasts_accusations(&mut village, &gang, 12);
