@@ -138,11 +138,6 @@ impl Council {
         self.hubs.chunks_exact(params::hubs(self.len()))
     }
 
-    /// The crew that is first to take over from the hubs.
-    pub fn standbys(&self) -> &[u16] {
-        self.crews().nth(1).unwrap_or_default()
-    }
-
     pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
         self.feeders.iter().copied()
     }

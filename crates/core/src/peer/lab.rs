@@ -234,7 +234,9 @@ impl Peer {
     /// Whether it stands by for the next round's hubs.
     pub fn stands_by(&self) -> bool {
         let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
-        council.is_some_and(|it| it.standbys().iter().any(|&seat| it.id(seat) == self.me))
+        council.is_some_and(|it| {
+            it.crews().nth(1).unwrap_or_default().iter().any(|&seat| it.id(seat) == self.me)
+        })
     }
 
     /// How well it remembers its votes in the next round.
