@@ -33,7 +33,7 @@
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
 //!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`vote.rs`).
-//!    In attempt 0, first get the set, and sync it with the vote.
+//!    If that may be a draft, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
 //!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a

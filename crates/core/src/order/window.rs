@@ -51,8 +51,9 @@ impl Window {
     }
 
     fn open_round(&mut self, net: &mut Net, ledger: &Ledger, round: Round) {
-        let seat = ledger.term(round).council.seat_of(self.me);
-        self.open.push_back(OpenRound::new(net, round, seat, self.pool_bytes));
+        let council = &ledger.term(round).council;
+        let (seat, has_drafts) = (council.seat_of(self.me), council.has_ingress());
+        self.open.push_back(OpenRound::new(net, (round, has_drafts), seat, self.pool_bytes));
     }
 
     /// The round after the head.
