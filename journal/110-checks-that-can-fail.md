@@ -66,4 +66,22 @@ those that came after it. An excuse for disks lapses once every honest peer has 
 The checker knew a fresh start only by an event that came again, and so called this `positions`. It now calls it `split`, which is as much a violation and which the excuse
 covers. It had reported no `split` for the last two. None of the 1,001 was stuck or slow.
 
+## What the checks found once the changes were merged
+
+Each change had passed its own tests. These figures are simulated, from `df3beb4` on.
+
+**One lying seat of four could stop a world for good** (seed 2520109). A seat stopped waiting for the first suggester by rank one spread after
+*any* suggestion was whole. Honest suggesters pause first in later attempts, so a liar that suggested sooner, and differently to each seat, divided every attempt.
+The wait now counts from when suggestions are due, and grows with the attempt. The first version of `early-suggestion` was stuck on 42 seeds of 100 before, and on none after.
+
+**Liars and jitter made honest peers correct true timers.** `fast-liars` began to fail on seed 11, with a p99 of 1,660 ms. Our first guess was that liars had moved
+a clock just after a correction, while few links were timed. A trace showed no such jump. It showed eight corrections of about 9%, which each lasted for seconds.
+Neighbours took the shifted readings for a queue, and one peer's probes walked its rate down from 3.8 MB/s to 80 KB/s, at which it could not vote.
+A timer is now corrected only after drifting 0.25 s one way, which takes a timer at half or twice the pace no longer than before. On 48 seeds none was corrected.
+Seed 23 still fails, at 1,265 ms, after one contested round. A *true* correction still spoils the neighbours' readings until their floors expire.
+
+**Regressions stop biting as the core changes,** so `scripts/plant-bugs` must be run again after each large change. With their fixes off, `far-behind`, `laggard-asks` and
+`restart-while-joining` now failed on no seed, and `fast-liars` on 3. `killed-while-joining` and `noisy-timers` pin the last two again. Four variants each of the first two
+failed on one seed at most, so those two fixes are not pinned, and the script says so.
+
 **Not done.** No scenario was run at 1,000 peers or more, and the fuzzer has had thousands of seeds, not 100,000.
