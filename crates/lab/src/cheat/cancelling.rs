@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use murmuration_core::vote::{Digest, Memory, Step};
-use murmuration_core::wire::{Frame, Message, Signer, Signers, Statement, Sum, VoteKey};
-use murmuration_core::{Contact, PeerId, Round, VoteSecret};
+use murmuration_core::wire::{Frame, Message, Signer, Signers, Statement, Sum};
+use murmuration_core::{Founder, PeerId, Round, VoteSecret};
 
 use super::{Cheater, Plot};
 use crate::council::OPEN_ROUNDS;
@@ -29,9 +29,12 @@ pub fn secrets(cheaters: impl Iterator<Item = PeerId>) -> BTreeMap<PeerId, VoteS
 
 impl Plot {
     /// The world's first members, with the cheaters' keys changed.
-    pub fn with_cancelling_keys(&self, members: &[(Contact, VoteKey)]) -> Vec<(Contact, VoteKey)> {
+    pub fn with_cancelling_keys(&self, members: &[Founder]) -> Vec<Founder> {
         let key = |id| self.cancelling.get(&id).map(|secret| self.scheme.key(secret));
-        members.iter().map(|(it, own)| (*it, key(it.id).unwrap_or_else(|| own.clone()))).collect()
+        members
+            .iter()
+            .map(|(it, own, line)| (*it, key(it.id).unwrap_or_else(|| own.clone()), *line))
+            .collect()
     }
 }
 
@@ -43,7 +46,7 @@ impl Cheater {
             return;
         }
         let round = now + 1 - turn;
-        let mut honest = self.peer.collectors(round);
+        let mut honest = self.peer.hubs(round);
         honest.retain(|it| !self.plot.members.contains(it));
         for (place, &framed) in honest.iter().enumerate() {
             let (step, anchor) = ([Step::Prevote, Step::Precommit][place % 2], self.anchor);

@@ -9,6 +9,7 @@
 mod cancelling;
 mod heartbeat;
 mod history;
+mod hub;
 mod pen;
 mod rejoin;
 mod relay;
@@ -21,11 +22,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use murmuration_core::wire::VoteKey;
+
 use murmuration_core::wire::{Anchor, Frame, Heartbeat};
 use murmuration_core::{
-    Bearings, ClockJump, Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId,
-    Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
+    Bearings, ClockJump, Contact, Founder, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer,
+    PeerId, Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
 };
 
 use crate::report::{Report, Verdict};
@@ -101,12 +102,7 @@ impl Gang {
 }
 
 impl Protocol for Gang {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[(Contact, VoteKey)],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         let members = &self.plot.with_cancelling_keys(members);
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));
@@ -257,7 +253,7 @@ impl Cheater {
                 _ => {}
             }
             if !self.gives_away(&frame) && !self.suggest_falsely(to, &frame) {
-                frames.extend(self.mistreat(frame));
+                frames.extend(self.abuse_role(to, frame).and_then(|frame| self.mistreat(frame)));
             }
         }
         self.send(to, route, &frames);
@@ -272,6 +268,7 @@ impl Cheater {
         self.report_false_snapshot(bearings);
         self.shop_for_seat(bearings);
         self.frame_collectors(bearings.round);
+        self.report_falsely(bearings.round);
     }
 }
 
@@ -287,6 +284,9 @@ impl Node for Cheater {
 
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
         for frame in Frame::parse(bytes).flatten() {
+            if self.swallow_submission(from, &frame) {
+                return;
+            }
             match frame {
                 Frame::Heartbeat(heartbeat) => _ = self.heartbeats.insert(from, heartbeat),
                 Frame::Ball(pen::FOR_ACCOMPLICE, parcel) => self.push_for_accomplice(parcel),
@@ -352,9 +352,10 @@ impl Node for Cheater {
     }
 
     fn status(&self, now: Time) -> Status {
-        // The report's `suspended_rounds` are then the honest peers' alone.
+        // The report's `suspended_rounds` and `restamped_events` are then the honest peers' alone.
         let mut status = self.peer.status(now);
         status.counters.suspended_rounds = 0;
+        status.counters.restamped_events = 0;
         status
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use murmuration_core::params::{NEIGHBOURS, balls};
 use murmuration_core::wire::{
-    Change, Frame, Header, Item, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
+    Change, Frame, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
 };
 use murmuration_core::{Bearings, Block, PeerId, Round};
 
@@ -152,7 +152,11 @@ impl Cheater {
     /// Whether a frame has a flooder's own honest parcel. That shares its name with one of the
     /// flood's, and the two together would have it barred.
     pub(super) fn gives_away(&self, frame: &Frame) -> bool {
-        let Frame::Ball(_, bytes) = frame else { return false };
+        let bytes = match frame {
+            Frame::Ball(_, bytes) => *bytes,
+            Frame::Message(Message::Submit(_, bytes)) => &bytes[..],
+            _ => return false,
+        };
         let is_own = |Header { name, .. }| {
             name.index < SUGGESTION_INDEX
                 && self.peer.slot_of(self.identity.id()) == Some(name.slot)
