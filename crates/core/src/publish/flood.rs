@@ -35,6 +35,9 @@ const MOST_HALVINGS: u32 = 2;
 /// It may add this many times its usual rate. Others allow it twice that, as their heads may differ.
 /// This halves too, since the start of a flood can pass for a flooder's usual rate.
 const GROWTH: u64 = 3;
+/// What is stamped within the allowance counts this many times toward the usual rate, so that a busy
+/// publisher with no history is free within a second. At 3, flooders can earn a rate too (journal 106).
+const EARNING: usize = 2;
 /// A link is defiant once it has exceeded that in this many rounds, with no long pause between.
 const STRIKES: u64 = 3;
 
@@ -147,7 +150,7 @@ impl FloodGuard {
         if let Some(throttle) = self.throttle.as_mut().filter(|it| it.halvings.0 == 0)
             && rounds_to_turn(ledger, round, slot) > 0
         {
-            throttle.usual.entry(slot).or_default().add(ledger.head, parcel.bytes.len());
+            throttle.usual.entry(slot).or_default().add(ledger.head, EARNING * parcel.bytes.len());
         }
     }
 
