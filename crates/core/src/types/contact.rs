@@ -21,6 +21,17 @@ pub struct Contact {
 }
 
 impl Contact {
+    /// The port in the contact of a peer whose router shows each far end another. As in WebRTC, the
+    /// discard port stands for one that is not known.
+    pub const RANDOM_PORTS: u16 = 9;
+
+    /// Whether a link between the two is likely to stay on a relay: both are behind NAT, and no
+    /// hole can be punched, because a router has random ports.
+    pub(crate) fn needs_relay_to(self, other: Self) -> bool {
+        [self, other].iter().all(|it| it.relay.is_some_and(|relay| relay != it.addr))
+            && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)
+    }
+
     /// A peer whose address is not known. It can be reached only over a connection that is open.
     pub fn unresolved(id: PeerId) -> Self {
         Self { id, addr: ([0; 4], 0).into(), relay: None }
