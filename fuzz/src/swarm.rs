@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use murmuration_core::wire::Line;
 use murmuration_core::*;
 
 use crate::edit::{Edit, steps};
@@ -75,7 +76,7 @@ impl Swarm {
         let contacts: Vec<_> = (7000..).zip(&identities).map(contact).collect();
         let world = World::new(owner().id());
         let key = |it: &Identity| Scheme::Insecure.key(it.vote_secret().expect("each has one"));
-        let members = contacts.iter().copied().zip(identities.iter().map(key));
+        let members = contacts.iter().zip(&identities).map(|(&at, it)| (at, key(it), Line::Strong));
         let logs = Peer::genesis(&world, &Vec::from_iter(members), [0; 32]);
         let hosts = logs.into_iter().map(|log| Host { log, ..Host::default() });
         let (hosts, shared) = (hosts.collect(), Shared::unshared(Scheme::Insecure));

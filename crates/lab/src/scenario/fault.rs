@@ -61,15 +61,21 @@ pub enum Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// They add up the council's votes.
-    Collectors,
+    /// They admit parcels and add up the council's votes. In a small council every seat does.
+    Hubs,
+    /// They add up votes if the hubs fail.
+    Standbys,
+    /// They are the tops of the trees.
+    Feeders,
 }
 
 impl Role {
     /// Whether a peer holds it now.
     pub fn is_held_by(self, peer: &Peer) -> bool {
         match self {
-            Self::Collectors => peer.collects(),
+            Self::Hubs => peer.collects(),
+            Self::Standbys => peer.stands_by(),
+            Self::Feeders => peer.feeds(),
         }
     }
 }
@@ -332,6 +338,11 @@ pub enum Cheat {
     SpoilSums,
     /// Attract seats as a collector, and then pass nothing on.
     SwallowVotes,
+    /// As a hub, acknowledge parcels and then drop them, report parcels that do not exist to half of
+    /// the other hubs, and send seats false drafts.
+    LieAsHub,
+    /// Offer every link the best place in a tree, and then push it half of the parcels or none.
+    LieAsParent,
     /// Make up proofs.
     ForgeProofs,
     /// Stop voting around the end of each term, when councils hand over.
