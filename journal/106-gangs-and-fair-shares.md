@@ -52,3 +52,42 @@ A call that had waited for nearly 2 s was stamped into a round that took over 2 
 
 Runs after the first row were shortened to the stampede itself. **Wrong guess:** that the overshoot was the whole cause. Slow start halves it, costs a clump 100 ms, and cures nothing, since the calls
 that hang are those that waited longest. Cutting the queue passed the one seed that the tests use, and no more seeds than before.
+
+The last row was luckier than it looked: on later seeds about one run in six still had hung calls, 20 to 300 of 60,000. Three more changes followed.
+
+- **The window was too small.** At exactly one seal's worth, a steadily busy publisher slowed down in a healthy world. At 8,000 events a second among 3,000 peers, 6.2% of the calls
+  were refused once, and p99 was 2,903 ms. With three rounds to spare, and no reaction to a chance rise of the stream, that was 0.7% and 1,195 ms (`skyreach`, 6 s, seed 41).
+- **Only an overloaded publisher halves the wait**, which is one that has just refused a call in a throttle. Otherwise a flood's onset cost honest publishers their waiting calls.
+- **Overloaded publishers divide the room** by their parts of the stream. Each used to take 30% of every dip, and the rounds swung between 9 and 330 kB. On eight seeds of ten it more than halved the calls that took over 2 s. It did not end the hung ones.
+
+## A loud flood
+
+Under `flood_events` the world is well after two contested rounds. The slow calls were all the busiest honest publishers': the scenario attacks from the first event, so they have no usual rate, and took seconds to earn one.
+
+| Among 400 peers, 6 s, seeds 101 and 102 | Calls over 2 s | Refused once | Rounds contested |
+|---|---|---|---|
+| Bytes count once toward the usual rate | 583, 543 | 938, 1,152 | 2, 2 |
+| **Twice** | 121, 378 | 0, 491 | 2, 2 |
+| Three times | 165, 847 | 0, 487 | 5, 116 |
+| Once, with four parcels for everyone in the first rounds (seed 101) | 973 | 1,652 | 24 |
+
+At three times, we believe, flooders earn a rate at some peers and not at others. At twice, `sim scenarios/cheaters.toml --cheat flood_events` had a p99 of 1,337 ms among 400 peers
+(60 s, seed 201), and 1,740 ms among 1,000 (20 s, seed 203, from 2,201). Every call was accepted, 99.7% and 99.1% at the first try.
+
+## How much the lines carry
+
+| Among 200 peers, while the burst lasts | Before: accepted, p99 | After |
+|---|---|---|
+| `auction`, 32 s, seed 32 | 88%, 3,357 ms | All, 2,337 ms (1,439 in a near variant; 1,366 on seed 34) |
+| The same at eight times the rate, seed 31 | 54% | 67%, which is 10,800 a second |
+
+More is not free. With 2.6 streams to an uplink in place of 2.9, or with publishers aiming at the whole capacity, the eightfold burst got 71 to 73% in, and 211 and 764 calls hung in two runs of three.
+
+## What is left
+
+All the figures above are from before hubs. With hubs, one run each: 8,000 events a second among 300 peers had no refusal and a p99 of 826 ms. `auction` among 100 had every call accepted, but a p99 of 3,403 ms.
+The loud flood's onset cost 837 calls over 2 s.
+
+- **A patient flood is still slow.** Among 400 peers (12 s, seed 101) p99 was 7.4 s, 74% of the calls were accepted, and 389 hung. The ledger lets the gang fill the capacity that the world's settings name,
+  and overdraw it for a window, which is more than these lines carry.
+- A world that is kept full leaves calls hanging at a 1 Mbit/s line (`known/flooders`).
