@@ -85,8 +85,8 @@ More is not free. With 2.6 streams to an uplink in place of 2.9, or with publish
 
 ## What is left
 
-All the figures above are from before hubs. With hubs, one run each: 8,000 events a second among 300 peers had no refusal and a p99 of 826 ms. `auction` among 100 had every call accepted, but a p99 of 3,403 ms.
-The loud flood's onset cost 837 calls over 2 s.
+All the figures above are from before hubs. With hubs, 8,000 events a second among 300 peers had no refusal and a p99 of 826 ms (8 s, seed 43). `auction` among 100 had every call accepted, but a p99 of 3,403
+and 1,954 ms (seeds 35 and 36). The loud flood's onset cost 837 calls over 2 s among 400 peers (seed 301), and no long run was made.
 
 - **A patient flood is still slow.** Among 400 peers (12 s, seed 101) p99 was 7.4 s, 74% of the calls were accepted, and 389 hung. The ledger lets the gang fill the capacity that the world's settings name,
   and overdraw it for a window, which is more than these lines carry.
