@@ -104,6 +104,6 @@ impl Assembly {
     /// The ledger, unless the hash that was believed is of something else.
     pub fn finish(&self) -> Option<Ledger> {
         let ledger = unpack(&self.bytes()).and_then(Ledger::validated).ok();
-        ledger.filter(|it| (it.head, it.base) == (self.id.round, self.id.hash))
+        ledger.filter(|it| it.own_id() == Some(self.id))
     }
 }

@@ -4,7 +4,7 @@
 //! proofs, because it is new or nobody retains its next round, has to trust someone.
 //!
 //! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
-//!   and [`bootstrap`] finds peers to ask.
+//!   [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
@@ -13,6 +13,7 @@ pub(crate) mod catchup;
 mod checkpoint;
 mod download;
 pub(crate) mod fetch;
+mod quiet;
 mod rounds;
 pub(crate) mod server;
 pub(crate) mod snapshot;

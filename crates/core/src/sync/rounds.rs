@@ -14,7 +14,7 @@ use crate::chain::sum::Sum;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::store::record::Record;
-use crate::sync::fetch::{Fetcher, MAX_SERVERS};
+use crate::sync::fetch::Fetcher;
 use crate::types::codec::{Reader, pack, unpack};
 use crate::types::{Malformed, PeerId, Round, Signature};
 use crate::wire::Object;
@@ -83,6 +83,19 @@ pub(super) fn pack_sets(shared: &Shared, from: Round, records: &[Record]) -> Opt
     (!rounds.is_empty()).then(|| shared.packed(name.finalize().into(), || pack(&rounds)))
 }
 
+/// The proofs in a piece of two rounds. They are not checked.
+pub(super) fn two_proofs(bytes: &[u8]) -> Option<[Arc<Sum>; 2]> {
+    let [first, second] = <[_; 2]>::try_from(unpack_sets(2, bytes)?).ok()?;
+    Some([first.proof?, second.proof?])
+}
+
+/// The rounds of a piece, if it is well formed and has up to `count`.
+fn unpack_sets(count: u16, bytes: &[u8]) -> Option<Vec<ServedRound>> {
+    // The count is read first, since an empty round takes two bytes, and many more in memory.
+    let is_few = Reader(bytes).number().is_ok_and(|rounds| (1..=count).contains(&rounds));
+    is_few.then(|| unpack(bytes).ok())?
+}
+
 pub(super) struct Rounds {
     served: BTreeMap<Round, (PeerId, ServedRound)>,
     held_bytes: u64,
@@ -109,13 +122,8 @@ impl Default for Rounds {
 impl Rounds {
     /// Takes a piece of up to `count` rounds. Returns whether it is well formed.
     pub fn take(&mut self, server: PeerId, from: Round, count: u16, bytes: &[u8]) -> bool {
-        // The count is read first, since an empty round takes two bytes, and many more in memory.
-        let is_few = Reader(bytes).number().is_ok_and(|rounds| (1..=count).contains(&rounds));
-        let Some(Ok(rounds)) = is_few.then(|| unpack::<Vec<ServedRound>>(bytes)) else {
-            return false;
-        };
-        self.round_bytes = size(rounds.iter().flat_map(|it| &it.parcels)) / rounds.len() as u64;
-        self.round_bytes += size_of::<Sum>() as u64;
+        let Some(rounds) = unpack_sets(count, bytes) else { return false };
+        self.round_bytes = (bytes.len() / rounds.len()) as u64;
         let mut proof = None;
         for (round, mut served) in (from.0..).map(Round).zip(rounds) {
             proof = served.proof.or(proof);
@@ -145,7 +153,7 @@ impl Rounds {
         let through =
             through.min(after + (AHEAD_BYTES / self.round_bytes).clamp(1, MAX_AHEAD_ROUNDS));
         // Every server gets a share, since quiet rounds say nothing about those that follow.
-        let share = through.since(after).div_ceil(MAX_SERVERS as u64).max(WINDOW);
+        let share = through.since(after).div_ceil(fetcher.width() as u64).max(WINDOW);
         let most = (PIECE_BYTES / self.round_bytes).min(share).clamp(1, MAX_SETS.into()) as usize;
         let mut round = after + 1;
         while round <= through && (round == after + 1 || self.held_bytes < AHEAD_BYTES) {

@@ -9,6 +9,7 @@ use super::fetch::{Fetcher, MAX_SERVERS, Source};
 use super::rounds::Rounds;
 use super::server::Server;
 use crate::chain::council::Notary;
+use crate::chain::council::Notary;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::sum::Sum;
@@ -79,7 +80,7 @@ fn fetch(truth: &Ledger, servers: &[Option<&Arc<Ledger>>]) -> (usize, usize) {
     let mut notary = Notary::new(truth.world, Scheme::Bls);
     let (mut round_trips, mut asked) = (0, BTreeSet::new());
     for _ in 0..50 {
-        catchup.pursue(&mut net, None, true);
+        catchup.pursue(&mut net, None, true, &mut Notary::new([0; 32], Scheme::Insecure));
         catchup.fetch(&mut net, None);
         if let Some(Progress::Checkpoint(ledger)) = catchup.next(&mut net, None, &mut notary) {
             assert_eq!(pack(&*ledger), pack(truth));

@@ -21,6 +21,7 @@ mod histories;
 mod keys;
 mod liars;
 mod owner;
+mod quiet;
 mod reopening;
 mod roots;
 mod seating;
