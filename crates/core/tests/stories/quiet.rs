@@ -83,12 +83,12 @@ fn every_event_between_quiet_stretches_is_delivered_although_logs_have_dropped_t
 #[test]
 fn a_council_that_changed_in_the_middle_of_a_quiet_stretch_is_followed() {
     let mut village = host_alone();
-    village.run(1.3 * HOUR);
+    village.run(8.0 * HOUR);
     village.add(HOST);
-    village.run(0.7 * HOUR);
+    village.run(2.0 * HOUR);
     let (seconds, replayed) = village.bring_back(1);
     println!("{seconds} s, and {replayed} rounds replayed");
-    assert!(replayed < 36_000, "{replayed} of 72,000 rounds");
+    assert!(replayed < 120_000, "{replayed} of 360,000 rounds");
 }
 
 /// The server names a true checkpoint with true proofs, and says that no event came before it.
