@@ -64,6 +64,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [94](94-keys.md) | Idempotency keys that outlast the disk | Yes |
 | [95](95-copied-folders.md) | Recognising a copied folder, and a second founding | Yes |
 | [96](96-retention.md) | What a log may drop | Yes |
+| [111](111-quiet-worlds.md) | Stepping over quiet stretches, and what an idle peer writes | Yes |
 | [97](97-recovery.md) | A recovery from any former member's folder | Yes |
 | [102](102-histories.md) | Histories: telling every peer and game what a recovery gave up | Yes |
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |

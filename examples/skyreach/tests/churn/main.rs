@@ -192,6 +192,12 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
         world.start(name).await;
     }
     world.play_on(EVENTS_PER_SNAPSHOT, "at the start").await;
+    // A newcomer is live before it sits, and until then the founder is the whole council.
+    let start = Instant::now();
+    while world.players.values().any(|player| !player.node.status().council.seated) {
+        assert!(start.elapsed() < Duration::from_secs(120), "a player never got its seat");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     world.file.lasting_contacts = [3, 4, 5].map(|name| world.contacts[&name].into()).into();
     let invitation = (vec![world.contacts[&1]], world.players[&1].node.status().checkpoint);
 
