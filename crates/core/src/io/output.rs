@@ -21,7 +21,8 @@ pub enum Output {
         /// At most [`MAX_DATAGRAM_BYTES`](crate::MAX_DATAGRAM_BYTES).
         datagram: Bytes,
     },
-    /// Write this to the log in order, sync as soon as possible, then call `handle_synced`.
+    /// Write this to the log in order, sync as soon as possible, then call `handle_synced`. A block that has no
+    /// parcel and takes no position may be reported as synced at once, and wait for the next record's sync.
     Append(Record),
     /// Read synced records from the log, then call `handle_read` with this ticket.
     Read(Ticket, Read),

@@ -9,7 +9,6 @@ use super::fetch::{Fetcher, MAX_SERVERS, Source};
 use super::rounds::Rounds;
 use super::server::Server;
 use crate::chain::council::Notary;
-use crate::chain::council::Notary;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::sum::Sum;

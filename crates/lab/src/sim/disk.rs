@@ -91,6 +91,9 @@ impl Disk {
         };
         self.persist(now, survivors);
         self.pending.clear();
+        // The library does not sync empty rounds by themselves.
+        let is_lost = |(_, record): &mut (Micros, Record)| matches!((how, record), (Exit::PowerLoss { .. }, Record::Block(it)) if it.is_empty() && it.events().is_empty());
+        while self.durable.pop_if(is_lost).is_some() {}
         (self.syncing, self.sync_ends, self.synced) = (0, Micros::MAX, LogIndex(0));
     }
 

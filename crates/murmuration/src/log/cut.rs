@@ -8,11 +8,12 @@ use crate::LogError;
 use crate::seam::Disk;
 
 /// Drops the first block or checkpoint that is past `round`, and all after it. It works back from the
-/// end, so a crash leaves a sound log.
+/// end, so a crash leaves a sound log. Empty rounds that share a frame with that block go too.
 pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
     let scan = scan(disk)?;
-    let is_past =
-        |label: Label| matches!(label.kind, Kind::Block | Kind::Checkpoint) && label.round > round;
+    let is_past = |label: Label| {
+        matches!(label.kind, Kind::Block | Kind::Checkpoint) && label.last_round() > round
+    };
     let Some(segment) = scan.segments.iter().find(|segment| {
         segment.spans.last().is_some_and(|span| span.head.round > Some(round))
             || segment.checkpoints.iter().any(|at| at.round > round)

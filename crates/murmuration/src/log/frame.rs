@@ -5,9 +5,13 @@
 //! frame   body length u32 | body checksum u32 | synced u32 | checksum of those three u32 | body
 //! body    kind u8 | round u64 | after u64 | through u64 | the record
 //!    or   4 u8    | round u64 | after u64 | through u64 | note's start u32, end u32 | abridged block
+//!    or   6 u8    | repeats u8 | the body of a block with no parcels, or of a note
 //! ```
 //!
 //! A block with no parcels has the kind 5, so that retention can tell it without decoding it.
+//!
+//! A *run*, of kind 6, stands for a record and so many of its [successors](Record::successor). A quiet
+//! batch of 16 rounds thus takes one frame for its blocks, and one for each step of its votes.
 //!
 //! An abridged block leaves out the parcels of an earlier note in the same segment. A crash, a
 //! rollback and retention can each take the block without the note, but never the note alone.
@@ -34,6 +38,7 @@ const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 const FORMAT: u32 = 6;
 const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
+const RUN: u8 = 6;
 
 pub fn header(salt: u32) -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &salt.to_le_bytes()].concat();
@@ -76,6 +81,8 @@ pub struct Label {
     pub through: Position,
     /// Whether it is a block with no parcels.
     pub is_empty: bool,
+    /// How many of its successors the same frame stands for.
+    pub repeats: u8,
 }
 
 impl Label {
@@ -92,11 +99,33 @@ impl Label {
             Record::Gap(Gap::Lost { after, through }) => (Kind::Gap, Round(0), after, through),
         };
         let is_empty = matches!(record, Record::Block(block) if block.is_empty());
-        Self { kind, round, after, through, is_empty }
+        Self { kind, round, after, through, is_empty, repeats: 0 }
+    }
+
+    /// Whether it is a block that tells a reader nothing but that a round has passed.
+    pub fn is_idle(self) -> bool {
+        self.is_empty && self.after == self.through
+    }
+
+    /// The labels of the records that its frame stands for.
+    pub fn each(self) -> impl Iterator<Item = Self> {
+        (0..=self.repeats).map(move |repeats| Self {
+            round: Self { repeats, ..self }.last_round(),
+            repeats: 0,
+            ..self
+        })
+    }
+
+    /// The round of the last record that its frame stands for.
+    pub fn last_round(self) -> Round {
+        let later = if self.kind == Kind::Block { self.repeats } else { 0 };
+        Round(self.round.0.saturating_add(later.into()))
     }
 
     /// Splits a frame's body into its label and the rest.
     pub fn split(body: &[u8]) -> Option<(Self, Contents<'_>)> {
+        let (repeats, body) =
+            if let [RUN, repeats, first @ ..] = body { (*repeats, first) } else { (0, body) };
         let (label, record) = body.split_first_chunk::<LABEL_BYTES>()?;
         let kinds =
             [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block, Kind::Block];
@@ -110,7 +139,10 @@ impl Label {
         } else {
             Contents::Whole(record)
         };
-        Some((Self { kind, round, after, through, is_empty: label[0] == EMPTY_BLOCK }, contents))
+        Some((
+            Self { kind, round, after, through, is_empty: label[0] == EMPTY_BLOCK, repeats },
+            contents,
+        ))
     }
 }
 
@@ -141,8 +173,29 @@ fn small(offset: u64) -> u32 {
     u32::try_from(offset).expect("a segment is far under 4 GiB")
 }
 
-fn write_body(record: &Record, source: Option<&Source>, out: &mut Vec<u8>) {
-    let Label { kind, round, after, through, is_empty } = Label::of(record);
+/// How many records after the first are its successors, as far as one frame can stand for them.
+pub fn repeats(records: &[Record]) -> u8 {
+    let encoded = |record: &Record| {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        bytes
+    };
+    let follows = |pair: &&[Record]| {
+        pair[0].successor().is_some_and(|it| {
+            Label::of(&it) == Label::of(&pair[1]) && encoded(&it) == encoded(&pair[1])
+        })
+    };
+    records.windows(2).take(u8::MAX.into()).take_while(follows).count() as u8
+}
+
+/// A record, the number of its successors that go with it, and the note that may abridge it.
+pub type Entry<'a> = (&'a Record, u8, Option<&'a Source>);
+
+fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
+    let Label { kind, round, after, through, is_empty, .. } = Label::of(record);
+    if repeats > 0 {
+        out.extend([RUN, repeats]);
+    }
     let label = [round.0, after.0, through.0].map(u64::to_le_bytes);
     if let (Record::Block(block), Some(Source { note, bytes })) = (record, source)
         && !is_empty
@@ -174,11 +227,11 @@ impl Place {
     }
 
     /// Adds a frame to `out`: of a record, abridged if it has a source, or else a mark.
-    pub fn write(self, synced: u64, record: Option<(&Record, Option<&Source>)>, out: &mut Vec<u8>) {
+    pub fn write(self, synced: u64, entry: Option<Entry>, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; FRAME_BYTES]);
-        if let Some((record, source)) = record {
-            write_body(record, source, out);
+        if let Some(entry) = entry {
+            write_body(entry, out);
         }
         let (frame, body) = out[start..].split_at_mut(FRAME_BYTES);
         let length = u32::try_from(body.len()).expect("a record is far under 4 GiB");
