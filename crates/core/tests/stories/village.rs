@@ -210,8 +210,6 @@ impl Village {
         let house = &mut self.houses[index];
         (house.peer, house.sync_at) = (None, None);
         house.unsynced.clear();
-        // The library does not sync empty rounds by themselves.
-        while house.disk.pop_if(|it| matches!(it, Record::Block(it) if it.is_empty())).is_some() {}
     }
 
     /// Cuts `side` off from everyone else, both ways.

@@ -24,23 +24,30 @@ fn range(size: usize, story: impl Fn(&mut Village) -> f64) -> (f64, f64) {
     times.fold((f64::MAX, 0.0), |(least, most), time| (least.min(time), most.max(time)))
 }
 
+/// How long a peer takes from now to be live and have an event accepted.
+fn seconds_to_first_event(village: &mut Village, index: usize) -> f64 {
+    let until_live = seconds_until(village, |it| it.phase(index) == Phase::Live);
+    let ticket = village.with(index, |peer, now| peer.broadcast(now, "back".into(), Some(b"key")));
+    let ticket = ticket.expect("it is live");
+    until_live
+        + seconds_until(village, |it| {
+            matches!(it.houses[index].answers.get(&ticket), Some(Some(_)))
+        })
+}
+
 #[test]
 fn a_restarted_peer_has_its_first_event_accepted_within_four_seconds() {
-    let restart = |village: &mut Village| {
-        village.cut_power(0);
-        village.run(1.0);
-        village.start(0, 0);
-        let until_live = seconds_until(village, |it| it.phase(0) == Phase::Live);
-        let ticket = village.with(0, |peer, now| peer.broadcast(now, "back".into(), Some(b"key")));
-        let ticket = ticket.expect("it is live");
-        until_live
-            + seconds_until(village, |it| {
-                matches!(it.houses[0].answers.get(&ticket), Some(Some(_)))
-            })
-    };
-    let times = [1, 2, 3, 8].map(|size| (size, range(size, restart)));
-    println!("{times:.2?}");
-    assert!(times.iter().all(|(_, (_, most))| *most <= 4.0), "{times:.2?}");
+    for seconds_away in [1.0, 2.6] {
+        let restart = |village: &mut Village| {
+            village.cut_power(0);
+            village.run(seconds_away);
+            village.start(0, 0);
+            seconds_to_first_event(village, 0)
+        };
+        let times = [1, 2, 3, 8].map(|size| (size, range(size, restart)));
+        println!("{times:.2?}");
+        assert!(times.iter().all(|(_, (_, most))| *most <= 4.0), "{times:.2?}");
+    }
 }
 
 #[test]
@@ -72,4 +79,21 @@ fn one_of_three_or_more_that_quits_can_be_killed_after_two_seconds() {
             0.0
         });
     }
+}
+
+#[test]
+fn a_peer_that_lost_its_log_has_an_event_accepted_within_five_seconds_of_fetching_it() {
+    let restart = |village: &mut Village| {
+        assert!(village.accepts(1, "before"));
+        village.swap_disk(1, Vec::new());
+        village.run(1.0);
+        let head = |it: &mut Village, index| it.with(index, |peer, now| peer.status(now)).round;
+        let missed = head(village, 0);
+        village.start(1, 0);
+        assert!(seconds_until(village, |it| head(it, 1) >= missed) < 0.5);
+        seconds_to_first_event(village, 1)
+    };
+    let times = [2, 3, 8].map(|size| (size, range(size, restart)));
+    println!("{times:.2?}");
+    assert!(times.iter().all(|(_, (_, most))| *most <= 5.0), "{times:.2?}");
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use murmuration_core::params::QUIET_BATCH;
 use murmuration_core::{LogIndex, Position, Read, Record, rewind};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
@@ -91,9 +92,12 @@ impl Disk {
         };
         self.persist(now, survivors);
         self.pending.clear();
-        // The library does not sync empty rounds by themselves.
-        let is_lost = |(_, record): &mut (Micros, Record)| matches!((how, record), (Exit::PowerLoss { .. }, Record::Block(it)) if it.is_empty() && it.events().is_empty());
-        while self.durable.pop_if(is_lost).is_some() {}
+        if matches!(how, Exit::PowerLoss { .. }) {
+            // Of a run of empty rounds with no vote between, the library syncs only the first batch.
+            let is_idle = |it: &&Record| matches!(it, Record::Block(it) if it.is_empty() && it.events().is_empty());
+            let idle = self.records().rev().take_while(is_idle).count();
+            self.durable.truncate(self.durable.len() - idle.saturating_sub(QUIET_BATCH as usize));
+        }
         (self.syncing, self.sync_ends, self.synced) = (0, Micros::MAX, LogIndex(0));
     }
 
