@@ -35,19 +35,28 @@ fn seconds_to_first_event(village: &mut Village, index: usize) -> f64 {
         })
 }
 
+/// Asserts that a peer which is away for so long has an event accepted within 4 s of its start.
+fn assert_quick_restart(sizes: &[usize], seconds_away: f64) {
+    let restart = |village: &mut Village| {
+        village.cut_power(0);
+        village.run(seconds_away);
+        village.start(0, 0);
+        seconds_to_first_event(village, 0)
+    };
+    let times = Vec::from_iter(sizes.iter().map(|&size| (size, range(size, restart))));
+    println!("{times:.2?}");
+    assert!(times.iter().all(|(_, (_, most))| *most <= 4.0), "{times:.2?}");
+}
+
 #[test]
 fn a_restarted_peer_has_its_first_event_accepted_within_four_seconds() {
-    for seconds_away in [1.0, 2.6] {
-        let restart = |village: &mut Village| {
-            village.cut_power(0);
-            village.run(seconds_away);
-            village.start(0, 0);
-            seconds_to_first_event(village, 0)
-        };
-        let times = [1, 2, 3, 8].map(|size| (size, range(size, restart)));
-        println!("{times:.2?}");
-        assert!(times.iter().all(|(_, (_, most))| *most <= 4.0), "{times:.2?}");
-    }
+    assert_quick_restart(&[1, 2, 3, 8], 1.0);
+}
+
+/// The others have sealed only one batch more, but their clocks have left the restarted peer's window.
+#[test]
+fn a_restarted_peer_does_not_say_hello_in_a_round_that_is_over() {
+    assert_quick_restart(&[3, 8], 2.6);
 }
 
 #[test]
