@@ -63,7 +63,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [51](51-owner.md) | The owner's recovery, and certificates without a wall clock | **In part.** Certificates do. 97 replaced the recovery |
 | [94](94-keys.md) | Idempotency keys that outlast the disk | Yes |
 | [95](95-copied-folders.md) | Recognising a copied folder, and a second founding | Yes |
-| [96](96-retention.md) | What a log may drop | Yes |
+| [96](96-retention.md) | What a log may drop | **In part.** Since 111 empty rounds take far less room, and are stepped over without trust |
 | [111](111-quiet-worlds.md) | Stepping over quiet stretches, and what an idle peer writes | Yes |
 | [97](97-recovery.md) | A recovery from any former member's folder | Yes |
 | [102](102-histories.md) | Histories: telling every peer and game what a recovery gave up | Yes |
