@@ -142,5 +142,5 @@ fn serve(
             None => {}
         }
     }
-    Ok(())
+    log.settle()
 }

@@ -92,9 +92,9 @@ impl Disk {
         };
         self.persist(now, survivors);
         self.pending.clear();
-        if matches!(how, Exit::PowerLoss { .. }) {
-            // Of a run of empty rounds with no vote between, the library syncs only the first batch.
-            let is_idle = |it: &&Record| matches!(it, Record::Block(it) if it.is_empty() && it.events().is_empty());
+        if !matches!(how, Exit::Leave) {
+            // Of a run of empty rounds with no vote between, the library writes only the first batch at once.
+            let is_idle = |it: &&Record| matches!(it, Record::Block(it) if it.is_empty() && it.through() == it.after());
             let idle = self.records().rev().take_while(is_idle).count();
             self.durable.truncate(self.durable.len() - idle.saturating_sub(QUIET_BATCH as usize));
         }
