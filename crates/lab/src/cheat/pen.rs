@@ -28,7 +28,7 @@ const FLOOD_PARCELS: usize = 16;
 const FLOOD_COPIES: usize = 3;
 /// A quiet flood's payloads in one round, from the whole gang: the default world's capacity.
 const QUIET_FLOOD_BYTES: usize = 100_000;
-/// So many accusations and complaints fit in one parcel.
+/// So many accusations fit in one parcel.
 const MOST_ACCUSED: usize = 100;
 /// It backdates by up to this many rounds, well past where that stops working.
 const MOST_BACKDATING: u64 = 16;
@@ -69,6 +69,14 @@ impl Cheater {
             let header = self.pen.header(bearings, slot, bearings.round);
             let some = self.rng.choose_multiple(victims.iter().copied(), FLOOD_COPIES);
             self.publish(Cheat::FloodEvents, header, &[Item::Event(&[0; 1000], None)], &some);
+        }
+        let patient = if self.does(Cheat::FloodPatiently) { FLOOD_PARCELS } else { 0 };
+        for index in 0..patient as u32 {
+            if !self.peer.would_get_away_with(bearings.round, ParcelId { slot, index }, 1000) {
+                break;
+            }
+            let header = self.pen.header(bearings, slot, bearings.round);
+            self.publish(Cheat::FloodPatiently, header, &[Item::Event(&[0; 900], None)], victims);
         }
         if self.does(Cheat::FloodQuietly) {
             let header = self.pen.header(bearings, slot, bearings.round);
@@ -129,12 +137,11 @@ impl Cheater {
             }
             Cheat::LastMoment => self.publish(way, header, &bid, half),
             Cheat::Accuse => {
-                let accuse =
-                    |&slot| [Change::Accuse(slot), Change::Complain(slot)].map(Item::Change);
+                let accuse = |&slot| Item::Change(Change::Accuse(slot));
                 self.publish(
                     way,
                     header,
-                    &Vec::from_iter(slots.iter().take(MOST_ACCUSED).flat_map(accuse)),
+                    &Vec::from_iter(slots.iter().take(MOST_ACCUSED).map(accuse)),
                     victims,
                 );
             }
@@ -150,7 +157,9 @@ impl Cheater {
             name.index < SUGGESTION_INDEX
                 && self.peer.slot_of(self.identity.id()) == Some(name.slot)
         };
-        (self.does(Cheat::FloodEvents) || self.does(Cheat::FloodQuietly))
+        [Cheat::FloodEvents, Cheat::FloodQuietly, Cheat::FloodPatiently]
+            .iter()
+            .any(|&way| self.does(way))
             && Header::peek(bytes).is_ok_and(is_own)
     }
 
