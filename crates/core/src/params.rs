@@ -23,6 +23,12 @@ pub const NEIGHBOURS: usize = 32;
 pub const FULL_MESH: usize = 48;
 /// How many near sources a peer listens to. It has one far source besides.
 pub const SOURCES: usize = 7;
+/// See [`heartbeat_rounds`]. A leaf's heartbeats are always this slow.
+pub(crate) const SLOW_HEARTBEAT_ROUNDS: u32 = 4;
+/// A leaf, and a peer that a tree feeds, listen to this many near sources instead.
+pub const FEW_SOURCES: usize = 3;
+/// The most of its uplink that a peer plans to give to others.
+pub const GIVEN_SHARE: f64 = 0.5;
 /// A ball with no more reach than this is on its last push, which goes to the nearest links.
 pub const LAST_REACH: usize = 10;
 /// A link relays pushed parcels if its uplink carries this many times the world's stream.
@@ -89,10 +95,16 @@ pub fn wave_rounds(round_trip: f64) -> f64 {
     4.0 + 3.0 * round_trip
 }
 
+/// The rounds between two heartbeats on a link that carries no parcels or names. A straggler finds
+/// holders by them, so they are slow only where short round trips leave time for that.
+pub fn heartbeat_rounds(members: usize, round_trip: f64) -> u32 {
+    if members > FULL_MESH && round_trip <= 3.25 { SLOW_HEARTBEAT_ROUNDS } else { 1 }
+}
+
 /// How long a peer that no push reaches takes to get a proof from its neighbours, with no loss: it
 /// waits for a heartbeat, for its own review, and for one more round, and then asks.
-pub fn proof_rounds(round_trip: f64) -> f64 {
-    3.0 + 1.5 * round_trip
+pub fn proof_rounds(members: usize, round_trip: f64) -> f64 {
+    f64::from(heartbeat_rounds(members, round_trip)) + 2.0 + 1.5 * round_trip
 }
 
 /// The chance that asking one holder does not bring a proof. It takes two packets.
@@ -119,7 +131,7 @@ pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
     let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
     let left = f64::from(DEADLINE_ROUNDS)
         - wave_rounds(round_trip)
-        - proof_rounds(round_trip)
+        - proof_rounds(members, round_trip)
         - SPARE_ROUNDS;
     ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
 }
@@ -128,8 +140,30 @@ pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
 /// Up to this many seats, every one is a collector. One whose line can bear it then collects for
 /// itself, which saves two hops and a signature check in each step.
 pub const ALL_COLLECT: usize = 64;
-/// A larger council has at least this many collectors, so that most regions have one.
-const LEAST_COLLECTORS: usize = 16;
+/// A larger council has at least this many hubs, so that most regions have one.
+const LEAST_HUBS: usize = 16;
+/// How many feeders the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
+pub const FEEDERS: usize = 32;
+/// For each feeder, about this many members may be a feeder's child if their lines are strong.
+pub(crate) const FEEDER_FOLLOWERS: usize = 16;
+/// How many of the hubs that admit a parcel pass it to each feeder.
+pub(crate) const FEEDER_COPIES: usize = 2;
+/// Hubs also push each parcel by gossip, to one member in this many, so that it needs no feeder.
+pub(crate) const GOSSIPED_ONE_IN: usize = 50;
+/// A publisher with little uplink still sends this many copies, in case some are lost.
+pub(crate) const LEAST_COPIES: usize = 3;
+/// How many of its nearest hubs a publisher hands each parcel to. One of them is enough.
+pub const INGRESS_HUBS: usize = 5;
+/// A parcel that reaches a seat this many rounds before its own round ends is *early*. No draft may
+/// leave it out.
+pub const EARLY_ROUNDS: u32 = 2;
+
+/// How long after a round's end hubs still admit its parcels. This allows for jitter and for the
+/// error of two clocks.
+pub fn cutoff(round: Duration) -> Duration {
+    round * 3 / 25
+}
+
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
 pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
@@ -145,11 +179,10 @@ pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5
 }
 
-/// How many of a council's seats are collectors. A collector talks to each of the others and to its
-/// share of the seats, which is least at √seats. Twice as many allows for weak lines, and puts one
-/// near most seats.
-pub fn collectors(seats: usize) -> usize {
-    if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_COLLECTORS) }
+/// How many of a council's seats are hubs. A hub talks to each of the others and to its share of
+/// the seats, which is least at √seats. Twice as many puts several near most peers.
+pub fn hubs(seats: usize) -> usize {
+    if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_HUBS) }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.
