@@ -36,6 +36,11 @@ Only a name helps then. The lab's names follow a move after 10 s, which is a gue
 **That a key has one address.** A peer may know a lasting contact at a stale address and a fresh one. It always asked at the stale one, and now draws which to ask.
 The lab's transport dialled one address at a time, where the real one knocks at both, and that alone stranded peers on 7 seeds of 12. Knocks at the stale port also used up the back-off of the fresh one, in the real transport too, so a port that a player or the owner gave has its own.
 
+**That a newcomer can reach the lasting contacts.** In `stale-views` a tenth of all pairs of peers cannot talk, so about 3 newcomers in 100 are cut from two of three lasting contacts, and waited for ever.
+After 2 s a peer now also asks through any peer that has answered it, and the witness signs its answer with the asker's nonce.
+
 ## What is left
+
+A returning member that must skip still needs direct paths to most lasting contacts, since their word that they lack its next round is not carried.
 
 A world that lists no lasting contacts, and whose addresses all change, still needs a player to give one peer a fresh contact. So does a peer that has lost its log when its only witnesses have lost theirs.

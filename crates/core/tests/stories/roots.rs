@@ -307,3 +307,26 @@ fn a_newcomer_refuses_a_checkpoint_of_a_history_that_was_given_up_and_takes_anot
     village.run(20.0);
     assert_eq!(village.story(newcomer), ["true"]);
 }
+
+#[test]
+fn a_newcomer_that_cannot_reach_the_lasting_contacts_gets_their_signed_word_through_others() {
+    let mut village = Village::of(6).listing(&[0, 1, 2]);
+    assert!(village.accepts(0, "true"));
+    village.cut.extend([(6, 0), (0, 6), (6, 1), (1, 6)]);
+    // At first the carriers put each answer in the name of another witness.
+    village.forger = Some(Box::new(|_, to, frame| {
+        if let (6, Frame::Message(Message::Testimony(it))) = (to, frame) {
+            it.0.witness = crate::village::identity(usize::from(
+                it.0.witness == crate::village::identity(0).id(),
+            ))
+            .id();
+        }
+    }));
+    let newcomer = village.add(5);
+    village.run(20.0);
+    assert!(village.story(newcomer).is_empty() && village.reason(newcomer).contains("too few"));
+    village.forger = None;
+    village.run(20.0);
+    assert_eq!(village.story(newcomer), ["true"]);
+    assert_eq!(village.phase(newcomer), Phase::Live);
+}
