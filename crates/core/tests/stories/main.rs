@@ -22,6 +22,7 @@ mod keys;
 mod liars;
 mod owner;
 mod presence;
+mod quiet;
 mod reopening;
 mod roots;
 mod seating;
