@@ -4,6 +4,9 @@
 //! Each parcel that it fetches from elsewhere costs it three long crossings, and the slowest
 //! quarter of the peers sets the pace of the vote. So it asks its nearest links whom they are near,
 //! tries those, and keeps whichever become its sources.
+//!
+//! A peer whose router has random ports has the same trouble, since most of its neighbours are
+//! behind a relay for NAT. It tries random members that it can reach directly.
 
 use std::time::Duration;
 
@@ -21,6 +24,8 @@ const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs
 const TRIAL: Duration = Duration::from_secs(3);
 /// How many peers one search tries.
 const TRIES: usize = 4;
+/// This many draws find enough direct links if one member in 16 can be dialled.
+const DRAWS: usize = 16 * (params::SOURCES + 1);
 
 pub(crate) struct Proximity {
     due: Time,
@@ -30,10 +35,10 @@ pub(crate) struct Proximity {
     asked: Option<PeerId>,
 }
 
-/// The live links that are in the same neighbourhood as the nearest. There are none if that one is
+/// The live direct links that are in the same neighbourhood as the nearest. There are none if that one is
 /// hardly nearer than most.
 fn neighbours(net: &Net) -> impl Iterator<Item = &Link> + Clone {
-    let alive = net.links().map(|(_, link)| link).filter(|link| link.alive);
+    let alive = net.links().map(|(_, link)| link).filter(|link| link.alive && !link.is_relayed);
     let [near, far] = [0.0, 0.8]
         .map(|share| quantile(alive.clone().map(Link::distance), share).unwrap_or_default());
     let bound = (near * 3 / 2 + net.round / 5).min(far * 2 / 5);
@@ -46,14 +51,19 @@ impl Proximity {
     }
 
     /// Keeps the links that serve, and searches if that is due. Call this once a round.
-    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: PeerId, behind: bool) {
-        let (now, head) = (net.now, ledger.head);
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: Contact, behind: bool) {
+        let now = net.now;
         for link in net.links_mut().filter(|link| link.source && link.is_needed(now)) {
             link.kept_until = now + TRIAL;
         }
         // A peer that is replaying needs its uplink for other things.
         if now < self.due || behind {
             return;
+        }
+        let direct = net.links().filter(|(_, it)| it.is_needed(now) && !it.is_relayed).count();
+        if direct <= params::SOURCES && ledger.members() > params::FULL_MESH {
+            self.due = now + PAUSE.0;
+            return try_random(net, ledger, me, params::SOURCES + 1 - direct);
         }
         let distances = net.links().filter_map(|(_, link)| link.round_trip.filter(|_| link.alive));
         let Some(far) = quantile(distances, 0.8) else { return };
@@ -72,9 +82,7 @@ impl Proximity {
         if let Some(peer) = self.asked {
             return net.send_message(peer, None, Message::AskNeighbours);
         }
-        let slots = ledger.roster.draw(net.rng.u64(..), head + 1).take(2 * TRIES);
-        let members = slots.filter_map(|slot| ledger.roster.member(slot));
-        try_out(net, me, members.map(|member| member.contact), 2 * TRIES);
+        try_random(net, ledger, me, 2 * TRIES);
     }
 
     /// Takes the answer of a link that was asked whom it is near.
@@ -82,7 +90,7 @@ impl Proximity {
         &mut self,
         net: &mut Net,
         ledger: &Ledger,
-        me: PeerId,
+        me: Contact,
         from: PeerId,
         peers: &[PeerId],
     ) {
@@ -93,8 +101,15 @@ impl Proximity {
     }
 }
 
-fn try_out(net: &mut Net, me: PeerId, contacts: impl Iterator<Item = Contact>, most: usize) {
-    let new = contacts.filter(|contact| contact.id != me && net.find(contact.id).is_none());
+fn try_random(net: &mut Net, ledger: &Ledger, me: Contact, most: usize) {
+    let slots = ledger.roster.draw(net.rng.u64(..), ledger.head + 1).take(DRAWS);
+    let members = slots.filter_map(|slot| ledger.roster.member(slot));
+    try_out(net, me, members.map(|member| member.contact), most);
+}
+
+fn try_out(net: &mut Net, me: Contact, contacts: impl Iterator<Item = Contact>, most: usize) {
+    let direct = contacts.filter(|it| it.id != me.id && !it.needs_relay_to(me));
+    let new = direct.filter(|contact| net.find(contact.id).is_none());
     for contact in new.take(most).collect::<Vec<_>>() {
         let (id, until) = (net.open(contact.id), net.now + TRIAL);
         (net[id].route, net[id].kept_until) = (Some(contact), until);
