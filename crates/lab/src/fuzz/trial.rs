@@ -10,7 +10,7 @@ use crate::cheat::Gang;
 use crate::check::Breach;
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::Scenario;
-use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
+use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
@@ -41,6 +41,8 @@ struct Trial<'a> {
     cover: Cover,
     /// The peers that have had a call accepted in the calm.
     published: BTreeSet<PeerIx>,
+    /// The newcomers that were restarted without their stale contacts.
+    advised: BTreeSet<PeerIx>,
     next_probe: u32,
 }
 
@@ -64,6 +66,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         terms: Terms::new(&schedule),
         cover: Cover::default(),
         published: BTreeSet::new(),
+        advised: BTreeSet::new(),
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
@@ -74,6 +77,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         return Outcome::Failed(breaches.keys().copied().collect(), example.clone());
     }
     match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
+        (None, Some(0), _) if !trial.advised.is_empty() => Outcome::Excused(Excuse::StaleContacts),
         (None, Some(0), _) => Outcome::Recovered,
         (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
         (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
@@ -119,11 +123,26 @@ impl Trial<'_> {
         }
     }
 
+    /// Restarts a newcomer with only those of its contacts that run, if its status tells its player to
+    /// and the faults bear that out. Each gets this once.
+    fn drop_stale_contacts(&mut self) {
+        for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
+            if status.reason.contains("give it only contacts that are running")
+                && let Some(contacts) = self.terms.too_few_contacts(peer, &self.simulation)
+                && self.advised.insert(peer)
+            {
+                let (disk, new_address) = (Disk::Same, false);
+                self.simulation.act(&Action::Start { peer, disk, new_address, contacts });
+            }
+        }
+    }
+
     /// Waits for every honest running peer to be live, to have published, and to be level. If they
     /// come to be, returns how many were left out as stranded. Those get the whole calm to be found.
     fn recover(&mut self) -> Option<usize> {
         let mut stranded = None;
         for _ in 0..CALM_US / PROBE_EVERY_US {
+            self.drop_stale_contacts();
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
             let honest = statuses.len();
