@@ -12,12 +12,16 @@ use rayon::prelude::*;
 /// Seeds that once split: a fence was set from the clocks of neighbours that were themselves behind.
 const SPLITS: [u64; 2] = [1519, 2859];
 
+/// This seed once got stuck for want of a meeting point. Its run now ends with a lone seat that has lost
+/// its log, where the world must hold, so `regressions/no-meeting-point` pins the bug in its place.
+const NOW_HOLDS: u64 = 2_366_858;
+
 /// Seeds that once got stuck. They must recover, with no excuse. They are no more than a sample: a
 /// seed's run changes with the core, so these no longer show their bugs. `scenarios/regressions` does.
 const ONCE_STUCK: &[u64] = &[
     9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
     3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
-    2_001_452, 2_209_360, 2_216_662, 2_311_542, 2_362_646, 2_366_858, 2_381_182, 2_399_920,
+    2_001_452, 2_209_360, 2_216_662, 2_311_542, 2_362_646, 2_381_182, 2_399_920,
 ];
 
 /// Returns how many of the seeds' worlds recovered.
@@ -120,7 +124,7 @@ fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
 
 #[test]
 fn seeds_that_found_bugs_pass() {
-    try_all(SPLITS.into_iter());
+    try_all(SPLITS.into_iter().chain([NOW_HOLDS]));
     assert_eq!(try_all(ONCE_STUCK.iter().copied()), ONCE_STUCK.len(), "some were excused");
 }
 
