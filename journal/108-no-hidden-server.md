@@ -39,10 +39,51 @@ The simulator's routers grant no ports and have no IPv6, and `home-routers` was 
 A contact now says that its router has random ports, so the core can tell from two contacts that a link will be relayed.
 Gossip uses such links only while it has too few direct ones.
 
-With `sim scenarios/home-routers.toml --peers 400 --seconds 20 --seed 811`, relays carry 6.2% of all bytes, and p99 is 835 ms against 751 for `skyreach`.
-So the aim for latency is met, and the one for bytes is not.
+That left 5.3%, mostly in heartbeats and in parcels that were fetched over the links that made up the number.
+The next steps were tried with `sim scenarios/home-routers.toml --peers 300 --seconds 15 --seed 811`, on that one seed:
 
-## Invitations that name a relay
+| Change | Relays' share | p99 (ms) | Worst peer's p99 |
+|---|---|---|---|
+| None | 5.3% | 815 | 1,152 |
+| Heartbeats at the idle pace on all relayed links | 4.0% | 810 | 1,198 |
+| That, and making up only four links, not eight | 1.7% | **1,379** | 1,451 |
+| That, and the search for near peers tries only direct ones | 1.4% | 894 | 1,278 |
+| That, and a peer with under eight direct links tries random ones | 1.6% | 823 | **2,954** |
+| The same with eight links again, and no random pushes of proofs over relays | 1.5% | 812 | 1,213 |
 
-A peer whose relay was silent for 4.5 s took another and never went back, so every invitation that it had given out was dead
-although the relay had returned. It now keeps asking the relay that its contact last named, for 30 s.
+So a peer keeps eight links and looks for direct ones. Sparing relays the proofs saved about 0.1%, and was left out. Probes of the uplink also stay off
+relayed links, where they measured the relay's line. Repair and hedging still ask all neighbours, relayed or not.
+
+Slow heartbeats on *all* relayed links were a mistake, which showed only at 1,000 peers (seed 9101): the worst peer's p99 was 2,519 ms, and 1,358 once sources and listeners kept the full pace.
+
+FIGURES
+
+## Stuck worlds in homes
+
+FUZZ
+
+**A hold that renewed itself** (77000905, 82082029). After a stall a peer holds until the rounds that were open are sealed. Any second without progress moved that
+goal on, even if the wait was its only reason to hold. On long lines every batch of empty rounds takes over a second, so a third of the peers held for ever in a world that was
+sealing. `scenarios/regressions/slow-and-quiet.toml` is stuck on 4 seeds of 12 without the fix. With 300 ms of delay on each line in place of 200, 2 of 12 are still stuck, for a cause that was not traced.
+
+**An invitation that leads nowhere** (81081036, 81081245, 81081335). Each of a newcomer's running contacts was behind NAT, and seemed to name a relay that had since gone, or none yet.
+Excusing that in the fuzzer was tried and undone. [Lasting contacts](101-finding-the-world.md) came at the same time, and all three seeds recover with them.
+A peer whose relay was silent for 4.5 s also took another and never went back, which killed its invitations. It now keeps asking the relay that its contact last named, for 30 s.
+
+**Too few contacts to believe** (seven seeds, such as 83080141). With no lasting contacts, a newcomer believes only a majority of all that it was given, and the fuzzer gives it mostly stale ones.
+Here the test asked for what the rule forbids. It now does what the peer's status says, and restarts it with the contacts that run. The peer must still join in the same time.
+
+**A relay on a slow line. This is open.** In a small council every seat sends its votes to every other. With half the peers behind random ports, a relay
+with 1.3 Mbit/s is offered about 4, and the world crawls. Giving such worlds a second relay in the fuzzer was tried and undone, since a few friends with one dialable line are a real case.
+These were tried on the scenario of seed 77090474, with `fuzz --scenario FILE --from 100`:
+
+| Change | Stuck |
+|---|---|
+| None | 11 of 30 |
+| Slow heartbeats, no probes through relays, and the end of the renewed hold | 1 of 40 with all relayed links slow; WEAK as kept |
+| Slow heartbeats and no probes, without the last | 5 of 40, and 7 of 40 on a later core |
+| Those two, and a seat with random ports votes through one that it reaches directly | 0 or 1 of 40 |
+
+The last took five special cases in the choice of collectors, and did nothing for the scenario of seed 82080290 (10 of 12 stuck, against 8), so it was not kept. Nor did it help there to name
+the home that loses fewer keep-alives (14 of 24, as without), probably because links that have a connection stay on it.
+What is missing is that a relay offers no more than its line was measured to carry, and that links move when it refuses.
