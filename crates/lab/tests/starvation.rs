@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
-use murmuration_core::wire::VoteKey;
 use murmuration_core::{
-    ClockJump, Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
+    ClockJump, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
     Time, World,
 };
 use murmuration_lab::check::judge;
@@ -41,12 +40,7 @@ const FAMINE_S: Range<u64> = 11..41;
 struct Famine(f64);
 
 impl Protocol for Famine {
-    fn genesis(
-        &self,
-        world: &World,
-        members: &[(Contact, VoteKey)],
-        seed: [u8; 32],
-    ) -> Vec<Vec<Record>> {
+    fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
         Shipped.genesis(world, members, seed)
     }
 

@@ -32,6 +32,7 @@ enum Arrival {
 
 impl Peer {
     pub(super) fn queue_ball(&mut self, from: LinkId, parcel: &[u8]) {
+        self.net[from].balls = self.net[from].balls.saturating_add(1);
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
         self.queue(from, Arrival::Ball(start..start + parcel.len()));
@@ -57,7 +58,12 @@ impl Peer {
         for (from, arrival) in arrivals.frames.drain(..) {
             match arrival {
                 Arrival::Ball(at) => {
-                    self.on_ball(from, 0, &arrivals.parcels[at], &authentic);
+                    self.on_ball(
+                        (self.net[from].peer, Some(from)),
+                        0,
+                        &arrivals.parcels[at],
+                        &authentic,
+                    );
                 }
                 Arrival::Have(round, names) => self.on_have(from, round, &names),
             }

@@ -64,7 +64,7 @@ impl Cheater {
             self.flatter(from, sum.statement);
         }
         if self.does(Cheat::ForgeProofs)
-            && (is_certificate || self.peer.collectors(sum.statement.round).contains(&from))
+            && (is_certificate || self.peer.hubs(sum.statement.round).contains(&from))
             && self.rng.u32(..FORGE_ONE_IN) == 0
             && let Some(proof) = self.forge_proof(sum)
         {
@@ -81,7 +81,7 @@ impl Cheater {
     /// Tells a seat that it is right: votes for its set in both steps, whatever the cheater has
     /// told others or is locked on, and says at once that the attempt has taken too long.
     fn flatter(&mut self, to: PeerId, theirs: Statement) {
-        let collects = self.peer.collectors(theirs.round).contains(&self.identity.id());
+        let collects = self.peer.hubs(theirs.round).contains(&self.identity.id());
         let timeout = Statement { step: Step::Timeout, digest: EMPTY, ..theirs };
         let votes = [Step::Prevote, Step::Precommit].map(|step| Statement { step, ..theirs });
         let votes = votes.into_iter().filter(|_| theirs.step != Step::Timeout).chain([timeout]);
@@ -137,7 +137,7 @@ impl Cheater {
         let Some(way) = self.pick(ways) else { return Some(message) };
         match (way, &mut message) {
             // It seems the best collector there is, and then passes nothing on.
-            (_, Message::Pong(pong)) => (pong.uplink, pong.clients) = (AMPLE_UPLINK, 0),
+            (_, Message::Pong(pong)) => (pong.uplink, pong.subscribers) = (AMPLE_UPLINK, 0),
             (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum(sum)) => {
                 // A well-formed signature, so that only checking the whole sum shows it up.
                 let other = Statement { digest: Digest([0xbd; 32]), ..sum.statement };
