@@ -54,7 +54,7 @@ impl Council {
         let mut hubs = Vec::from_iter(0..slots.len() as u16);
         hubs.sort_by_cached_key(|&seat| {
             let member = roster.member(slots[usize::from(seat)]).expect("a council has members");
-            let line = member.contact.relay.is_none().then_some(member.line);
+            let line = member.contact.can_be_dialled().then_some(member.line);
             (Reverse(line), rank(&seed, member.contact.id))
         });
 

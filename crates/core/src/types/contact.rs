@@ -25,10 +25,15 @@ impl Contact {
     /// discard port stands for one that is not known.
     pub const RANDOM_PORTS: u16 = 9;
 
+    /// Whether it needs no relay. A peer that names itself is one.
+    pub(crate) fn can_be_dialled(self) -> bool {
+        self.relay.is_none_or(|relay| relay == self.addr)
+    }
+
     /// Whether a link between the two is likely to stay on a relay: both are behind NAT, and no
     /// hole can be punched, because a router has random ports.
     pub(crate) fn needs_relay_to(self, other: Self) -> bool {
-        [self, other].iter().all(|it| it.relay.is_some_and(|relay| relay != it.addr))
+        [self, other].iter().all(|it| !it.can_be_dialled())
             && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)
     }
 
