@@ -193,6 +193,9 @@ fn offer(net: &Net, ledger: &Ledger, council: &Council, id: LinkId) -> Option<Of
     let is_above = its_lag.is_zero() || (!link.child && net.lag.is_none_or(|own| its_lag < own));
     // A hop also takes a tick, jitter, and the time to send to the other children.
     let lag = its_lag + link.distance() / 2 + net.round / 8;
-    let cost = lag + (net.round * FAILURE_ROUNDS).mul_f32((link.unfed - EXCUSED_SHARE).max(0.0));
+    // A relay for NAT would carry the whole stream, so a parent behind one must be a round better.
+    let toll = net.round * link.is_relayed.into();
+    let cost =
+        lag + toll + (net.round * FAILURE_ROUNDS).mul_f32((link.unfed - EXCUSED_SHARE).max(0.0));
     (is_feeding || is_above).then_some(Offer { cost, lag, link: id, is_feeding })
 }
