@@ -56,11 +56,30 @@ relayed links, where they measured the relay's line. Repair and hedging still as
 
 Slow heartbeats on *all* relayed links were a mistake, which showed only at 1,000 peers (seed 9101): the worst peer's p99 was 2,519 ms, and 1,358 once sources and listeners kept the full pace.
 
-FIGURES
+Hubs and trees came after those runs. With them, at `--peers 1000 --seconds 20`:
+
+| | Seed | Relays' share | p99 (ms) | `skyreach`'s p99 |
+|---|---|---|---|---|
+| As they came | 9102 | 1.6% | 899, and 2,713 at the worst peer | 658 |
+| Relays, which can be dialled, may be hubs too | 9102 | 2.3% | 701 | 658 |
+| And a parent behind a relay must be a round better | 9102 | **1.1%** | **721** | 658 |
+| The same on a fresh seed | 9103 | **1.1%** | **686** | 669 |
+
+Both aims are met at that size. The scenario was not run at 10,000 peers.
 
 ## Stuck worlds in homes
 
-FUZZ
+Four batches of `fuzz --max-peers 40` were run as the code changed. None broke a promise within the bound. Only the last had hubs and trees.
+
+| `--from`, `--seeds` | Worlds | Stuck |
+|---|---|---|
+| 81080000, 1500 | 1,374 | 3 |
+| 82080000, 2200 | 2,009 | 4 |
+| 83080000, 2400 | 2,190 | 8 |
+| 84080000, 700 | 640 | 1 |
+
+Five of those 16 are still stuck. 82080290 and, by their looks, 83081211 and 83081423 have the slow relay that is told of below. In 83081243 all 20 disks were rolled back, and it was not traced.
+In 84080136 three newcomers lack a majority of their contacts, and the lab's restart does not get them in.
 
 **A hold that renewed itself** (77000905, 82082029). After a stall a peer holds until the rounds that were open are sealed. Any second without progress moved that
 goal on, even if the wait was its only reason to hold. On long lines every batch of empty rounds takes over a second, so a third of the peers held for ever in a world that was
@@ -80,7 +99,7 @@ These were tried on the scenario of seed 77090474, with `fuzz --scenario FILE --
 | Change | Stuck |
 |---|---|
 | None | 11 of 30 |
-| Slow heartbeats, no probes through relays, and the end of the renewed hold | 1 of 40 with all relayed links slow; WEAK as kept |
+| Slow heartbeats, no probes through relays, and the end of the renewed hold | 1 of 40 with all relayed links slow. It was not measured as kept, and with hubs and trees 77090474 itself is stuck again |
 | Slow heartbeats and no probes, without the last | 5 of 40, and 7 of 40 on a later core |
 | Those two, and a seat with random ports votes through one that it reaches directly | 0 or 1 of 40 |
 
