@@ -70,7 +70,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     (
         "calls hang at a slow line while flooders keep the world full",
         Sim("known/flooders", 60),
-        "hung_calls",
+        FIXED,
     ),
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
