@@ -94,6 +94,7 @@ impl Tree {
             for &id in self.children.iter().filter(|id| !holders.contains(id)) {
                 net.post(id, &Frame::Ball(0, &parcel.bytes));
                 net[id].urgent = true;
+                net.counters.fed_parcels += 1;
             }
         }
     }

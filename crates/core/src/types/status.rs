@@ -209,6 +209,14 @@ pub struct Counters {
     pub restamped_events: u64,
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
+    /// Parcels that it admitted as a hub.
+    pub admitted_parcels: u64,
+    /// Own parcels that no hub acknowledged, and that were stamped again at once.
+    pub repeated_parcels: u64,
+    /// Rounds in which it prevoted a hub's draft.
+    pub drafts_prevoted: u64,
+    /// Parcels that it pushed to its children in a tree.
+    pub fed_parcels: u64,
     /// How often a flood made it limit every publisher for a while.
     pub throttles: u64,
     /// Rounds in which it could not publish, because it was suspended for flooding.
