@@ -331,6 +331,17 @@ def batches_keep_order(record):
             yield f"{batch}"[:400]
 
 
+def sockets_keep_order(record):
+    """Whichever of a socket's events are delivered come in the order sent, whatever their answers."""
+    positions = {event["payload"]: position for position, event in record.history.items()}
+    last = defaultdict(int)
+    for sent in record.of["sent"]:
+        position = positions.get(sent["payload"], last[sent["socket"]])
+        if position < last[sent["socket"]]:
+            yield f"{sent} is at {position}, before an earlier one at {last[sent['socket']]}"
+        last[sent["socket"]] = position
+
+
 def snapshots_are_true(record):
     for snapshot in record.of["snapshot"]:
         state = ""
@@ -357,7 +368,7 @@ def trial_ran(record):
 EXPECTATIONS = (
     *("recovers", "holds", "leaves", "damage", "retention"),
     *("complete", "revokes", "walls", "bounds", "cursors", "admits"),
-    *("council", "copies", "keys", "owner"),
+    *("council", "copies", "keys", "owner", "hubs"),
 )
 CHECKS = {
     check.__name__: check
@@ -366,6 +377,6 @@ CHECKS = {
         *(late_is_reported, accepted_is_kept, refused_is_never_delivered, retries_settle, resumes),
         *(within_40_rounds, goes_on, needs_a_quorum, batches_keep_order, snapshots_are_true),
         *(denials_are_true, lookups_are_true, quorums_add_up, one_council, no_crash_is_a_copy),
-        trial_ran,
+        *(sockets_keep_order, trial_ran),
     )
 } | {promise: partial(expectation, promise) for promise in EXPECTATIONS}

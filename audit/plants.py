@@ -87,6 +87,13 @@ def add_a_seat(record):
     seated[len(seated) // 2]["seats"] += 1
 
 
+def send_in_another_order(record):
+    socket = record.of["sent"][0]["socket"]
+    sent = [entry for entry in record.of["sent"] if entry["socket"] == socket]
+    a, b = [entry for entry in sent if record.attempts[entry["payload"]][0]["status"] == 200][:2]
+    a["payload"], b["payload"] = b["payload"], a["payload"]
+
+
 def disappoint(promise, record):
     [entry for entry in record.of["expect"] if entry["promise"] == promise][0]["got"] = "planted"
 
@@ -107,6 +114,7 @@ PLANTS = {
     "goes_on": time_out_a_healthy_call,
     "needs_a_quorum": accept_without_a_quorum,
     "batches_keep_order": lambda r: r.of["batch"][0].update(results=[[200, 2], [200, 1]]),
+    "sockets_keep_order": send_in_another_order,
     "snapshots_are_true": lambda r: r.of["snapshot"][0].update(bytes="forged"),
     "denials_are_true": deny_a_delivered_key,
     "lookups_are_true": misplace_a_key,

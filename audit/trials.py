@@ -8,6 +8,7 @@ from asyncio import sleep
 import client
 from councils import draws, quitting, thirds
 from folders import amnesia, copies, empty_log, oblivion
+from hubs import hub_disks, hubs
 from owner import overruled, owner
 from pressure import narrow, overload, rush, stampede, starved
 from tear import tear
@@ -231,12 +232,12 @@ async def storm(world, count=11):
             for peer in few:
                 peer.signal(signal.SIGSTOP)
         elif fault == "mend":
-            mend(world)
+            world.mend()
         else:
             blocked = {"cut": [out, back], "one-way": [out], "loss": []}[fault]
             world.cut(*blocked, loss_percent=0 if blocked else 25)
         await sleep(world.dice.uniform(0.2, 5))
-    mend(world)
+    world.mend()
     await world.recover(world.peers, "the storm")
 
 
@@ -244,12 +245,6 @@ async def drawn_storm(world):
     """The same while a council of eight is drawn anew every 64 rounds."""
     world.seats, world.settings = 8, ["--epoch-rounds", "64"]
     await storm(world, count=14)
-
-
-def mend(world):
-    world.cut()
-    for peer in world.peers:
-        peer.signal(signal.SIGCONT)
 
 
 async def crowd(world):
@@ -277,6 +272,8 @@ TRIALS = {
     for trial in (
         *(crowd, blackouts, draws, drawn_storm, storm, amnesia, thirds, quitting, copies, churn),
         *(cuts, retention, crashes, starved, overruled, disks, owner, overload, narrow, stampede, rush),
-        oblivion,
+        *(oblivion, hubs, hub_disks),
     )
 }
+LARGE = ("hubs", "hub_disks")
+"""These take several cores each, so they run one at a time, after the others."""

@@ -108,6 +108,7 @@ class Peer:
                 shown = {key: self.status[key] for key in fields}
                 fields = ("seats", "liars", "quorum", "grown_quorum", "seated")
                 shown |= {key: self.council(key) for key in fields}
+                shown["uplink"] = self.status["uplink_bytes_per_s"]
                 self.world.note("status", peer=self.index, disk=self.disk, **shown)
             await asyncio.sleep(self.world.poll_s if self.status else 0.02)
         self.world.note("exit", peer=self.index, code=process.returncode)
@@ -321,6 +322,11 @@ class World:
         chain = f"chain cuts {{ type filter hook input priority 0\n{body}}}"
         script = f"table ip audit\ndelete table ip audit\ntable ip audit {{\n{chain}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script.encode(), check=True)
+
+    def mend(self):
+        self.cut()
+        for peer in self.peers:
+            peer.signal(signal.SIGCONT)
 
     def others(self, peers):
         return [peer for peer in self.peers if peer not in peers]
