@@ -77,7 +77,9 @@ async def hubs(world):
         hubs, _ = await roles(world, f"before {lost} are lost")
         world.strike(writers, f"lost {lost}")
         counting = world.spawn(work(world, 12))
-        await flicker(world, (writers, hubs) if lost == "parcels" else (hubs, writers), 12)
+        # Any neighbour that has a parcel acknowledges it, so it takes deafness to lose that.
+        deaf = world.peers, writers
+        await flicker(world, (writers, hubs) if lost == "parcels" else deaf, 12)
         repeated = sum(done["repeated_parcels"] for done in (await counting).values())
         world.expect("hubs", f"{repeated} parcels repeated for lost {lost}", repeated > 0, True)
         await world.recover(writers, f"lost {lost}")
@@ -86,7 +88,7 @@ async def hubs(world):
     hubs, _ = await roles(world, "before kills")
     dead = union(writers, hubs[:6])
     world.strike(dead, "lost acknowledgements")
-    world.cut((hubs, writers))
+    world.cut((world.peers, writers))
     await sleep(0.4)
     await world.kill(dead, "the writers and six hubs")
     world.cut()

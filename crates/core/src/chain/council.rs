@@ -139,6 +139,7 @@ impl Council {
     }
 
     /// The crew that is first to take over from the hubs.
+    #[cfg(feature = "lab")]
     pub fn standbys(&self) -> &[u16] {
         self.crews().nth(1).unwrap_or_default()
     }
