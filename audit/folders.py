@@ -155,6 +155,7 @@ async def oblivion(world):
     world.large, world.rate, world.snapshot_every = 0.6, 10, 200
     await world.form(6)
     emptied, restored = away = world.some(2)
+    await world.list_contacts(world.others(away)[:3])
     backup = back_up(restored)
     await sleep(5)
     await strike_unawares(world, away, "two disks forget")

@@ -184,6 +184,7 @@ async def retention(world):
     liar, host, killed, deaf_then_killed, deaf, *_ = await world.form(8)
     liar.liar = True
     away = [killed, deaf_then_killed, deaf]
+    await world.list_contacts([liar, *world.others([liar, *away])[:2]])
     await world.kill([killed], "away past retention", at_acceptance=True)
     # What a deaf peer publishes is delivered without its knowing, so its retries must not repeat it.
     for peer in away[1:]:

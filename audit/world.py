@@ -220,6 +220,17 @@ class World:
         await self.until(lambda: seen() == wanted, RECOVERY_S)
         self.expect("council", "members and seats at each peer", seen(), wanted)
 
+    async def list_contacts(self, peers):
+        """Makes these peers the lasting contacts, without which no member skips lost history."""
+        contacts = [peer.status["contact"] for peer in peers]
+        code, said = await self.command("world", "contacts", "--world", self.file, "--add", *contacts)
+        if code:
+            raise GaveUp(said)
+        roots = json.dumps({"lasting_contacts": contacts}).encode()
+        for peer in self.peers:
+            answer = await peer.ask("POST", "/v1/roots", roots, {"Content-Type": "application/json"})
+            self.expect("recovers", f"peer {peer.index} takes new roots", answer.status, 204)
+
     def newcomer(self):
         self.peers.append(Peer(self, self.made))
         self.made += 1
