@@ -21,12 +21,24 @@ const NOW_HOLDS: u64 = 2_366_858;
 const ONCE_STUCK: &[u64] = &[
     9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
     3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
-    2_001_452, 2_209_360, 2_216_662, 2_311_542, 2_362_646, 2_381_182, 2_399_920,
+    2_001_452, 2_209_360, 2_216_662,
 ];
+/// The same, for want of a meeting point, which lasting contacts now are.
+const ONCE_APART: [u64; 4] = [2_311_542, 2_362_646, 2_381_182, 2_399_920];
 
 /// Returns how many of the seeds' worlds recovered.
 fn try_all(seeds: impl Iterator<Item = u64> + Send) -> usize {
-    let outcome = |seed| (seed, trial(&scenario(seed), &Trace::default()));
+    try_drawn(scenario, seeds)
+}
+
+/// The same, for the worse of two tries: with lasting contacts, and with none, as in a new world's file.
+fn try_listed_and_not(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
+    let unlisted = |seed| Scenario { lasting_contacts: 0, ..scenario(seed) };
+    try_drawn(unlisted, seeds.clone()).min(try_all(seeds))
+}
+
+fn try_drawn(draw: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send) -> usize {
+    let outcome = |seed| (seed, trial(&draw(seed), &Trace::default()));
     let outcomes: Vec<_> =
         seeds.filter(|&seed| !known::fails(seed)).par_bridge().map(outcome).collect();
     let failed = |(_, outcome): &&_| matches!(outcome, Outcome::Failed(..) | Outcome::Stuck(_));
@@ -37,16 +49,17 @@ fn try_all(seeds: impl Iterator<Item = u64> + Send) -> usize {
 
 #[test]
 fn small_worlds_stay_safe_through_any_faults_and_then_recover() {
-    let recovered = try_all((0..).filter(|&seed| scenario(seed).peers <= 12).take(200));
+    let recovered = try_listed_and_not((0..).filter(|&seed| scenario(seed).peers <= 12).take(200));
     assert!(recovered >= 150, "only {recovered} recovered: the rest were excused");
 }
 
 #[test]
 fn several_faults_in_one_second_do_not_split_a_vote() {
-    let recovered = try_all(FIRST_AMBUSH..FIRST_AMBUSH + 150);
+    let recovered = try_listed_and_not(FIRST_AMBUSH..FIRST_AMBUSH + 150);
     assert!(recovered >= 140, "only {recovered} recovered: the rest were excused");
 }
 
+/// These need their lasting contacts. Without, a newcomer stays out if half of its contacts are stale.
 #[test]
 fn small_worlds_in_homes_stay_safe_and_recover() {
     let recovered = try_all((FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100));
@@ -55,7 +68,8 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 
 #[test]
 fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
-    let recovered = try_all((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
+    let recovered =
+        try_listed_and_not((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
 }
 
@@ -124,8 +138,11 @@ fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
 
 #[test]
 fn seeds_that_found_bugs_pass() {
-    try_all(SPLITS.into_iter().chain([NOW_HOLDS]));
-    assert_eq!(try_all(ONCE_STUCK.iter().copied()), ONCE_STUCK.len(), "some were excused");
+    try_listed_and_not(SPLITS.into_iter());
+    assert_eq!(trial(&scenario(NOW_HOLDS), &Trace::default()), Outcome::Excused(Excuse::NoQuorum));
+    let recovered =
+        try_listed_and_not(ONCE_STUCK.iter().copied()) + try_all(ONCE_APART.into_iter());
+    assert_eq!(recovered, ONCE_STUCK.len() + ONCE_APART.len(), "some were excused");
 }
 
 #[test]
