@@ -108,6 +108,7 @@ class Peer:
                 shown = {key: self.status[key] for key in fields}
                 fields = ("seats", "liars", "quorum", "grown_quorum", "seated")
                 shown |= {key: self.council(key) for key in fields}
+                shown["uplink"] = self.status["uplink_bytes_per_s"]
                 self.world.note("status", peer=self.index, disk=self.disk, **shown)
             await asyncio.sleep(self.world.poll_s if self.status else 0.02)
         self.world.note("exit", peer=self.index, code=process.returncode)
@@ -219,6 +220,17 @@ class World:
         await self.until(lambda: seen() == wanted, RECOVERY_S)
         self.expect("council", "members and seats at each peer", seen(), wanted)
 
+    async def list_contacts(self, peers):
+        """Makes these peers the lasting contacts, without which no member skips lost history."""
+        contacts = [peer.status["contact"] for peer in peers]
+        code, said = await self.command("world", "contacts", "--world", self.file, "--add", *contacts)
+        if code:
+            raise GaveUp(said)
+        roots = json.dumps({"lasting_contacts": contacts}).encode()
+        for peer in self.peers:
+            answer = await peer.ask("POST", "/v1/roots", roots, {"Content-Type": "application/json"})
+            self.expect("recovers", f"peer {peer.index} takes new roots", answer.status, 204)
+
     def newcomer(self):
         self.peers.append(Peer(self, self.made))
         self.made += 1
@@ -321,6 +333,11 @@ class World:
         chain = f"chain cuts {{ type filter hook input priority 0\n{body}}}"
         script = f"table ip audit\ndelete table ip audit\ntable ip audit {{\n{chain}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script.encode(), check=True)
+
+    def mend(self):
+        self.cut()
+        for peer in self.peers:
+            peer.signal(signal.SIGCONT)
 
     def others(self, peers):
         return [peer for peer in self.peers if peer not in peers]
