@@ -30,6 +30,9 @@ const SEEDS: Range<u64> = 0..16;
 const LIAR: usize = 1;
 /// After two peers have left, one in ten is still the liar.
 const LARGE_WORLD: usize = 12;
+/// Large enough for hubs that draft and trees that feed, even after two have left.
+const TOWN: usize = 68;
+const TOWN_SEEDS: Range<u64> = 0..2;
 const MAX_LEAVERS: usize = 2;
 /// The most that a peer may hold, and that all together may allocate in one step. They need far less.
 const MAX_BYTES: i64 = 16 << 20;
@@ -43,9 +46,19 @@ struct Run {
     leavers: Vec<usize>,
 }
 
+/// A world in which the liar is a hub, for an even seed, or else a feeder.
+fn town(seed: u64) -> Village {
+    let role = if seed.is_multiple_of(2) { Peer::collects } else { Peer::feeds };
+    let mut towns = (0..=255).map(|it| Village::on_strong_lines(TOWN, it ^ seed as u8, |_| {}));
+    let mut town = towns.find(|it| it.houses[LIAR].peer.as_ref().is_some_and(role)).unwrap();
+    town.settle();
+    town
+}
+
 impl Run {
     fn new(seed: u64, size: usize) -> Self {
-        let (mut village, mut rng) = (Village::of(size), Rng::with_seed(seed));
+        let mut village = if size == TOWN { town(seed) } else { Village::of(size) };
+        let mut rng = Rng::with_seed(seed);
         village.wiretap = Some(LIAR);
         let liar = Liar::new(Forge::new(rng.fork()), identity(LIAR), village.world.id());
         let snapshot = Snapshot { position: Position(1), bytes: vec![9; 300_000].into() };
@@ -216,11 +229,10 @@ impl Run {
     }
 }
 
-fn try_seed(seed: u64) {
-    let size = if seed.is_multiple_of(3) { LARGE_WORLD } else { 3 + seed as usize % 4 };
+fn try_seed(seed: u64, size: usize) {
     let mut run = Run::new(seed, size);
     let bytes = [10, 10, 3000, 16_000][run.rng.usize(..4)];
-    for _ in 0..16 {
+    for _ in 0..if size == TOWN { 6 } else { 16 } {
         run.disturb();
         for _ in 0..run.rng.usize(5..25) {
             let publisher = run.rng.usize(..size);
@@ -228,7 +240,7 @@ fn try_seed(seed: u64) {
             run.run_round();
         }
     }
-    if size == LARGE_WORLD {
+    if size >= LARGE_WORLD {
         let recovers = run.recovers();
         run.assert_nobody_is_misled();
         let peers = run.village.houses.iter().flat_map(|house| &house.peer);
@@ -240,12 +252,21 @@ fn try_seed(seed: u64) {
 
 /// Tries every fourth seed, so that four tests share the work.
 fn try_seeds(offset: usize) {
+    let size = |seed: u64| if seed.is_multiple_of(3) { LARGE_WORLD } else { 3 + seed as usize % 4 };
+    try_each(seeds(SEEDS).skip(offset).step_by(4), size);
+}
+
+fn seeds(usual: Range<u64>) -> Range<u64> {
     let given = std::env::var("HOSTILE_SEEDS").ok().map(|text| {
         let (first, end) = text.split_once("..").expect("give FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let seeds = given.unwrap_or(SEEDS).skip(offset).step_by(4);
-    let failed = Vec::from_iter(seeds.filter(|&seed| catch_unwind(|| try_seed(seed)).is_err()));
+    given.unwrap_or(usual)
+}
+
+fn try_each(seeds: impl Iterator<Item = u64>, size: fn(u64) -> usize) {
+    let fails = |&seed: &u64| catch_unwind(|| try_seed(seed, size(seed))).is_err();
+    let failed = Vec::from_iter(seeds.filter(fails));
     assert!(failed.is_empty(), "the seeds {failed:?} failed");
 }
 
@@ -267,4 +288,14 @@ fn a_hostile_member_does_no_harm_2() {
 #[test]
 fn a_hostile_member_does_no_harm_3() {
     try_seeds(3);
+}
+
+#[test]
+fn a_hostile_hub_does_no_harm() {
+    try_each(seeds(TOWN_SEEDS).filter(|seed| seed % 2 == 0), |_| TOWN);
+}
+
+#[test]
+fn a_hostile_feeder_does_no_harm() {
+    try_each(seeds(TOWN_SEEDS).filter(|seed| seed % 2 == 1), |_| TOWN);
 }

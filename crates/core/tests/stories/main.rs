@@ -18,6 +18,7 @@ mod evictions;
 mod excess;
 mod gangs;
 mod histories;
+mod hubs;
 mod keys;
 mod liars;
 mod owner;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_core::wire::Frame;
+use murmuration_core::wire::{Frame, Line};
 use murmuration_core::{
     Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
     PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
@@ -133,6 +133,26 @@ impl Village {
         prepare(&mut village);
         (0..size).for_each(|_| _ = village.add(0));
         village.settle();
+        village
+    }
+
+    /// A world that was founded with all its peers, on strong lines. Beyond 64 peers it has hubs that
+    /// draft and trees that feed. The `seed` draws the hubs.
+    pub fn on_strong_lines(size: usize, seed: u8, prepare: impl FnOnce(&mut Self)) -> Self {
+        let mut village = Self::with_settings(0, prepare);
+        let founder = |index| {
+            let key = Scheme::Insecure.key(identity(index).vote_secret().expect("it votes"));
+            (contact(index, &village.moved), key, Line::Strong)
+        };
+        let founders = Vec::from_iter((0..size).map(founder));
+        let disks = Peer::genesis(&village.world, &founders, [seed; 32]);
+        village.houses.extend(disks.into_iter().map(|disk| House { disk, ..House::default() }));
+        village.addresses.extend((0..size).map(|index| (identity(index).id(), index)));
+        village.serial = 1;
+        for index in 0..size {
+            village.start(index, 0);
+            village.with(index, |peer, _| peer.assume_first_run());
+        }
         village
     }
 

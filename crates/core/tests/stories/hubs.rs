@@ -1,0 +1,217 @@
+//! Attacks on hubs and by hubs, in a world that is large enough to have drafts.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use murmuration_core::vote::{Digest, Memory, Step};
+use murmuration_core::wire::{
+    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, SUGGESTION_INDEX,
+    Signer, Signers, Statement, Sum,
+};
+use murmuration_core::{Round, Status};
+
+use crate::village::{Village, identity};
+
+const SIZE: usize = 66;
+
+/// A world that bears 16 liars, and its 16 hubs. Liars can be all the hubs, by claiming the strongest lines.
+fn town() -> (Village, Vec<usize>) {
+    let mut village = Village::on_strong_lines(SIZE, 0, |it| {
+        (it.world.council.liars_percent, it.world.publisher_bytes_per_s) = (25, 1 << 20);
+    });
+    village.settle();
+    let hubs = Vec::from_iter((0..SIZE).filter(|&it| village.with(it, |peer, _| peer.collects())));
+    assert_eq!(hubs.len(), 16);
+    assert!((0..SIZE).any(|it| village.with(it, |peer, _| peer.feeds())));
+    (village, hubs)
+}
+
+fn first_honest(hubs: &[usize]) -> usize {
+    (0..SIZE).find(|it| !hubs.contains(it)).unwrap()
+}
+
+fn status(village: &mut Village, index: usize) -> Status {
+    village.with(index, |peer, now| peer.status(now))
+}
+
+fn round_under_way(village: &mut Village) -> Round {
+    village.with(0, |peer, now| peer.bearings(now)).unwrap().round
+}
+
+fn tell(village: &mut Village, from: usize, to: usize, frame: &Frame) {
+    let mut datagram = Vec::new();
+    frame.write(&mut datagram);
+    village.inject(from, to, &datagram);
+}
+
+/// Makes a liar one of a peer's links.
+fn link(village: &mut Village, liar: usize, to: usize) {
+    let flags = Flags { needs_you: true, ..Flags::default() };
+    tell(village, liar, to, &Frame::Heartbeat(Heartbeat { flags, ..Heartbeat::default() }));
+}
+
+fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece: &[u8]) -> Parcel {
+    let slot = village.with(liar, |peer, _| peer.slot_of(identity(liar).id())).unwrap();
+    let header = Header { round, name: ParcelId { slot, index }, sequence: 0, fraction: 0 };
+    let mut items = Vec::new();
+    Item::Piece(piece).write(&mut items);
+    Parcel::sign(&village.world.id(), &identity(liar), header, &items)
+}
+
+/// Has all the hubs draft a set of one parcel, before their own peers can draft another.
+fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
+    let (round, digest) = (parcel.header.round, Digest(blake3::hash(&parcel.hash).into()));
+    let entries = vec![(parcel.header.name, parcel.version(1))];
+    let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+    for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {
+        tell(village, hub, seat, &Frame::Message(Message::Draft(part.clone())));
+    }
+}
+
+fn assert_gets_past(village: &mut Village, round: Round) {
+    let is_past = (0..60).any(|_| {
+        village.run(0.5);
+        (0..SIZE).all(|it| status(village, it).round > round)
+    });
+    let votes = [0, 1].map(|it| village.with(it, |peer, _| peer.describe_vote()));
+    assert!(is_past, "{votes:#?}");
+}
+
+/// A pool takes two versions of a suggestion's part. Half of the seats get the drafted version, and the
+/// others two more, so those could never have the set that the first half would lock on.
+#[test]
+fn a_draft_that_half_of_the_seats_can_never_have_does_not_stop_the_world() {
+    let (mut village, hubs) = town();
+    // The lot makes a liar a suggester in most rounds. Seats drop the parts of anyone else.
+    let (soon, witness) = (round_under_way(&mut village) + 2, first_honest(&hubs));
+    let mut tries = (0..4).flat_map(|later| hubs.iter().map(move |&liar| (liar, soon + later)));
+    let (liar, versions) = tries
+        .find_map(|(liar, round)| {
+            let name = (round, SUGGESTION_INDEX + 1);
+            let versions = [1, 2, 3].map(|it| sign(&mut village, liar, name, &[it]));
+            link(&mut village, liar, witness);
+            let dropped = status(&mut village, witness).counters.dropped_over_limit;
+            tell(&mut village, liar, witness, &Frame::Ball(1, &versions[1].bytes));
+            let is_kept = status(&mut village, witness).counters.dropped_over_limit == dropped;
+            is_kept.then_some((liar, versions))
+        })
+        .expect("a liar is a suggester");
+    for seat in (0..SIZE).filter(|&it| it != liar) {
+        link(&mut village, liar, seat);
+        for version in &versions[seat % 2..][..2] {
+            tell(&mut village, liar, seat, &Frame::Ball(1, &version.bytes));
+        }
+    }
+    let round = versions[0].header.round;
+    draft(&mut village, &hubs, &versions[0]);
+    assert_gets_past(&mut village, round);
+}
+
+/// Half of the seats lock on a draft. The network delays its one parcel to the others, who ask around
+/// for the set. The liars answer with false lists, and fill those seats' pools with what they list.
+#[test]
+fn seats_whose_pools_were_filled_still_get_the_set_that_others_are_locked_on() {
+    let (mut village, hubs) = town();
+    let round = round_under_way(&mut village) + 2;
+    let parcel = sign(&mut village, hubs[0], (round, 0), b"drafted");
+    let names = hubs[1..].iter().flat_map(|&liar| (0..128).map(move |index| (liar, index)));
+    let junk =
+        Vec::from_iter(names.map(|(liar, it)| sign(&mut village, liar, (round, it), &[0; 1040])));
+    let drafted = parcel.bytes.clone();
+    village.censor = Some(Box::new(move |_, to, datagram| {
+        let is_drafted = |it: Frame| matches!(it, Frame::Ball(_, bytes) if *bytes == drafted);
+        to % 2 == 1 && Frame::parse(datagram).flatten().any(is_drafted)
+    }));
+    let (asks, liars) = (Rc::new(RefCell::new(Vec::new())), hubs.clone());
+    let noted = asks.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if let Frame::Message(Message::AskList(of, digest, salt)) = *frame
+            && of == round
+            && liars.contains(&to)
+        {
+            noted.borrow_mut().push((from, to, digest, salt));
+        }
+    }));
+    for seat in (0..SIZE).step_by(2).filter(|&it| it != hubs[0]) {
+        link(&mut village, hubs[0], seat);
+        tell(&mut village, hubs[0], seat, &Frame::Ball(1, &parcel.bytes));
+    }
+    draft(&mut village, &hubs, &parcel);
+    let mut filled = Vec::new();
+    for _ in 0..1000 {
+        village.run(0.01);
+        for (seat, liar, digest, salt) in asks.take() {
+            if seat % 2 == 0 || filled.iter().filter(|&&it| it == seat).count() == 3 {
+                continue;
+            }
+            filled.push(seat);
+            let chunks = junk.chunks(150);
+            let parts = chunks.len() as u8;
+            for (some, part) in chunks.zip(0..) {
+                let entries = some.iter().map(|it| (it.header.name, it.version(salt))).collect();
+                let list = ListPart { round, digest, salt, part, parts, entries };
+                tell(&mut village, liar, seat, &Frame::Message(Message::List(list)));
+            }
+            village.run(0.025);
+            junk.iter().for_each(|it| tell(&mut village, liar, seat, &Frame::Ball(0, &it.bytes)));
+        }
+    }
+    village.censor = None;
+    assert_gets_past(&mut village, round);
+}
+
+#[test]
+fn a_hub_checks_only_a_few_forged_submissions() {
+    let (mut village, hubs) = town();
+    let (round, [hub, liar]) = (round_under_way(&mut village) + 2, [hubs[0], hubs[1]]);
+    let mut forgery = sign(&mut village, liar, (round, 0), b"forged").bytes.to_vec();
+    *forgery.last_mut().unwrap() ^= 1;
+    let frame = Frame::Message(Message::Submit((0, 3), forgery.into()));
+    (0..5000).for_each(|_| tell(&mut village, liar, hub, &frame));
+    let checked = status(&mut village, hub).counters.dropped_forged;
+    assert!((1..200).contains(&checked), "{checked}");
+}
+
+#[test]
+fn one_submission_sent_many_times_cannot_fill_a_hubs_uplink() {
+    let (mut village, hubs) = town();
+    let (round, [hub, liar]) = (round_under_way(&mut village) + 2, [hubs[0], hubs[1]]);
+    let parcel = sign(&mut village, liar, (round, 0), b"again");
+    let (frame, before) =
+        (Frame::Message(Message::Submit((0, 3), parcel.bytes)), village.houses[hub].bytes_sent);
+    (0..50_000).for_each(|_| tell(&mut village, liar, hub, &frame));
+    village.run(1.0);
+    let sent = village.houses[hub].bytes_sent - before;
+    assert!(sent < 500_000, "{sent} bytes");
+}
+
+/// A sum that falls short of a quorum is held unchecked, and in a large council takes 8 kB.
+#[test]
+fn a_seat_holds_no_sums_from_other_crews_or_for_rounds_to_come() {
+    let (mut village, hubs) = town();
+    let seen = Rc::new(RefCell::new(None));
+    let noted = seen.clone();
+    village.forger = Some(Box::new(move |_, _, frame| {
+        if let Frame::Message(Message::Vote { vote, .. }) = frame {
+            noted.replace(Some(vote.clone()));
+        }
+    }));
+    assert!(village.accepts(0, "a vote to copy"));
+    let (vote, now) = (seen.take().unwrap(), round_under_way(&mut village));
+    let signers = (0..30).map(|seat| Signer { memory: Memory::Sure, times: 1, seat });
+    let signers = Signers::pack(signers).unwrap();
+    let other = first_honest(&hubs);
+    let mut held = |to: usize, round: Round| {
+        let allocated = allocation_counter::measure(|| {
+            for (&liar, set) in hubs[1..].iter().flat_map(|it| (1..8).map(move |set| (it, set))) {
+                let (step, digest) = (Step::Prevote, Digest([liar as u8 ^ set << 5; 32]));
+                let statement = Statement { round, step, digest, ..vote.statement };
+                let sum = Sum { statement, signers: signers.clone(), ..Sum::clone(&vote) };
+                tell(&mut village, liar, to, &Frame::Message(Message::Sum(sum.into())));
+            }
+        });
+        allocated.bytes_current
+    };
+    let held = [held(hubs[0], now), held(other, now), held(hubs[0], now + 4)];
+    assert!(held[0] > 20_000 && held[1] < 2000 && held[2] < 2000, "{held:?}");
+}
