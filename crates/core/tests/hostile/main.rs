@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
-use murmuration_core::wire::Frame;
+use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{
     Date, Manifest, OwnerCommand, Peer, PeerId, Phase, Position, Record, Recovery, Round, Snapshot,
     Time,
@@ -44,6 +44,8 @@ struct Run {
     stranger: PeerId,
     snapshot: Snapshot,
     leavers: Vec<usize>,
+    /// How many drafts the liar has sent or been sent.
+    drafts: usize,
 }
 
 /// A world in which the liar is a hub, for an even seed, or else a feeder.
@@ -69,6 +71,7 @@ impl Run {
             stranger: identity(254).id(),
             snapshot,
             leavers: Vec::new(),
+            drafts: 0,
         };
         (0..size).for_each(|index| run.furnish(index));
         run
@@ -110,7 +113,7 @@ impl Run {
 
     /// Runs for a round. The liar's datagrams take no time, and pass through any cut.
     fn run_round(&mut self) {
-        let Self { village, liar, rng, stranger, .. } = self;
+        let Self { village, liar, rng, stranger, drafts, .. } = self;
         for _ in 0..50 {
             let allocated = allocation_counter::measure(|| {
                 for (to, datagram) in liar.outbox.drain(..) {
@@ -125,6 +128,8 @@ impl Run {
             assert!(allocated.bytes_max < MAX_BYTES as u64, "one step took {allocated:?}");
             let Some(peer) = &village.houses[LIAR].peer else { continue };
             for (from, to, datagram) in village.tapped.drain(..) {
+                let is_draft = |it: &Frame| matches!(it, Frame::Message(Message::Draft(_)));
+                *drafts += Frame::parse(&datagram).flatten().filter(is_draft).count();
                 match from {
                     LIAR => liar.on_outgoing(peer, to, &datagram),
                     _ => liar.on_incoming(peer, from, &datagram),
@@ -247,6 +252,7 @@ fn try_seed(seed: u64, size: usize) {
         let statuses = peers.map(|peer| peer.status(run.village.now));
         assert!(recovers, "stuck: {:?}", Vec::from_iter(statuses.map(|it| (it.round, it.reason))));
     }
+    assert!(size != TOWN || run.drafts > 0, "the hubs never drafted");
     (0..run.village.houses.len()).for_each(|index| run.stop(index));
 }
 

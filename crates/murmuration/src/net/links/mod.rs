@@ -37,7 +37,7 @@ const HELD_DATAGRAMS: usize = 32;
 const CONNECTIONS_PER_LINK: usize = 4;
 /// Beyond this the oldest makes way, so that leaving handshakes unfinished keeps nobody out.
 const MAX_HANDSHAKES: usize = 256;
-/// Beyond this further dials go unanswered. Our own have some room yet.
+/// Beyond this a dial is answered only in place of another host's connection. Our own have some room yet.
 const MAX_CONNECTIONS: usize = 2048;
 const ROOM_FOR_DIALS: usize = 512;
 
@@ -251,9 +251,10 @@ impl Links {
         // A relay keeps half of its room for its own links.
         let is_client = purpose == Some(Purpose::UseRelay);
         let room = if is_client { MAX_CONNECTIONS / 2 } else { MAX_CONNECTIONS };
-        let Some(purpose) = purpose
-            .filter(|_| self.connections.len() < room && self.passes.has_time_for(now, path))
-        else {
+        let Some(purpose) = purpose.filter(|_| {
+            self.passes.has_time_for(now, path)
+                && (self.connections.len() < room || self.make_way(now, path, is_client))
+        }) else {
             self.stats.refused += 1;
             return self.endpoint.ignore(incoming);
         };
@@ -270,6 +271,21 @@ impl Links {
             self.connections.insert(handle, connection);
             self.follow_up(now, handle);
         }
+    }
+
+    /// Closes a connection of the host that has the most, if that would still have as many as the host
+    /// at `path`. A relay's client displaces only other clients. Returns whether one was closed.
+    fn make_way(&mut self, now: Instant, path: Path, is_client: bool) -> bool {
+        // A relay can invent clients, so all of those count as the relay.
+        let mut by_host = HashMap::<IpAddr, Vec<_>>::new();
+        for (&handle, it) in self.connections.iter().filter(|(_, it)| it.is_client || !is_client) {
+            by_host.entry(it.path.host().0).or_default().push((it.used, handle));
+        }
+        let own = by_host.get(&path.host().0).map_or(0, Vec::len);
+        let most = by_host.into_values().filter(|it| it.len() > own + 1).max_by_key(Vec::len);
+        most.and_then(|it| it.into_iter().min())
+            .map(|(_, stalest)| self.close(now, stalest))
+            .is_some()
     }
 
     /// Acts on whatever a connection has to report after an input.

@@ -8,11 +8,13 @@ use murmuration_core::Contact;
 use super::bench::Site::{Nat, Public, RandomNat, Relay};
 use super::bench::{Internet, id};
 use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
-use crate::net::Path;
+use crate::net::certificate_check::CertificateCheck;
 use crate::net::credentials::Invite;
 use crate::net::homes::NO_RELAY;
 use crate::net::knock::KNOCK_BYTES;
+use crate::net::links::Links;
 use crate::net::relay::Message;
+use crate::net::{Far, Path};
 
 fn bystander(port: usize) -> SocketAddr {
     ([198, 51, 100, 9], port as u16).into()
@@ -195,7 +197,7 @@ fn passes_start_few_handshakes_whether_replayed_or_fresh_and_keep_no_member_out(
         first_packet(now, invite, get_pass(now, victim, invite, from(host)))
     };
     let packets = Vec::from_iter((0..600).map(|_| dial(start, &mut victim, 0)));
-    let starts_handshake = |now, victim: &mut crate::net::links::Links, host, packet| {
+    let starts_handshake = |now, victim: &mut Links, host, packet| {
         let before = victim.connections().count();
         victim.receive(now, from(host), None, packet);
         let started = victim.connections().count() > before;
@@ -218,6 +220,33 @@ fn passes_start_few_handshakes_whether_replayed_or_fresh_and_keep_no_member_out(
     };
     assert_eq!((0..600).filter(|n| fresh(n % 20)).count(), 256, "twenty hosts");
     assert!(fresh(99));
+}
+
+#[test]
+fn one_host_with_many_keys_cannot_take_all_of_a_peers_connections() {
+    let net = Internet::new(&[Public]);
+    let (mut victim, invite) = (links_of(&net, 0), Invite(net.world.link_key()));
+    let at = |host, port| Path::Direct(([198, 51, 100, host], port).into());
+    let mut connects = |now, key: u16, from: Path| {
+        let secret = blake3::hash(&key.to_le_bytes()).into();
+        let check = CertificateCheck::new(&net.world.world, None);
+        let mut dialler = Links::new(now, invite, check, secret, false);
+        dialler.dial(now, Far::Peer(id(0)), at(0, 1), false);
+        while let Some(packet) = dialler.packets.pop_front() {
+            victim.receive(now, from, None, packet.bytes[..].into());
+            for answer in victim.packets.drain(..).filter(|it| it.path == from) {
+                dialler.receive(now, at(0, 1), None, answer.bytes[..].into());
+            }
+        }
+        let is_open = victim.connections().any(|it| it.path == from && it.opened.is_some());
+        (is_open, victim.connections().count())
+    };
+    let mut now = net.now();
+    for key in 0..2100 {
+        now += Duration::from_millis(10);
+        assert_eq!(connects(now, key, at(1, 1 + key)).0, key < 2048);
+    }
+    assert_eq!(connects(now, 5000, at(2, 1)), (true, 2048));
 }
 
 /// Host 0 is a client of the relay, host 1, and then sends it `each` copies of a message in a packet every
