@@ -19,7 +19,7 @@ The first five are in [`stories/hubs.rs`](../crates/core/tests/stories/hubs.rs),
 all the hubs. By reading, one hub can also get such a set drafted by honest ones: a report's name is not checked against its hash.
 
 Two other cures for full pools were rejected on paper. To empty the pool would drop parcels that the seat has promised to serve. To bound the size of a locked set does not stop false lists.
-With growing room a liar may fill the new room too, but only if it is asked before an honest holder is, and it must do so in every attempt.
+Liars may fill the new room too, but must then beat the honest holders to it in every attempt.
 
 **A wrong guess.** `repeat_from` stamps one sequence number in several rounds, which looked like a way to deliver twice. It is not: the ledger counts only the first in its turn, and
 calls go back to the queue only once the last round of the first flight is sealed without it.

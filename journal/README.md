@@ -81,6 +81,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
+| [119](119-attacking-the-hubs.md) | Attacks on hubs and drafts, two of which stopped a world for good | Yes |
 | [120](120-world-time.md) | World time, joins and leaves, and commit and reveal | Yes |
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
