@@ -79,7 +79,7 @@ fn fetch(truth: &Ledger, servers: &[Option<&Arc<Ledger>>]) -> (usize, usize) {
     let mut notary = Notary::new(truth.world, Scheme::Bls);
     let (mut round_trips, mut asked) = (0, BTreeSet::new());
     for _ in 0..50 {
-        catchup.pursue(&mut net, None, true);
+        catchup.pursue(&mut net, None, true, &mut Notary::new([0; 32], Scheme::Insecure));
         catchup.fetch(&mut net, None);
         if let Some(Progress::Checkpoint(ledger)) = catchup.next(&mut net, None, &mut notary) {
             assert_eq!(pack(&*ledger), pack(truth));

@@ -23,6 +23,7 @@ mod keys;
 mod liars;
 mod owner;
 mod presence;
+mod quiet;
 mod reopening;
 mod roots;
 mod seating;
