@@ -12,7 +12,7 @@ could prevote it unseen. A certificate from attempt 0 no longer does. If half of
 | Seats ask around for a drafted set. Liars answer with false lists, and fill their pools with what those name | Still unsealed 30 s after the network healed, in attempt 19 | A seat that lacks the set makes more room in each attempt |
 | Forged submissions | A hub checked all 5,000 | They count as forged balls do |
 | One submission, sent 50,000 times | 3.7 MB of acknowledgements, ahead of all but votes | A repeat is charged as a ping is |
-| Sums just short of a quorum, which are held unchecked | Any seat held those of any crew, for all 32 open rounds | It holds its own crew's, for rounds that seats can have voted in |
+| Sums just short of a quorum, which are held unchecked | Any seat held those of any crew, for all 32 open rounds | It holds its own crew's, and in a large council only for rounds that seats can have voted in |
 | One host connects under 2,048 keys | Nobody else could dial that peer | A dial displaces a connection of the host that has the most |
 
 The first five are in [`stories/hubs.rs`](../crates/core/tests/stories/hubs.rs), with 66 seats of which the 16 hubs lie. A line's strength is its member's own word, so liars can be
@@ -20,6 +20,8 @@ all the hubs. By reading, one hub can also get such a set drafted by honest ones
 
 Two other cures for full pools were rejected on paper. To empty the pool would drop parcels that the seat has promised to serve. To bound the size of a locked set does not stop false lists.
 Liars may fill the new room too, but must then beat the honest holders to it in every attempt.
+
+The limit on sums for later rounds first held in small councils too. One of two seats then took up to 5.45 s after a restart to have an event accepted, where a story allows 4.
 
 **A wrong guess.** `repeat_from` stamps one sequence number in several rounds, which looked like a way to deliver twice. It is not: the ledger counts only the first in its turn, and
 calls go back to the queue only once the last round of the first flight is sealed without it.
