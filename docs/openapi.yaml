@@ -473,6 +473,24 @@ paths:
           headers: *retry_after
           content: *error
 
+  /v1/ticket:
+    get:
+      operationId: ticket
+      summary: A string with which a friend can join
+      description: It holds the world's invite, so share it as you would a password.
+      responses:
+        "200":
+          description: The ticket.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ticket]
+                properties:
+                  ticket: { type: string }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
   /v1/roots:
     post:
       operationId: setRoots
@@ -704,9 +722,10 @@ components:
       type: object
       required: [error, message]
       properties:
-        error: { type: string, description: A stable code for programs. }
+        error: { type: string, description: "A stable code for programs, from `docs/errors.md`." }
         message: { type: string, description: What happened and what to do about it. }
         retry_after_ms: { $ref: "#/components/schemas/Count" }
+        cause: { type: string, description: "With `stopped`, the code of what stopped the peer." }
         stands: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
 
@@ -863,11 +882,14 @@ components:
         message: { type: string }
 
     Heartbeat:
-      description: Sent after 5 s of silence, so that a reader can tell a quiet world from a dead peer.
+      description: >-
+        Sent when the peer's state or its cause changes, and after 5 s of silence, so that a reader can
+        tell a quiet world from a dead peer.
       type: object
-      required: [type, state]
+      required: [type, state, cause]
       properties:
         type: { const: heartbeat }
+        cause: { $ref: "#/components/schemas/Cause" }
         state: { $ref: "#/components/schemas/State" }
 
     Cursor:
@@ -886,14 +908,28 @@ components:
         bytes: { type: integer }
         hash: { type: string, pattern: "^[0-9a-f]{64}$", description: What peers compare. }
 
+    Cause:
+      description: Why a peer is in its state. `docs/errors.md` says what to do about each.
+      enum: [no_answer, fetching_roster, choosing_start, awaiting_place, rejoining, replaying, sitting_out,
+        publishing, awaiting_seat, muted, keys_unknown, throttled, outnumbered, stalled, resuming,
+        folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
+        checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
+        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped]
+
     Status:
       type: object
-      required: [state, reason, is_copy, contact, members, council, shortfall, checkpoint, position,
+      required: [state, cause, reason, reach, reach_reason,
+        is_copy, contact, members, council, shortfall, checkpoint, position,
         retained_after, retained_bytes, round, rounds_behind, round_ms, time_ms, rules, clock_error_us,
         uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
       properties:
         state: { $ref: "#/components/schemas/State" }
+        cause: { $ref: "#/components/schemas/Cause" }
         reason: { type: string, description: "Why, in a sentence for people." }
+        reach:
+          description: From where others can dial it.
+          enum: [public, port_opened, this_machine, not_asked, no_upnp, router_refused, double_nat, name_not_found]
+        reach_reason: { type: string, description: "The same, and what to do about it, for people." }
         is_copy:
           type: boolean
           description: Its data directory is a copy, and the world has not gone on with it yet.

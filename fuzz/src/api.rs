@@ -56,7 +56,7 @@ static DAEMON: LazyLock<(Runtime, SocketAddr, String, Node)> = LazyLock::new(|| 
             .run;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let node = runtime.block_on(async {
-        let daemon = Daemon::bind(&args).await.unwrap();
+        let daemon = Daemon::bind(&args.peer).await.unwrap();
         let node = Node::spawn(args.options().unwrap()).await.unwrap();
         tokio::spawn(daemon.serve(node.clone(), axum::Router::new()));
         node.live().await.unwrap();
@@ -64,7 +64,7 @@ static DAEMON: LazyLock<(Runtime, SocketAddr, String, Node)> = LazyLock::new(|| 
         node
     });
     let token = std::fs::read_to_string(dir.keep().join("data/api-token")).unwrap();
-    (runtime, Addresses::read(&args.data).unwrap().api, token.trim().to_owned(), node)
+    (runtime, Addresses::read(&args.peer.data).unwrap().api, token.trim().to_owned(), node)
 });
 
 pub fn requests(input: &[u8]) {

@@ -49,9 +49,8 @@ namespace Murmuration
             if (code >= Code.Ok) return code;
             string message = Text(Native.murmuration_error());
             if (code == Code.BadArgument) throw new ArgumentException(message);
-            if (code == Code.Stopped) throw new StoppedException(message);
-            if (code == Code.OtherRules) throw new OtherRulesException(message);
-            throw new MurmurationException(message);
+            if (code == Code.Stopped) throw new StoppedException(Native.murmuration_error_code(), message);
+            throw new MurmurationException(Native.murmuration_error_code(), message);
         }
 
         /// <summary>UTF-8 with a NUL at the end, or null for null.</summary>
@@ -62,6 +61,25 @@ namespace Murmuration
             return Encoding.UTF8.GetBytes(text + "\0");
         }
 
+        internal static Choice Choose(bool? on) => on == null ? Choice.Default : on.Value ? Choice.On : Choice.Off;
+
+        /// <summary>The settings, given their text while it is pinned.</summary>
+        internal static NativeWorldSettings Write(WorldSettings settings, byte* rules) => new NativeWorldSettings
+        {
+            rules = rules,
+            round_ms = settings.RoundMs,
+            presence = settings.Presence,
+            certified = settings.Certified,
+            publisher_bytes_per_s = settings.PublisherBytesPerSecond,
+            capacity_bytes_per_s = settings.CapacityBytesPerSecond,
+            epoch_rounds = settings.EpochRounds,
+            seats = settings.Seats,
+            liars_percent = settings.LiarsPercent ?? 0,
+            has_liars_percent = settings.LiarsPercent.HasValue,
+            rollbacks = settings.Rollbacks ?? 0,
+            has_rollbacks = settings.Rollbacks.HasValue,
+        };
+
         internal static Item Read(NativeItem* item)
         {
             var data = new byte[(int)item->length];
@@ -69,6 +87,8 @@ namespace Murmuration
             return new Item
             {
                 Kind = item->kind,
+                Error = item->error,
+                RetryAfterMs = item->retry_after_ms,
                 Position = item->position,
                 History = item->history,
                 Count = item->count,
@@ -82,6 +102,9 @@ namespace Murmuration
         internal static Status Read(NativeStatus* status) => new Status
         {
             State = status->state,
+            Cause = status->cause,
+            Reach = status->reach,
+            ReachReason = Text(status->reach_reason),
             Reason = Text(status->reason),
             Id = Key(status->id),
             Contact = Text(status->contact),

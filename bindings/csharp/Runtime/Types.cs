@@ -13,6 +13,20 @@ namespace Murmuration
         public uint RoundMs { get; set; }
         /// <summary>Put joins and leaves in the stream, each at a position of its own.</summary>
         public bool Presence { get; set; }
+        /// <summary>Admit only players that the owner has certified.</summary>
+        public bool Certified { get; set; }
+        /// <summary>The most that one peer may publish, with signatures and headers. 0 means 512 KiB.</summary>
+        public uint PublisherBytesPerSecond { get; set; }
+        /// <summary>The most that all peers together may publish. 0 means 1 MiB.</summary>
+        public uint CapacityBytesPerSecond { get; set; }
+        /// <summary>The share of the members that may lie, from 0 to 25. Null means 10.</summary>
+        public byte? LiarsPercent { get; set; }
+        /// <summary>The most members that sit at once. 0 means as many as the share of liars calls for.</summary>
+        public ushort Seats { get; set; }
+        /// <summary>How many seats may come back from an outage with an old copy of their logs. Null means 1.</summary>
+        public byte? Rollbacks { get; set; }
+        /// <summary>About how many rounds a council sits for. 0 means 640.</summary>
+        public uint EpochRounds { get; set; }
     }
 
     /// <summary>The terms of one commit and reveal. Every copy of the game must derive the same from its state.</summary>
@@ -59,10 +73,17 @@ namespace Murmuration
         public string[] Ids { get; internal set; }
     }
 
-    /// <summary>How to run a peer. A first run needs Found or Join; a restart needs neither.</summary>
+    /// <summary>
+    /// How to run a peer. Set DataDir, and one of Host, Ticket and WorldFile. With none of the three, the peer comes back to
+    /// the world that it has hosted, or joined with a ticket.
+    /// </summary>
     public sealed class PeerOptions
     {
-        /// <summary>The path of the world's file.</summary>
+        /// <summary>Host the world in DataDir. If there is none, it is created with these settings.</summary>
+        public WorldSettings Host { get; set; }
+        /// <summary>Join with this, from a member's <see cref="Peer.Ticket"/>.</summary>
+        public string Ticket { get; set; }
+        /// <summary>The path of the world's file. A first run then needs Found or Join.</summary>
         public string WorldFile { get; set; }
         /// <summary>This peer's own directory, for its key and its log.</summary>
         public string DataDir { get; set; }
@@ -80,11 +101,21 @@ namespace Murmuration
         public bool FollowOnly { get; set; }
         /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
         public string Listen { get; set; }
+        /// <summary>The address that others should dial, when a forwarded port makes it differ from Listen.</summary>
+        public string Advertise { get; set; }
+        /// <summary>A host name that leads to this peer's port, for its tickets and in place of Advertise.</summary>
+        public string PublicName { get; set; }
+        /// <summary>Ask the home router to open the port, by UPnP. By default a host does.</summary>
+        public bool? OpenPort { get; set; }
+        /// <summary>Look for the world's peers on the local network. By default a peer does, unless it has a WorldFile.</summary>
+        public bool? SearchLan { get; set; }
+        /// <summary>A small file on another volume, by which to notice that DataDir was rolled back.</summary>
+        public string CounterFile { get; set; }
         /// <summary>The owner's certificate for this peer's key, if the world asks for one.</summary>
         public string Certificate { get; set; }
         /// <summary>How much log to keep. 0 means 1 GiB.</summary>
         public ulong RetentionBytes { get; set; }
-        /// <summary>How much to carry for players behind NAT. 0 means nothing.</summary>
+        /// <summary>How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.</summary>
         public ulong RelayBytesPerSecond { get; set; }
         /// <summary>The last position that your saved game has applied. 0 is the very beginning.</summary>
         public ulong After { get; set; }
@@ -97,6 +128,9 @@ namespace Murmuration
     {
         /// <summary>What it is. Skip kinds that your game does not know.</summary>
         public Kind Kind { get; internal set; }
+        /// <summary>Why a call was refused.</summary>
+        public ErrorCode Error { get; internal set; }
+        internal uint RetryAfterMs;
         /// <summary>A place in the stream, counted from 1. It is the same at every peer.</summary>
         public ulong Position { get; internal set; }
         /// <summary>For an event or a lost gap, the history of that place. Save it with the position.</summary>
@@ -120,7 +154,13 @@ namespace Murmuration
     {
         /// <summary>What it is doing.</summary>
         public State State { get; internal set; }
-        /// <summary>Why, in a sentence for people.</summary>
+        /// <summary>Why.</summary>
+        public Cause Cause { get; internal set; }
+        /// <summary>From where others can dial it.</summary>
+        public Reach Reach { get; internal set; }
+        /// <summary>The same, and what to do about it, for people.</summary>
+        public string ReachReason { get; internal set; }
+        /// <summary>Why it is in this state, in a sentence for people.</summary>
         public string Reason { get; internal set; }
         /// <summary>Its public key, in hex.</summary>
         public string Id { get; internal set; }
@@ -143,19 +183,28 @@ namespace Murmuration
     /// <summary>A call failed. The message says what to do about it.</summary>
     public class MurmurationException : Exception
     {
-        internal MurmurationException(string message) : base(message) { }
+        internal MurmurationException(ErrorCode code, string message) : base(message) { Code = code; }
+
+        /// <summary>What went wrong.</summary>
+        public ErrorCode Code { get; }
     }
 
     /// <summary>The call had no effect, and never will.</summary>
     public sealed class RefusedException : MurmurationException
     {
-        internal RefusedException(string message) : base(message) { }
+        internal RefusedException(Item refusal) : base(refusal.Error, refusal.Text)
+        {
+            if (refusal.RetryAfterMs > 0) RetryAfter = TimeSpan.FromMilliseconds(refusal.RetryAfterMs);
+        }
+
+        /// <summary>When the same call has a fair chance, or null if waiting will not help.</summary>
+        public TimeSpan? RetryAfter { get; }
     }
 
     /// <summary>The event may yet be delivered. To settle it, publish it again with its key.</summary>
     public sealed class UnknownException : MurmurationException
     {
-        internal UnknownException(string message, string key) : base(message) { Key = key; }
+        internal UnknownException(string message, string key) : base(ErrorCode.Unknown, message) { Key = key; }
 
         /// <summary>The key of the publish in doubt.</summary>
         public string Key { get; }
@@ -167,30 +216,24 @@ namespace Murmuration
     /// </summary>
     public sealed class GivenUpException : MurmurationException
     {
-        internal GivenUpException(string message, ulong stands) : base(message) { Stands = stands; }
+        internal GivenUpException(string message, ulong stands) : base(ErrorCode.GivenUp, message) { Stands = stands; }
 
         /// <summary>The last position that stands.</summary>
         public ulong Stands { get; }
     }
 
-    /// <summary>The world names other rules than <see cref="PeerOptions.Rules"/>.</summary>
-    public sealed class OtherRulesException : MurmurationException
-    {
-        internal OtherRulesException(string message) : base(message) { }
-    }
-
     /// <summary>This peer lacks events of a showdown. Load a snapshot from <see cref="Through"/> on.</summary>
     public sealed class LostException : MurmurationException
     {
-        internal LostException(ulong through) : base($"this peer lacks events of the showdown; load a snapshot at or after position {through}") { Through = through; }
+        internal LostException(ulong through) : base(ErrorCode.Lost, $"this peer lacks events of the showdown; load a snapshot at or after position {through}") { Through = through; }
 
         /// <summary>The oldest position that will do.</summary>
         public ulong Through { get; }
     }
 
-    /// <summary>The peer is no longer running. Dispose of it, and start another.</summary>
+    /// <summary>The peer is no longer running, and the code says what stopped it. Dispose of it, and start another.</summary>
     public sealed class StoppedException : MurmurationException
     {
-        internal StoppedException(string message) : base(message) { }
+        internal StoppedException(ErrorCode cause, string message) : base(cause, message) { }
     }
 }

@@ -27,6 +27,7 @@ static class Contract
         Check(!cat.Poll().Any(), "a peer that has left is quiet");
         TheOwnerGoesOnWithoutBob(ann, bob);
         AGameHasRulesPlayersAClockAndDice();
+        StatesAreEventsAndATokenEndsAnyWait();
         foreach (Peer peer in Seen.Keys) peer.Dispose();
         Console.WriteLine("The C# contract holds.");
     }
@@ -99,7 +100,7 @@ static class Contract
         var options = Options("game", null);
         options.WorldFile = "game.toml";
         options.Rules = "chess 1";
-        Throws<OtherRulesException>("chess 2", () => new Peer(options));
+        Check(Throws<MurmurationException>("chess 2", () => new Peer(options)).Code == ErrorCode.OtherRules, "the code");
         options.Rules = "chess 2";
         var peer = new Peer(options);
         List<Item> seen = Seen[peer] = new List<Item>();
@@ -115,6 +116,36 @@ static class Contract
         Check(seen.First(item => item.Kind == Kind.Time).TimeMs == now + 1, "the wake-up");
         Check(die.IsCompleted && die.Result.Values.Keys.Single() == id, "the result, by its time");
         Check(die.Result.Roll(256) == die.Result.Seed[31] + 1, "the roll");
+    }
+
+    static void StatesAreEventsAndATokenEndsAnyWait()
+    {
+        var options = new PeerOptions { DataDir = "host", Listen = "127.0.0.1:0" };
+        Check(Throws<MurmurationException>("world.toml", () => new Peer(options)).Code == ErrorCode.NotFound, "a code");
+        options.Host = new WorldSettings { RoundMs = 20, Rollbacks = 0 };
+        Peer host = Peer.StartAsync(options).Result;
+        Check(System.IO.File.ReadAllText("host/world.toml").Contains("rollbacks = 0"), "the settings");
+        var guest = new Peer(new PeerOptions { DataDir = "guest", Listen = "127.0.0.1:0", Ticket = host.Ticket });
+        var causes = new Dictionary<Peer, Cause?> { [host] = null, [guest] = null };
+        foreach (Peer peer in new[] { host, guest })
+        {
+            Seen[peer] = new List<Item>();
+            peer.StateChanged += status => causes[peer] = status.Cause;
+        }
+        Until(() => causes[guest] == Cause.Publishing);
+
+        var cancel = new CancellationTokenSource();
+        Task sent = guest.PublishAsync("sent", null, cancel.Token), roll = guest.CallRollAsync(cancel.Token);
+        cancel.Cancel();
+        Task unsent = guest.PublishAsync("unsent", null, cancel.Token);
+        Check(sent.IsCanceled && roll.IsCanceled && unsent.IsCanceled, "cancelled waits");
+        Finish(guest.PublishAsync("last"));
+        Check(Events(guest).Select(item => item.Text).SequenceEqual(new[] { "sent", "last" }), "what was sent goes on");
+
+        Throws<OperationCanceledException>("", () => Finish(guest.LeaveAsync(cancel.Token)));
+        Until(() => causes[guest] == Cause.Stopped && causes[host] == Cause.Outnumbered);
+        RefusedException refusal = Throws<RefusedException>("holding", () => Finish(host.PublishAsync("move")));
+        Check(refusal.Code == ErrorCode.Holding && refusal.RetryAfter == TimeSpan.FromSeconds(1), "a refusal's delay");
     }
 
     static Peer ACrashLeavesACallInDoubtAndItsKeySettlesIt(Peer cat)

@@ -1,16 +1,52 @@
 /** A peer inside this program. */
 
 import { randomUUID } from "node:crypto";
-import { createRequire } from "node:module";
 
 import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
-import type { Fate, Item, Place, Receipt, Roll, Snapshot, Status } from "./types.js";
+import { loadNative } from "./native.js";
+import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
-/** How to run a peer. A first run needs `found` or `join`; a restart needs neither. */
-export interface PeerOptions {
-  /** The path of the world's file. */
-  world: string;
+/** A new world's settings, which never change. */
+export interface WorldSettings {
+  /** The game and the version of its rules, in at most 128 bytes. */
+  rules?: string;
+  /** Put joins and leaves in the stream, each at a position of its own. */
+  presence?: boolean;
+  /** The length of a round: 100, the default, suits the internet, and 10 a LAN. */
+  roundMs?: number;
+  /** Admit only players that the owner has certified. */
+  certified?: boolean;
+  /** The most that one peer may publish, with signatures and headers. 512 KiB by default. */
+  publisherBytesPerS?: number;
+  /** The most that all peers together may publish. 1 MiB by default. */
+  capacityBytesPerS?: number;
+  /** The share of the members that may lie, from 0 to 25. 10 by default. */
+  liarsPercent?: number;
+  /** The most members that sit on the council at once. 2,048 by default. */
+  seats?: number;
+  /** How many seats may come back from an outage with an old copy of their logs. 1 by default. */
+  rollbacks?: number;
+  /** About how many rounds a council sits for. 640 by default. */
+  epochRounds?: number;
+}
+
+/** Ends the wait for a call, which then throws the signal's reason. What the call began goes on. */
+export interface Abortable {
+  signal?: AbortSignal;
+}
+
+/**
+ * How to run a peer. Give one of `host`, `ticket` and `world`. With none of them, the peer comes back to
+ * the world that it has hosted, or joined with a ticket.
+ */
+export interface PeerOptions extends Abortable {
+  /** Host the world in `dataDir`. If there is none, it is created with these settings. */
+  host?: WorldSettings;
+  /** Join with this, from a member's `ticket()`. */
+  ticket?: string;
+  /** The path of the world's file. A first run then needs `found` or `join`. */
+  world?: string;
   /** This peer's own directory, for its key and its log. */
   dataDir: string;
   /** The rules that this game plays by. If the world names others, it fails as `other_rules`. */
@@ -31,22 +67,22 @@ export interface PeerOptions {
   listen?: string;
   /** The address that others should dial, when a forwarded port makes it differ from `listen`. */
   advertise?: string;
+  /** A host name that leads to this peer's port, for its tickets and in place of `advertise`. */
+  publicName?: string;
+  /** Ask the home router to open the port, by UPnP. By default a host does. */
+  openPort?: boolean;
+  /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
+  searchLan?: boolean;
   /** The owner's certificate for this peer's key, if the world asks for one. */
   certificate?: string;
   /** How much log to keep. 1 GiB by default. */
   retentionBytes?: number;
-  /** How much to carry for players behind NAT. Nothing by default. */
+  /** How much to carry for players behind NAT. By default 20 Mbit/s at a host, and else nothing. */
   relayBytesPerS?: number;
 }
 
-/**
- * Writes the file of a new world, and its owner's key beside it. It never overwrites. `settings`
- * are those of `murmuration world new`, such as `{ roundMs: 10 }` for a LAN.
- */
-export async function createWorld(
-  path: string,
-  settings: Record<string, number | boolean | string> = {},
-): Promise<void> {
+/** Writes the file of a new world, and its owner's key beside it. It never overwrites. */
+export async function createWorld(path: string, settings: WorldSettings = {}): Promise<void> {
   await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
 }
 
@@ -58,8 +94,11 @@ export async function repair(dataDir: string): Promise<number | undefined> {
   return (await openBridge()({ call: "repair", data_dir: dataDir })).ok?.stands;
 }
 
-/** A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. */
-export class Peer {
+/**
+ * A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. With
+ * `await using`, it leaves the world at the end of the block.
+ */
+export class Peer implements AsyncDisposable {
   /** Resolves when the peer has stopped, with a sentence that says why. */
   readonly stopped: Promise<string>;
   readonly #call: Call;
@@ -79,10 +118,33 @@ export class Peer {
     running.add(this);
   }
 
-  /** Resolves once the log is recovered. The peer then joins by itself. */
-  static async start(options: PeerOptions): Promise<Peer> {
-    const call = openBridge();
-    return new Peer(call, (await call({ call: "start", options: snakeCase(options) })).ok);
+  /** Resolves once the log is recovered. The peer then joins by itself. An aborted start leaves no peer running. */
+  static async start({ signal, host, ...rest }: PeerOptions): Promise<Peer> {
+    signal?.throwIfAborted();
+    const [call, options] = [openBridge(), { ...snakeCase(rest), host: host && snakeCase(host) }];
+    const peer = new Peer(call, (await call({ call: "start", options })).ok);
+    if (signal?.aborted) await peer.stop();
+    signal?.throwIfAborted();
+    return peer;
+  }
+
+  /** A string with which a friend can join. Share it as you would a password, and see `reach` in the status. */
+  async ticket(): Promise<string> {
+    return (await this.#call({ call: "ticket" })).ok;
+  }
+
+  /** The present state, and then each change, until `signal` or the peer's stop. A slow reader skips some. */
+  async *states(signal?: AbortSignal): AsyncGenerator<State, void> {
+    try {
+      for (let last; ; ) {
+        const { ok } = await this.#call({ call: "next_state", last }, { signal });
+        if (!ok) return;
+        last = [ok.state, ok.cause];
+        yield ok;
+      }
+    } catch (error) {
+      if (!signal?.aborted) throw error;
+    }
   }
 
   /** What the peer is doing. */
@@ -91,19 +153,28 @@ export class Peer {
   }
 
   /** Resolves once the peer can publish. */
-  async live(): Promise<void> {
-    await this.#call({ call: "live" });
+  async live({ signal }: Abortable = {}): Promise<void> {
+    await this.#call({ call: "live" }, { signal });
   }
 
   /**
    * Publishes one event, and resolves when it has its place in the order. Events keep the order of
    * these calls. A peer that is not live, or is over its share of a busy world, throws `Refused`.
-   * Give a `key` of your own if the call might be repeated after this program restarts.
+   * Give a `key` of your own if the call might be repeated after this program restarts. If `signal` ends
+   * the wait, the event is still on its way, so the call throws `Unknown` with its key.
    */
-  async publish(payload: Uint8Array | string, key?: string): Promise<Receipt> {
+  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string }) = {}): Promise<Receipt> {
+    const { key, signal } = typeof how === "string" ? { key: how, signal: undefined } : how;
+    signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     const keyed = { key: key ?? randomUUID(), is_key_new: key === undefined };
-    return (await this.#call({ call: "publish", ...keyed }, data)).ok;
+    try {
+      return (await this.#call({ call: "publish", ...keyed }, { data, signal })).ok;
+    } catch (error) {
+      if (error !== signal?.reason) throw error;
+      const unknown = new Unknown("unknown", "the wait was aborted, and the event is still on its way");
+      throw Object.assign(unknown, { key: keyed.key, cause: error });
+    }
   }
 
   /** What became of `key`, which was first used after position `after`. Publishes nothing. */
@@ -123,33 +194,26 @@ export class Peer {
   async *#items(place: Place, signal?: AbortSignal): AsyncGenerator<Item, void> {
     const { position: after, history } = parsePlace(place);
     const stream = this.#streams++;
-    let giveUp = () => {};
-    const onAbort = () => giveUp();
-    signal?.addEventListener("abort", onAbort);
     try {
       while (!signal?.aborted) {
-        const { ok } = await new Promise<{ ok: unknown[] }>((resolve, reject) => {
-          giveUp = () => resolve({ ok: [] });
-          this.#call({ call: "read", stream, after, history }).then(resolve, reject);
-        });
-        for (const item of ok.map(parseItem)) if (item && !signal?.aborted) yield item;
+        const { ok } = await this.#call({ call: "read", stream, after, history }, { signal });
+        for (const item of (ok as unknown[]).map(parseItem)) if (item && !signal?.aborted) yield item;
       }
     } catch (error) {
-      if (!(error instanceof Stopped && this.#ending)) throw error;
+      if (!(error instanceof Stopped && this.#ending) && !signal?.aborted) throw error;
     } finally {
-      signal?.removeEventListener("abort", onAbort);
       await this.#call({ call: "forget", stream });
     }
   }
 
   /** Stores the game's state, and offers it to newcomers. All must pick the same positions. */
   async putSnapshot(position: number, data: Uint8Array): Promise<void> {
-    await this.#call({ call: "put_snapshot", position }, data);
+    await this.#call({ call: "put_snapshot", position }, { data });
   }
 
   /** This game's newest snapshot from `atLeast` on, or else one that the world has sealed. */
-  async snapshot(atLeast = 0): Promise<Snapshot | undefined> {
-    const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast });
+  async snapshot(atLeast = 0, { signal }: Abortable = {}): Promise<Snapshot | undefined> {
+    const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast }, { signal });
     return ok === null ? undefined : { position: ok, data };
   }
 
@@ -177,8 +241,8 @@ export class Peer {
   }
 
   /** Asks who is there and what a recovery would lose. It takes a few seconds. */
-  async callRoll(): Promise<Roll> {
-    return (await this.#call({ call: "call_roll" })).ok;
+  async callRoll({ signal }: Abortable = {}): Promise<Roll> {
+    return (await this.#call({ call: "call_roll" }, { signal })).ok;
   }
 
   /**
@@ -189,10 +253,19 @@ export class Peer {
     await this.#call({ call: "recover", roll, owner_key: ownerKey });
   }
 
-  /** Leaves the world gracefully, which takes up to 10 s, and frees the port and directory. */
-  async leave(): Promise<void> {
+  /** Leaves the world gracefully, which takes up to 10 s, and frees the port and directory. `signal` stops the peer at once. */
+  async leave({ signal }: Abortable = {}): Promise<void> {
     this.#ending = true;
-    await this.#call({ call: "leave" });
+    try {
+      await this.#call({ call: "leave" }, { signal });
+    } finally {
+      await this.stop();
+    }
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    if (!this.#ending && running.has(this)) await this.leave();
+    await this.stopped;
   }
 
   /** Stops at once, without telling the world, and frees the port and directory. */
@@ -207,22 +280,31 @@ const running = new Set<Peer>();
 
 type Call = (
   request: Record<string, unknown>,
-  data?: Uint8Array,
+  extra?: Abortable & { data?: Uint8Array },
 ) => Promise<{ ok: any; data: Buffer }>;
 
-/** Loads the native half only now, so that `Client` works on a platform that has none. */
 function openBridge(): Call {
-  const file = `../native/${process.platform}-${process.arch}.node`;
-  const bridge = new (createRequire(import.meta.url)(file).Bridge)();
-  return async (request, bytes = new Uint8Array()) => {
-    const [json, data] = await bridge.call(JSON.stringify(request), bytes);
-    const { ok, error, message, stands, through } = JSON.parse(json);
+  const bridge = new (loadNative().Bridge)();
+  return async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
+    signal?.throwIfAborted();
+    const [json, data] = await untilAborted(bridge.call(JSON.stringify(request), bytes), signal);
+    const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
     if (error === "given_up") throw new GivenUp(message, stands);
     if (error === "lost") throw new Lost(message, through);
     if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
-    if (error) throw new (error === "stopped" ? Stopped : Refused)(error, message);
+    if (error === "stopped") throw new Stopped(message, cause ?? "left");
+    if (error) throw new Refused(error, message, retry_after_ms);
     return { ok, data };
   };
+}
+
+function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {
+  if (!signal) return answer;
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    signal.addEventListener("abort", abort);
+    answer.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
 }
 
 function snakeCase(fields: object): object {

@@ -84,10 +84,60 @@ export interface Snapshot {
   data: Buffer;
 }
 
-/** What the peer is doing, and why. */
-export interface Status {
+export type Cause =
+  | "no_answer"
+  | "fetching_roster"
+  | "choosing_start"
+  | "awaiting_place"
+  | "rejoining"
+  | "replaying"
+  | "sitting_out"
+  | "publishing"
+  | "awaiting_seat"
+  | "muted"
+  | "keys_unknown"
+  | "throttled"
+  | "outnumbered"
+  | "stalled"
+  | "resuming"
+  | "folder_is_copy"
+  | "folder_is_behind"
+  | "recoveries_unknown"
+  | "given_checkpoint_gone"
+  | "checkpoint_not_served"
+  | "no_root"
+  | "lasting_contacts_disagree"
+  | "lasting_contacts_silent"
+  | "contacts_disagree"
+  | "contacts_silent"
+  | "conflicting_proofs"
+  | "given_up"
+  | "stopped";
+
+export type Reach =
+  | "public"
+  | "port_opened"
+  | "this_machine"
+  | "not_asked"
+  | "no_upnp"
+  | "router_refused"
+  | "double_nat"
+  | "name_not_found";
+
+/** What the peer is doing, and why. It is no part of the order, so keep it out of the game's rules. */
+export interface State {
   state: "joining" | "catching_up" | "live" | "holding" | "diverged" | "stopped";
+  cause: Cause;
+  /** The cause, for people. */
   reason: string;
+}
+
+/** A peer's account of itself. */
+export interface Status extends State {
+  /** From where others can dial it. */
+  reach: Reach;
+  /** The same, and what to do about it, for people. */
+  reach_reason: string;
   contact: string;
   /** Its directory is a copy, and the world has not gone on with it yet. */
   is_copy: boolean;
@@ -110,7 +160,7 @@ export interface Roll {
   missing: string[];
 }
 
-/** A call failed. `code` is the API's error code, or `unreachable`. */
+/** A call failed. `code` says why, such as `directory_in_use`; `docs/errors.md` lists them. */
 export class MurmurationError extends Error {
   constructor(
     readonly code: string,
@@ -123,11 +173,28 @@ export class MurmurationError extends Error {
 /** The call had no effect, and never will. */
 export class Refused extends MurmurationError {
   override name = "Refused";
+
+  constructor(
+    code: string,
+    message: string,
+    /** When the same call has a fair chance, if waiting can help. */
+    readonly retryAfterMs?: number,
+  ) {
+    super(code, message);
+  }
 }
 
 /** The embedded peer is no longer running. Start another on the same directory. */
 export class Stopped extends Refused {
   override name = "Stopped";
+
+  constructor(
+    message: string,
+    /** The code of what stopped it, such as `disk_full`. */
+    override readonly cause: string,
+  ) {
+    super("stopped", message);
+  }
 }
 
 /**

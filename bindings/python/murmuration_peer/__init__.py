@@ -5,9 +5,11 @@
 
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
-from ._peer import Peer, Stream, create_world, repair
+from ._options import Options, Settings
+from ._peer import Peer, States, Stream, create_world, repair
 from ._publication import Publication
 from ._types import (
+    Cause,
     Desync,
     Event,
     Fate,
@@ -18,10 +20,13 @@ from ._types import (
     LostGap,
     MurmurationError,
     Presence,
+    Reach,
     Receipt,
     Refused,
     Roll,
     Snapshot,
+    State,
+    StateChange,
     Status,
     StillPending,
     Stopped,
@@ -31,6 +36,7 @@ from ._types import (
 
 __all__ = [
     "SHOWDOWN_PREFIX",
+    "Cause",
     "Client",
     "ClientStream",
     "Desync",
@@ -42,16 +48,22 @@ __all__ = [
     "Lost",
     "LostGap",
     "MurmurationError",
+    "Options",
     "Peer",
     "Players",
     "Presence",
     "Publication",
+    "Reach",
     "Receipt",
     "Refused",
     "Revealed",
     "Roll",
+    "Settings",
     "Showdown",
     "Snapshot",
+    "State",
+    "StateChange",
+    "States",
     "Status",
     "StillPending",
     "Stopped",

@@ -122,12 +122,68 @@ class Snapshot:
     data: bytes
 
 
+State = Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]
+Cause = Literal[
+    "no_answer",
+    "fetching_roster",
+    "choosing_start",
+    "awaiting_place",
+    "rejoining",
+    "replaying",
+    "sitting_out",
+    "publishing",
+    "awaiting_seat",
+    "muted",
+    "keys_unknown",
+    "throttled",
+    "outnumbered",
+    "stalled",
+    "resuming",
+    "folder_is_copy",
+    "folder_is_behind",
+    "recoveries_unknown",
+    "given_checkpoint_gone",
+    "checkpoint_not_served",
+    "no_root",
+    "lasting_contacts_disagree",
+    "lasting_contacts_silent",
+    "contacts_disagree",
+    "contacts_silent",
+    "conflicting_proofs",
+    "given_up",
+    "stopped",
+]
+Reach = Literal[
+    "public",
+    "port_opened",
+    "this_machine",
+    "not_asked",
+    "no_upnp",
+    "router_refused",
+    "double_nat",
+    "name_not_found",
+]
+
+
+@dataclass(frozen=True)
+class StateChange:
+    """The peer's new state. It is no part of the order, so keep it out of the game's rules."""
+
+    state: State
+    cause: Cause
+    reason: str
+
+
 @dataclass(frozen=True)
 class Status:
     """What the peer is doing, and why."""
 
-    state: Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]
+    state: State
+    cause: Cause
     reason: str
+    reach: Reach
+    """From where others can dial it. `reach_reason` says the same for people."""
+    reach_reason: str
     contact: str
     is_copy: bool
     members: int
@@ -159,7 +215,7 @@ def parse_roll(it: dict[str, Any]) -> Roll:
 
 
 class MurmurationError(Exception):
-    """A call failed. `code` is the API's error code, or `unreachable`."""
+    """A call failed. `code` says why, such as `directory_in_use`; `docs/errors.md` lists them."""
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
@@ -167,11 +223,22 @@ class MurmurationError(Exception):
 
 
 class Refused(MurmurationError):
-    """The call had no effect, and never will."""
+    """The call had no effect, and never will.
+
+    If waiting can help, the same call has a fair chance after `retry_after` seconds.
+    """
+
+    def __init__(self, code: str, message: str, retry_after: float | None = None) -> None:
+        super().__init__(code, message)
+        self.retry_after = retry_after
 
 
 class Stopped(Refused):
-    """The embedded peer is no longer running. Start another on the same directory."""
+    """The embedded peer is no longer running. `cause` is the code of what stopped it."""
+
+    def __init__(self, message: str, cause: str) -> None:
+        super().__init__("stopped", message)
+        self.cause = cause
 
 
 class GivenUp(Refused):

@@ -6,13 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{
-    Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused, StartError,
-};
+use murmuration::{Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::request::{Request, bad_request, create_world, failed};
+use crate::request::{Request, bad_request, create_world};
 use crate::{Accepted, Fate, PlayersReport, Problem, Reader, RollReport, ShortfallReport};
 
 type Outcome = Result<Answer, Problem>;
@@ -66,15 +64,12 @@ impl Bridge {
                 async move { ok(create_world(&path, settings)?) }.boxed()
             }
             Request::Repair { data_dir } => {
-                async move { ok(murmuration::repair(&data_dir).map_err(failed)?) }.boxed()
+                async move { ok(murmuration::repair(&data_dir).map_err(Problem::of)?) }.boxed()
             }
             Request::Start { options } => {
                 let place = self.node.clone();
                 async move {
-                    let node = Node::start(options.options()?).map_err(|error| match error {
-                        StartError::OtherRules { .. } => Problem::new("other_rules", error),
-                        error => failed(error),
-                    })?;
+                    let node = Node::start(options.options()?).map_err(Problem::of)?;
                     let id = node.id().to_string();
                     place.set(node).map_err(|_| bad_request("this peer was started before"))?;
                     ok(id)
@@ -83,6 +78,19 @@ impl Bridge {
             }
             Request::Status => ready(status(&node?)).boxed(),
             Request::Live => node?.live().map(|live| ok(live?)).boxed(),
+            Request::NextState { last } => {
+                let mut states = node?.states();
+                async move {
+                    while let Some((state, cause)) = states.next().await {
+                        if Some((state, cause)) != last {
+                            return ok(json!({"state": state, "cause": cause, "reason": cause.to_string()}));
+                        }
+                    }
+                    ok(())
+                }
+                .boxed()
+            }
+            Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
             Request::Publish { key, is_key_new } => {
                 let node = node?;
                 let call = match is_key_new {
@@ -127,7 +135,7 @@ impl Bridge {
                 let node = node?;
                 let roll = roll.parse().ok_or_else(|| bad_request("pass the roll as it came"))?;
                 async move {
-                    let key = OwnerKey::load(&owner_key).map_err(failed)?;
+                    let key = OwnerKey::load(&owner_key).map_err(Problem::of)?;
                     ok(node.recover(&key, &roll).await?)
                 }
                 .boxed()
@@ -154,7 +162,10 @@ fn status(node: &Node) -> Outcome {
     let status = node.status();
     ok(json!({
         "state": status.phase,
+        "cause": status.cause,
         "reason": status.reason,
+        "reach": node.reach(),
+        "reach_reason": node.reach().to_string(),
         "contact": status.contact.to_string(),
         "is_copy": status.is_copy,
         "members": status.members,

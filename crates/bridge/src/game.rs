@@ -6,7 +6,7 @@ use std::time::Duration;
 use murmuration::{Node, PeerId, Players, Position, Revealed, Showdown, ShowdownError};
 use serde::{Deserialize, Serialize};
 
-use crate::request::{bad_request, parse};
+use crate::request::parse;
 use crate::{Payload, Problem};
 
 /// Who is in the world.
@@ -77,12 +77,9 @@ impl ShowdownCall {
 impl From<ShowdownError> for Problem {
     fn from(error: ShowdownError) -> Self {
         match error {
-            ShowdownError::TooLarge => Self::new("too_large", error),
-            ShowdownError::NoTimeToReveal => bad_request(error),
-            ShowdownError::Lost(through) => {
-                Self { through: Some(through.0), ..Self::new("lost", error) }
-            }
+            ShowdownError::Lost(through) => Self { through: Some(through.0), ..Self::of(error) },
             ShowdownError::Stopped(stopped) => stopped.into(),
+            error => Self::of(error),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{CommandError, GivenUp, PublishError, Refused, Rejected, SnapshotError, Stopped};
+use murmuration::{Coded, CommandError, ErrorCode, GivenUp, PublishError, SnapshotError, Stopped};
 use serde::{Deserialize, Serialize};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -18,6 +18,9 @@ pub struct Problem {
     /// When a retry has a fair chance.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// With `stopped`, the code of what stopped the peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<String>,
     /// With `given_up`, the last position that stands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stands: Option<u64>,
@@ -33,9 +36,16 @@ impl Problem {
             error: code.to_string(),
             message: message.to_string(),
             retry_after_ms: None,
+            cause: None,
             stands: None,
             through: None,
         }
+    }
+
+    /// One of the library's errors, with its own code and delay.
+    pub fn of(error: impl Coded) -> Self {
+        let retry_after_ms = error.retry_after().map(whole_millis);
+        Self { retry_after_ms, ..Self::new(error.code(), error) }
     }
 
     /// The peer cannot serve the call in its present state.
@@ -45,73 +55,50 @@ impl Problem {
 
     /// The caller is over a limit, and should come back after `wait`.
     pub fn busy(message: impl ToString, wait: Duration) -> Self {
-        Self::new("busy", message).retry_after(wait)
+        Self::new(ErrorCode::Busy, message).retry_after(wait)
     }
 
     fn retry_after(self, wait: Duration) -> Self {
-        Self { retry_after_ms: Some(wait.as_micros().div_ceil(1000) as u64), ..self }
+        Self { retry_after_ms: Some(whole_millis(wait)), ..self }
     }
 }
 
-impl From<Refused> for Problem {
-    fn from(refused: Refused) -> Self {
-        match refused {
-            Refused::TooLarge => Self::new("too_large", refused),
-            Refused::KeyReused => Self::new("key_reused", refused),
-            Refused::Busy { retry_after } => Self::busy(refused, retry_after),
-            Refused::NotLive(phase) => Self::unavailable(phase, refused),
-            Refused::Leaving => Self::unavailable("leaving", refused),
-        }
-    }
+fn whole_millis(wait: Duration) -> u64 {
+    wait.as_micros().div_ceil(1000) as u64
 }
 
 impl From<Stopped> for Problem {
     fn from(stopped: Stopped) -> Self {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
-            stopped => Self::unavailable("stopped", stopped),
+            stopped => {
+                let cause = Some(stopped.code().to_string());
+                Self { cause, ..Self::unavailable(ErrorCode::Stopped, stopped) }
+            }
         }
     }
 }
 
 impl From<GivenUp> for Problem {
     fn from(given_up: GivenUp) -> Self {
-        Self { stands: Some(given_up.stands.0), ..Self::new("given_up", given_up) }
+        Self { stands: Some(given_up.stands.0), ..Self::new(ErrorCode::GivenUp, given_up) }
     }
 }
 
 impl From<PublishError> for Problem {
     fn from(error: PublishError) -> Self {
-        match error {
-            PublishError::Refused(refused) => refused.into(),
-            PublishError::Stopped(stopped) => stopped.into(),
-            PublishError::Skipped => Self::new("skipped", error),
-            PublishError::Unknown => Self::new("unknown", error),
-        }
+        if let PublishError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
     }
 }
 
 impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
-        let CommandError::Rejected(rejected) = error else { return Self::new("unknown", error) };
-        match rejected {
-            Rejected::Forged | Rejected::NoCertificates => Self::new("bad_request", error),
-            Rejected::NotLive => Self::unavailable("not_live", error),
-            Rejected::NotHolding => Self::new("not_holding", error),
-            Rejected::FollowsOnly => Self::new("follows_only", error),
-            Rejected::NoHistory => Self::new("no_history", error),
-        }
+        Self::of(error)
     }
 }
 
 impl From<SnapshotError> for Problem {
     fn from(error: SnapshotError) -> Self {
-        match error {
-            SnapshotError::TooLarge => Self::new("too_large", error),
-            SnapshotError::NotDelivered(_) => Self::new("not_delivered", error),
-            SnapshotError::Desync(_) => Self::new("desync", error),
-            SnapshotError::Disk(_) => Self::new("disk", error),
-            SnapshotError::Stopped(stopped) => stopped.into(),
-        }
+        if let SnapshotError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{NewRoots, Options, World, WorldFile};
+use murmuration::{Cause, ErrorCode, NewRoots, Options, PeerId, Phase, World, WorldFile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -27,6 +27,11 @@ pub(crate) enum Request {
     },
     Status,
     Live,
+    /// The peer's state, once it is not `last`.
+    NextState {
+        last: Option<(Phase, Cause)>,
+    },
+    Ticket,
     Publish {
         key: String,
         /// The package has just made the key up.
@@ -73,7 +78,10 @@ pub(crate) enum Request {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Start {
-    world: PathBuf,
+    world: Option<PathBuf>,
+    ticket: Option<String>,
+    /// The settings of the world to host, if it has to be created.
+    host: Option<Map<String, Value>>,
     data_dir: PathBuf,
     rules: Option<String>,
     #[serde(default)]
@@ -88,6 +96,9 @@ pub(crate) struct Start {
     trust: Option<String>,
     listen: Option<String>,
     advertise: Option<String>,
+    public_name: Option<String>,
+    open_port: Option<bool>,
+    search_lan: Option<bool>,
     certificate: Option<String>,
     retention_bytes: Option<u64>,
     relay_bytes_per_s: Option<u64>,
@@ -95,38 +106,64 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn options(self) -> Result<Options, Problem> {
-        let mut options =
-            Options::new(WorldFile::load(&self.world).map_err(failed)?, self.data_dir);
+        let options = match (self.world, self.ticket, self.host) {
+            (Some(world), None, None) => {
+                Ok(Options::new(WorldFile::load(&world).map_err(Problem::of)?, self.data_dir))
+            }
+            (None, Some(ticket), None) => Options::join(&parse("ticket", &ticket)?, self.data_dir),
+            (None, None, Some(mut settings)) => {
+                if let Some(rules) = &self.rules {
+                    settings.entry("rules").or_insert(rules.as_str().into());
+                }
+                let chosen = world_with(settings)?;
+                Options::host(self.data_dir, |world, _| {
+                    *world = World { owner: world.owner, ..chosen }
+                })
+            }
+            (None, None, None) => Options::resume(self.data_dir),
+            _ => return Err(bad_request("give only one of `world`, `ticket` and `host`")),
+        };
+        let mut options = options.map_err(Problem::of)?;
         options.rules = self.rules;
-        options.found = self.found;
+        options.found |= self.found;
         (options.trust_folder, options.counter_file) = (self.trust_folder, self.counter_file);
-        options.join = self.join.iter().map(|it| parse("join", it)).collect::<Result<_, _>>()?;
+        for contact in &self.join {
+            options.join.push(parse("join", contact)?);
+        }
         options.follow_only = self.follow_only;
-        options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?;
+        options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?.or(options.trust);
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
+        options.public_name = self.public_name;
+        options.open_port = self.open_port.unwrap_or(options.open_port);
+        options.search_lan = self.search_lan.unwrap_or(options.search_lan);
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
         options.retention_bytes = self.retention_bytes.unwrap_or(options.retention_bytes);
-        options.relay_bytes_per_s = self.relay_bytes_per_s;
+        options.relay_bytes_per_s =
+            self.relay_bytes_per_s.or(options.relay_bytes_per_s).filter(|&rate| rate > 0);
         // No connection is held open, so a call can stay pending for as long as its event does.
         options.publish_timeout = Duration::MAX;
         Ok(options)
     }
 }
 
-/// Writes a new world's file. `settings` are fields of [`World`] or of its council, so a new one
-/// needs no code here.
+/// Writes a new world's file.
 pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
-    let mut world = serde_json::to_value(WorldFile::generate().0.world).map_err(failed)?;
+    let chosen = world_with(settings)?;
+    let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
+    WorldFile::create(path, adjust).map(drop).map_err(Problem::of)
+}
+
+/// `settings` are fields of [`World`] or of its council, so a new one needs no code here.
+fn world_with(settings: Map<String, Value>) -> Result<World, Problem> {
+    let mut world = serde_json::json!(World::new(PeerId([0; 32])));
     for (name, value) in settings {
         let in_council = world["council"].get(&name).is_some();
         let table = if in_council { &mut world["council"] } else { &mut world };
         let setting = table.get_mut(&name).filter(|_| name != "owner");
         *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
     }
-    let chosen: World = serde_json::from_value(world).map_err(bad_request)?;
-    let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
-    WorldFile::create(path, adjust).map(drop).map_err(failed)
+    serde_json::from_value(world).map_err(bad_request)
 }
 
 pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {
@@ -134,10 +171,5 @@ pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<
 }
 
 pub(crate) fn bad_request(error: impl Display) -> Problem {
-    Problem::new("bad_request", error)
-}
-
-/// A file, the data directory or the port cannot be used.
-pub(crate) fn failed(error: impl Display) -> Problem {
-    Problem::new("failed", error)
+    Problem::new(ErrorCode::BadRequest, error)
 }

@@ -3,8 +3,8 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
-    Bookmark, Bytes, Delivery, Desync, Gap, GivenUp, HistoryId, KeyFate, Phase, Position, Receipt,
-    Subscription,
+    Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, HistoryId, KeyFate, Phase, Position,
+    Receipt, Subscription,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -75,10 +75,12 @@ pub enum Item {
     },
     /// Something that the stream does not contain.
     Gap(GapItem),
-    /// The peer is there, and has had nothing to deliver.
+    /// The peer is there, and has had nothing to deliver or has changed its state.
     Heartbeat {
         /// What the peer is doing.
         state: Phase,
+        /// Why.
+        cause: Cause,
     },
     /// An item from a newer peer, to be skipped.
     #[serde(other)]

@@ -4,12 +4,13 @@
 //!
 //! ```no_run
 //! # async fn example(args: murmuration_cli::RunArgs) -> anyhow::Result<()> {
-//! let daemon = murmuration_cli::Daemon::bind(&args).await?;
+//! let daemon = murmuration_cli::Daemon::bind(&args.peer).await?;
 //! let node = murmuration::Node::spawn(args.options()?).await?;
 //! daemon.serve(node, axum::Router::new()).await
 //! # }
 //! ```
 
+mod advice;
 mod api;
 mod client;
 mod daemon;
@@ -18,6 +19,7 @@ mod messages;
 mod server;
 mod settings;
 
+pub use advice::remedy;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
 pub use data_dir::Addresses;
@@ -26,4 +28,4 @@ pub use messages::{
     MAX_BATCH_EVENTS, Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport,
     SnapshotReport,
 };
-pub use settings::{LogFormat, RunArgs};
+pub use settings::{LogFormat, PeerArgs, RunArgs};

@@ -11,10 +11,10 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use murmuration::Node;
-use murmuration_cli::{Daemon, LogFormat, RunArgs, init_logging};
+use murmuration_cli::{Daemon, RunArgs};
 
 use crate::commands::{
-    Output, doctor, id, join, log, lookup, plan, publish, repair, status, tail, world,
+    Output, doctor, friends, id, log, lookup, plan, publish, repair, roots, status, tail, world,
 };
 
 /// Delivers every event to every peer in one identical order, with no leader
@@ -42,6 +42,10 @@ enum Command {
     #[cfg(unix)]
     #[command(hide = true)]
     DemoPlayer(Box<demo::PlayerArgs>),
+    /// Start a world for friends, or start it again, and print the ticket that lets them in
+    Host(Box<friends::Host>),
+    /// Join a world with a ticket
+    Join(Box<friends::Join>),
     /// Create a world, or act as its owner
     #[command(subcommand)]
     World(world::Command),
@@ -49,8 +53,8 @@ enum Command {
     Run(Box<RunArgs>),
     /// Print a peer's public key, which a world's owner needs to certify it
     Id(id::Args),
-    /// Give a running peer other contacts, or a checkpoint to trust
-    Join(join::Args),
+    /// Give a running peer a fresh ticket, other contacts, or a checkpoint to trust
+    Roots(roots::Args),
     /// Publish events through a running peer
     Publish(publish::Args),
     /// Say what became of an idempotency key, without publishing
@@ -104,7 +108,9 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::World(command) => command.run(output).await,
         Command::Id(args) => args.run(output),
         Command::Run(args) => run(*args, output).await,
+        Command::Host(args) => args.run(output).await,
         Command::Join(args) => args.run(output).await,
+        Command::Roots(args) => args.run(output).await,
         Command::Publish(args) => args.run(output).await,
         Command::Lookup(args) => args.run(output).await,
         Command::Tail(args) => args.run(output).await,
@@ -122,12 +128,9 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
 }
 
 async fn run(mut args: RunArgs, output: Output) -> anyhow::Result<()> {
-    if output.json {
-        args.log_format = LogFormat::Json;
-    }
-    init_logging(&args)?;
+    output.init_logging(&mut args.peer)?;
     let options = args.options()?;
-    let daemon = Daemon::bind(&args).await?;
+    let daemon = Daemon::bind(&args.peer).await?;
     daemon.serve(Node::spawn(options).await?, axum::Router::new()).await
 }
 
@@ -140,7 +143,7 @@ fn fail(error: &anyhow::Error, json: bool) -> ExitCode {
     if json {
         eprintln!("{}", serde_json::json!(commands::problem(error)));
     } else {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", commands::problem(error).message);
     }
     ExitCode::FAILURE
 }

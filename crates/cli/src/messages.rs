@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use murmuration::{Bookmark, CouncilStatus, HistoryId, Offer, Phase, Position};
+use murmuration::{Bookmark, Cause, CouncilStatus, HistoryId, Offer, Phase, Position, Reach};
 pub use murmuration_bridge::{
     Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
 };
@@ -71,13 +71,25 @@ impl Cursor {
     }
 }
 
+/// The answer to `GET /v1/ticket`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TicketReport {
+    pub ticket: String,
+}
+
 /// The answer to `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// What the peer is doing.
     pub state: Phase,
+    /// Why, as a code.
+    pub cause: Cause,
     /// Why, in a sentence for people.
     pub reason: String,
+    /// From where others can dial it.
+    pub reach: Reach,
+    /// The same, and what to do about it, for people.
+    pub reach_reason: String,
     /// Its data directory is a copy, and the world has not gone on with it yet.
     pub is_copy: bool,
     /// What `--join` takes.

@@ -1,4 +1,4 @@
-//! What `murmuration run` can be told.
+//! What `murmuration run`, `host` and `join` can be told.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -9,37 +9,12 @@ use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
 use murmuration::{CheckpointId, NamedContact, Options, WorldFile};
 
-/// A peer's settings.
+/// A peer's world, its way in, and its settings.
 #[derive(Args, Clone, Debug)]
 pub struct RunArgs {
     /// The file from `murmuration world new`
     #[arg(long, value_name = "FILE", env = "MURMURATION_WORLD")]
     pub world: PathBuf,
-
-    /// Where this peer keeps its key, log and API token
-    #[arg(long, value_name = "DIR", env = "MURMURATION_DATA")]
-    pub data: PathBuf,
-
-    /// The rules that your game plays by; the peer does not start if the world names others
-    #[arg(long, value_name = "TEXT", env = "MURMURATION_RULES")]
-    pub rules: Option<String>,
-
-    /// The UDP address for other peers; port 0 picks a free one
-    #[arg(long, value_name = "ADDR", env = "MURMURATION_LISTEN", default_value = "0.0.0.0:7700")]
-    pub listen: SocketAddr,
-
-    /// The address that others should dial, if a router forwards a port to --listen
-    #[arg(long, value_name = "ADDR", env = "MURMURATION_ADVERTISE")]
-    pub advertise: Option<SocketAddr>,
-
-    /// Relay for members behind home routers; others must be able to dial this peer
-    #[arg(long, env = "MURMURATION_RELAY", value_parser = BoolishValueParser::new())]
-    pub relay: bool,
-
-    /// The most upload that --relay may use; one member gets a quarter of it at most
-    #[arg(long, value_name = "MBIT", env = "MURMURATION_RELAY_MBIT_S", default_value_t = 100)]
-    #[arg(value_parser = value_parser!(u32).range(1..))]
-    pub relay_mbit_s: u32,
 
     /// Start a new world with this peer alone in it, once for each world; ignored on a restart
     #[arg(long, env = "MURMURATION_FOUND", value_parser = BoolishValueParser::new())]
@@ -56,6 +31,51 @@ pub struct RunArgs {
     /// from `murmuration status --checkpoint` at a peer that you trust
     #[arg(long, value_name = "CHECKPOINT", env = "MURMURATION_TRUST")]
     pub trust: Option<CheckpointId>,
+
+    /// The rest.
+    #[command(flatten)]
+    pub peer: PeerArgs,
+}
+
+/// The settings that `run`, `host` and `join` share.
+#[derive(Args, Clone, Debug)]
+pub struct PeerArgs {
+    /// Where this peer keeps its key, log and API token
+    #[arg(long, value_name = "DIR", env = "MURMURATION_DATA")]
+    pub data: PathBuf,
+
+    /// The rules that your game plays by; the peer does not start if the world names others
+    #[arg(long, value_name = "TEXT", env = "MURMURATION_RULES")]
+    pub rules: Option<String>,
+
+    /// The UDP address for other peers; port 0 picks a free one
+    #[arg(long, value_name = "ADDR", env = "MURMURATION_LISTEN", default_value = "0.0.0.0:7700")]
+    pub listen: SocketAddr,
+
+    /// The address that others should dial, if a router forwards a port to --listen
+    #[arg(long, value_name = "ADDR", env = "MURMURATION_ADVERTISE")]
+    pub advertise: Option<SocketAddr>,
+
+    /// A host name that leads to this peer's port, for its tickets and in place of --advertise
+    #[arg(long, value_name = "HOST", env = "MURMURATION_PUBLIC_NAME")]
+    pub public_name: Option<String>,
+
+    /// Ask the home router to open the port, by UPnP [default: only for `host`]
+    #[arg(long, value_name = "BOOL", env = "MURMURATION_OPEN_PORT", value_parser = BoolishValueParser::new())]
+    pub open_port: Option<bool>,
+
+    /// Look for the world's peers on the local network [default: only for `host` and `join`]
+    #[arg(long, value_name = "BOOL", env = "MURMURATION_SEARCH_LAN", value_parser = BoolishValueParser::new())]
+    pub search_lan: Option<bool>,
+
+    /// Relay for members behind home routers; others must be able to dial this peer
+    #[arg(long, env = "MURMURATION_RELAY", value_parser = BoolishValueParser::new())]
+    pub relay: bool,
+
+    /// The most upload that --relay may use; one member gets a quarter of it at most
+    #[arg(long, value_name = "MBIT", env = "MURMURATION_RELAY_MBIT_S", default_value_t = 100)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub relay_mbit_s: u32,
 
     /// Publish and deliver, but never sit on the council: for a weak line or machine
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
@@ -124,20 +144,29 @@ pub enum LogFormat {
 impl RunArgs {
     /// Reads the world file, and gives what the library needs to start this peer.
     pub fn options(&self) -> anyhow::Result<Options> {
-        let mut options = Options::new(WorldFile::load(&self.world)?, &self.data);
+        let mut options = Options::new(WorldFile::load(&self.world)?, &self.peer.data);
+        (options.found, options.join, options.trust) = (self.found, self.join.clone(), self.trust);
+        Ok(self.peer.apply(options))
+    }
+}
+
+impl PeerArgs {
+    /// Adds these settings to options that say which world to be in.
+    pub fn apply(&self, mut options: Options) -> Options {
         options.rules = self.rules.clone();
         options.listen = self.listen;
         options.advertise = self.advertise;
-        options.relay_bytes_per_s = self.relay.then(|| u64::from(self.relay_mbit_s) * 125_000);
-        options.found = self.found;
+        options.public_name = self.public_name.clone();
+        options.open_port = self.open_port.unwrap_or(options.open_port);
+        options.search_lan = self.search_lan.unwrap_or(options.search_lan);
+        let relays = self.relay || options.relay_bytes_per_s.is_some();
+        options.relay_bytes_per_s = relays.then(|| u64::from(self.relay_mbit_s) * 125_000);
         options.trust_folder = self.trust_folder;
         options.counter_file = self.counter_file.clone();
-        options.join = self.join.clone();
-        options.trust = self.trust;
         options.follow_only = self.follow_only;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
-        Ok(options)
+        options
     }
 }
 

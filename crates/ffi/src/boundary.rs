@@ -7,38 +7,34 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 use std::str::FromStr;
 
-use murmuration::{StartError, Stopped};
+use murmuration::{Coded, ErrorCode, Stopped};
 
 use crate::types::Code;
 
 thread_local! {
-    static LAST_ERROR: RefCell<CString> = RefCell::default();
+    static LAST_ERROR: RefCell<(ErrorCode, CString)> = RefCell::new((ErrorCode::Unknown, CString::default()));
+    static LENT_TEXT: RefCell<CString> = RefCell::default();
 }
 
-/// A code for the program, and a sentence for its author.
-pub struct Failure(Code, String);
+/// What the call returns, what exactly went wrong, and a sentence for people.
+pub struct Failure(Code, ErrorCode, String);
 
 impl Failure {
-    pub fn failed(error: impl Display) -> Self {
-        Self(Code::Failed, error.to_string())
+    pub fn new(code: ErrorCode, message: impl Display) -> Self {
+        Self(Code::Failed, code, message.to_string())
     }
 
-    pub fn not_started(error: StartError) -> Self {
-        let code = if matches!(error, StartError::OtherRules { .. }) {
-            Code::OtherRules
-        } else {
-            Code::Failed
-        };
-        Self(code, error.to_string())
+    pub fn failed(error: impl Coded) -> Self {
+        Self::new(error.code(), error)
     }
 
     pub fn stopped(error: Stopped) -> Self {
         let code = if matches!(error, Stopped::GivenUp(_)) { Code::GivenUp } else { Code::Stopped };
-        Self(code, error.to_string())
+        Self(code, error.code(), error.to_string())
     }
 
     pub fn argument(name: &str, problem: impl Display) -> Self {
-        Self(Code::BadArgument, format!("`{name}`: {problem}"))
+        Self(Code::BadArgument, ErrorCode::BadRequest, format!("`{name}`: {problem}"))
     }
 }
 
@@ -46,18 +42,34 @@ impl Failure {
 pub fn guard(body: impl FnOnce() -> Result<Code, Failure>) -> Code {
     // Whatever a panic leaves half done is behind a lock, which it poisons.
     let outcome = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| {
-        Err(Failure(Code::Bug, "a bug in Murmuration; free this peer, and report it".to_owned()))
+        let message = "a bug in Murmuration; free this peer, and report it";
+        Err(Failure(Code::Bug, ErrorCode::Bug, message.to_owned()))
     });
-    outcome.unwrap_or_else(|Failure(code, message)| {
-        let message = CString::new(message.replace('\0', " ")).unwrap_or_default();
+    outcome.unwrap_or_else(|Failure(code, error, message)| {
         // This fails only while the thread exits, when nobody can ask for the message.
-        let _ = LAST_ERROR.try_with(|last| last.replace(message));
+        let _ = LAST_ERROR.try_with(|last| last.replace((error, c_string(&message))));
         code
     })
 }
 
+fn c_string(text: &str) -> CString {
+    CString::new(text.replace('\0', " ")).unwrap_or_default()
+}
+
 pub fn last_error() -> *const c_char {
-    LAST_ERROR.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    LAST_ERROR.try_with(|last| last.borrow().1.as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+pub fn last_error_code() -> ErrorCode {
+    LAST_ERROR.try_with(|last| last.borrow().0).unwrap_or(ErrorCode::Unknown)
+}
+
+/// A copy of `text` that lasts until this thread lends another.
+pub fn lend(text: &str) -> *const c_char {
+    LENT_TEXT.with_borrow_mut(|lent| {
+        *lent = c_string(text);
+        lent.as_ptr()
+    })
 }
 
 pub fn required<T>(pointer: *mut T, name: &str) -> Result<NonNull<T>, Failure> {

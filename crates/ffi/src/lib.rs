@@ -6,6 +6,7 @@
 
 mod boundary;
 mod peer;
+mod settings;
 mod types;
 
 use std::ffi::c_char;
@@ -13,7 +14,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{Bookmark, HistoryId, OwnerKey, PeerId, Position, Stopped, WorldFile};
+use murmuration::{
+    Bookmark, ErrorCode, HistoryId, OwnerKey, PeerId, Position, Stopped, World, WorldFile,
+};
 use peer::Peer;
 use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
 
@@ -22,6 +25,12 @@ use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
 #[unsafe(no_mangle)]
 pub extern "C" fn murmuration_error() -> *const c_char {
     boundary::last_error()
+}
+
+/// The same as a code. After `MURMURATION_CODE_STOPPED`, it says what stopped the peer.
+#[unsafe(no_mangle)]
+pub extern "C" fn murmuration_error_code() -> ErrorCode {
+    boundary::last_error_code()
 }
 
 /// Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
@@ -41,15 +50,10 @@ pub unsafe extern "C" fn murmuration_world_new_with(
     settings: *const WorldSettings,
 ) -> Code {
     guard(|| unsafe {
-        let given = required(settings.cast_mut(), "settings")?.as_ref();
-        let rules = optional_text(given.rules, "rules")?.unwrap_or_default();
-        let created = WorldFile::create(Path::new(text(path, "path")?), |world| {
-            (world.rules, world.presence) = (rules.into(), given.presence);
-            if given.round_ms > 0 {
-                world.round_ms = given.round_ms;
-            }
-        });
-        created.map(|_| Code::Ok).map_err(Failure::failed)
+        let chosen = settings::world(required(settings.cast_mut(), "settings")?.as_ref())?;
+        let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
+        WorldFile::create(Path::new(text(path, "path")?), adjust).map_err(Failure::failed)?;
+        Ok(Code::Ok)
     })
 }
 
@@ -70,28 +74,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
     guard(|| unsafe {
         required(peer, "peer")?.write(std::ptr::null_mut());
         let given = required(options.cast_mut(), "options")?.as_ref();
-        let world = WorldFile::load(Path::new(text(given.world_file, "world_file")?));
-        let data_dir = text(given.data_dir, "data_dir")?;
-        let mut options = murmuration::Options::new(world.map_err(Failure::failed)?, data_dir);
-        if let Some(listen) = optional_text(given.listen, "listen")? {
-            options.listen = parse(listen, "listen")?;
-        }
-        for contact in optional_text(given.join, "join")?.unwrap_or("").split_whitespace() {
-            options.join.push(parse(contact, "join")?);
-        }
-        if let Some(trust) = optional_text(given.trust, "trust")? {
-            options.trust = Some(parse(trust, "trust")?);
-        }
-        let certificate = optional_text(given.certificate, "certificate")?;
-        options.certificate = certificate.map(|text| parse(text, "certificate")).transpose()?;
-        if given.retention_bytes > 0 {
-            options.retention_bytes = given.retention_bytes;
-        }
-        options.relay_bytes_per_s = Some(given.relay_bytes_per_s).filter(|&rate| rate > 0);
-        options.rules = optional_text(given.rules, "rules")?.map(Into::into);
-        options.found = given.found;
-        options.trust_folder = given.trust_folder;
-        options.follow_only = given.follow_only;
+        let options = settings::options(given)?;
         let history = given.has_history.then_some(HistoryId(given.history));
         let after = Bookmark { position: Position(given.after), history };
         peer.write(Box::into_raw(Box::new(Peer::start(options, after)?)));
@@ -295,6 +278,17 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
     })
 }
 
+/// Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
+/// until this thread asks for another. The status says from where it can be used, in `reach`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_ticket(peer: *mut Peer, ticket: *mut *const c_char) -> Code {
+    guard(|| unsafe {
+        let text = required(peer, "peer")?.as_ref().node.ticket().to_string();
+        required(ticket, "ticket")?.write(boundary::lend(&text));
+        Ok(Code::Ok)
+    })
+}
+
 /// Fills `*status` with what the peer is doing.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_status(peer: *mut Peer, status: *mut Status) -> Code {
@@ -329,6 +323,16 @@ pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
     guard(|| {
         let peer = unsafe { required(peer, "peer")?.as_ref() };
         peer.node.leave().wait().map_err(Failure::stopped)?;
+        Ok(Code::Ok)
+    })
+}
+
+/// Stops the peer at once, as a crash would, and returns when its port and directory are free. Another
+/// thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_stop(peer: *mut Peer) -> Code {
+    guard(|| {
+        unsafe { required(peer, "peer")?.as_ref() }.node.stop().wait();
         Ok(Code::Ok)
     })
 }

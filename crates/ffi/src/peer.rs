@@ -1,14 +1,13 @@
 //! A peer, its stream and its open calls, merged into one queue of items for a frame loop.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use murmuration::{
-    Bookmark, Bytes, CommandError, Delivery, Desync, Event, Gap, KeyFate, Node, Options, OwnerKey,
-    PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown, ShowdownError, Snapshot,
-    Stopped, Subscription, Timestamp, describe_recovery,
+    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
+    Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown,
+    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, describe_recovery,
 };
 
 use crate::boundary::Failure;
@@ -30,6 +29,7 @@ pub struct Peer {
 
 struct Inbox {
     stream: Subscription,
+    states: States,
     /// The place of the last event or snapshot polled.
     applied: Bookmark,
     /// While this is open, the stream waits.
@@ -49,11 +49,12 @@ struct Inbox {
 
 impl Peer {
     pub(crate) fn start(options: Options, after: Bookmark) -> Result<Self, Failure> {
-        let node = Node::start(options).map_err(Failure::not_started)?;
+        let node = Node::start(options).map_err(Failure::failed)?;
         let (snapshot, wake_ups, woken, results, calls, lent) = Default::default();
         let (stream, desynced) = (node.subscribe(after), node.desynced());
         let inbox = Inbox {
             stream,
+            states: node.states(),
             applied: after,
             snapshot,
             desynced,
@@ -118,8 +119,9 @@ impl Peer {
     }
 
     pub(crate) fn recover(&self, owner: &OwnerKey, tag: u64) -> Result<(), Failure> {
-        let roll =
-            lock(&self.roll).clone().ok_or_else(|| Failure::failed("call the roll first"))?;
+        let roll = lock(&self.roll)
+            .clone()
+            .ok_or_else(|| Failure::new(ErrorCode::BadRequest, "call the roll first"))?;
         self.expect(self.node.recover(owner, &roll), tag, move |outcome| match outcome {
             Ok(()) => at(Kind::Recovered, roll.position),
             Err(CommandError::Unknown) => at(Kind::Unknown, Position(0)),
@@ -137,8 +139,8 @@ impl Peer {
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
         let next = match inbox.next_in_stream(&self.node) {
-            Ok(next) => next.or_else(|| inbox.outcome()),
-            Err(stopped) => Some(inbox.outcome().ok_or(stopped)?),
+            Ok(next) => next.or_else(|| inbox.outcome()).or_else(|| inbox.new_state()),
+            Err(stopped) => Some(inbox.outcome().or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
             inbox.lent = data;
@@ -241,6 +243,14 @@ impl Inbox {
         })
     }
 
+    fn new_state(&mut self) -> Option<Filled> {
+        let (phase, cause) = self.states.try_next()?;
+        Some((
+            Item { state: phase.into(), cause, ..Item::new(Kind::State) },
+            cause.to_string().into(),
+        ))
+    }
+
     fn outcome(&mut self) -> Option<Filled> {
         let mut calls = self.calls.iter_mut().enumerate();
         let (index, outcome) = calls.find_map(|(index, call)| Some((index, call()?)))?;
@@ -275,6 +285,8 @@ fn at(kind: Kind, position: Position) -> Filled {
     (Item { position: position.0, ..Item::new(kind) }, Bytes::new())
 }
 
-fn refused(why: impl Display) -> Filled {
-    (Item::new(Kind::Refused), why.to_string().into())
+fn refused(why: impl Coded) -> Filled {
+    let retry_after_ms =
+        why.retry_after().map_or(0, |it| it.as_micros().div_ceil(1000).max(1) as u32);
+    (Item { error: why.code(), retry_after_ms, ..Item::new(Kind::Refused) }, why.to_string().into())
 }

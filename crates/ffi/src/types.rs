@@ -2,9 +2,10 @@
 
 use std::ffi::c_char;
 
-use murmuration::{Node, Phase};
+use murmuration::{Cause, ErrorCode, Node, Phase, Reach};
 
-/// How a call went. After a negative one, `murmuration_error` says more.
+/// How a call went. After a negative one, `murmuration_error_code` says what exactly went wrong, and
+/// `murmuration_error` has a sentence for people.
 #[repr(i32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Code {
@@ -14,7 +15,7 @@ pub enum Code {
     Empty = 1,
     /// An argument is NULL or cannot be read. Nothing changed.
     BadArgument = -1,
-    /// A file, the data directory or the port cannot be used.
+    /// A file, the data directory, the port or the world cannot be used.
     Failed = -2,
     /// The peer has stopped. Free it.
     Stopped = -3,
@@ -24,8 +25,6 @@ pub enum Code {
     /// the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
     /// position, and start again.
     GivenUp = -5,
-    /// The world names other rules than the options do.
-    OtherRules = -6,
 }
 
 /// A new world's settings. Zero it, then set what you need.
@@ -37,6 +36,46 @@ pub struct WorldSettings {
     pub round_ms: u32,
     /// Put joins and leaves in the stream, each at a position of its own.
     pub presence: bool,
+    /// Admit only players that the owner has certified.
+    pub certified: bool,
+    /// The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
+    pub publisher_bytes_per_s: u32,
+    /// The most that all peers together may publish. 0 means 1 MiB.
+    pub capacity_bytes_per_s: u32,
+    /// About how many rounds a council sits for. 0 means 640.
+    pub epoch_rounds: u32,
+    /// The most members that sit at once. 0 means as many as `liars_percent` calls for.
+    pub seats: u16,
+    /// The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+    pub liars_percent: u8,
+    /// Whether to use `liars_percent`.
+    pub has_liars_percent: bool,
+    /// How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise it is 1.
+    pub rollbacks: u8,
+    /// Whether to use `rollbacks`.
+    pub has_rollbacks: bool,
+}
+
+/// A switch whose default depends on the other options.
+#[repr(i32)]
+#[derive(Clone, Copy)]
+pub enum Choice {
+    /// As the option says.
+    Default,
+    /// On.
+    On,
+    /// Off.
+    Off,
+}
+
+impl Choice {
+    pub(crate) fn or(self, default: bool) -> bool {
+        match self {
+            Self::Default => default,
+            Self::On => true,
+            Self::Off => false,
+        }
+    }
 }
 
 /// The terms of one commit and reveal. Every copy of the game must derive the same from its state.
@@ -56,10 +95,15 @@ pub struct Showdown {
     pub player_count: usize,
 }
 
-/// How to start a peer. Zero it, then set what you need.
+/// How to start a peer. Zero it, then set `data_dir` and one of `host`, `ticket` and `world_file`. With none of
+/// the three, the peer comes back to the world that it has hosted, or joined with a ticket.
 #[repr(C)]
 pub struct Options {
-    /// The path of the world's file.
+    /// Host the world in `data_dir`. If there is none, it is created with these settings.
+    pub host: *const WorldSettings,
+    /// Join with this, from a member's `murmuration_ticket`.
+    pub ticket: *const c_char,
+    /// The path of the world's file. A first run then needs `found` or `join`.
     pub world_file: *const c_char,
     /// This peer's own directory, for its key and its log.
     pub data_dir: *const c_char,
@@ -67,6 +111,16 @@ pub struct Options {
     pub rules: *const c_char,
     /// The UDP address to use, as `IP:PORT`. NULL means any.
     pub listen: *const c_char,
+    /// The address that others should dial, when a forwarded port makes it differ from `listen`.
+    pub advertise: *const c_char,
+    /// A host name that leads to this peer's port, for its tickets and in place of `advertise`.
+    pub public_name: *const c_char,
+    /// A small file on another volume, by which to notice that `data_dir` was rolled back.
+    pub counter_file: *const c_char,
+    /// Ask the home router to open the port, by UPnP. By default a host does.
+    pub open_port: Choice,
+    /// Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
+    pub search_lan: Choice,
     /// Contacts of peers in the world, with spaces between. A restart needs none.
     pub join: *const c_char,
     /// A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
@@ -75,7 +129,7 @@ pub struct Options {
     pub certificate: *const c_char,
     /// How much log to keep. 0 means 1 GiB.
     pub retention_bytes: u64,
-    /// How much to carry for players behind NAT. 0 means nothing.
+    /// How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
     pub relay_bytes_per_s: u64,
     /// The last position that your saved game has applied. 0 is the very beginning.
     pub after: u64,
@@ -105,7 +159,7 @@ pub enum Kind {
     LostGap,
     /// The event that you published with `tag` has its place, at `position`.
     Accepted,
-    /// The call with `tag` had no effect, and never will. `data` is a sentence that says why.
+    /// The call with `tag` had no effect, and never will. `error` says why, and `data` is the same for people.
     Refused,
     /// The event with `tag` may still be delivered. Publish it again with the same key.
     Unknown,
@@ -144,6 +198,9 @@ pub enum Kind {
     /// This peer lacks events of the showdown with `tag`. Call `murmuration_load_snapshot` with
     /// `position` until it has one, and apply nothing meanwhile.
     ShowdownLost,
+    /// The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
+    /// start and after each change. It is no part of the order, so keep it out of the game's rules.
+    State,
 }
 
 /// Something that happened. Numbers that its kind does not name are zero.
@@ -151,6 +208,14 @@ pub enum Kind {
 pub struct Item {
     /// What it is.
     pub kind: Kind,
+    /// Why a call was refused.
+    pub error: ErrorCode,
+    /// When a refused call has a fair chance. 0 means that waiting will not help.
+    pub retry_after_ms: u32,
+    /// The peer's new state.
+    pub state: State,
+    /// The cause of that state.
+    pub cause: Cause,
     /// A place in the stream, counted from 1. It is the same at every peer.
     pub position: u64,
     /// For an event or a lost gap, the history of that place. Save it with the position.
@@ -193,6 +258,10 @@ pub enum State {
 pub struct Status {
     /// What it is doing.
     pub state: State,
+    /// Why.
+    pub cause: Cause,
+    /// From where others can dial it.
+    pub reach: Reach,
     /// Its directory is a copy, and the world has not gone on with it yet.
     pub is_copy: bool,
     /// How many members it knows of, itself included.
@@ -211,13 +280,45 @@ pub struct Status {
     pub rules: [c_char; 256],
     /// Why it is in this state, for people. While it is holding, this names who is needed.
     pub reason: [c_char; 1024],
+    /// `reach`, and what to do about it, for people.
+    pub reach_reason: [c_char; 256],
 }
 
 impl Item {
     pub(crate) fn new(kind: Kind) -> Self {
         let (position, history, count, tag, time_ms, timestamp, broadcaster, data, length) =
             Default::default();
-        Self { kind, position, history, count, tag, time_ms, timestamp, broadcaster, data, length }
+        let (error, retry_after_ms) = (ErrorCode::Unknown, 0);
+        let (state, cause) = (State::Joining, Cause::NoAnswer);
+        Self {
+            kind,
+            error,
+            retry_after_ms,
+            state,
+            cause,
+            position,
+            history,
+            count,
+            tag,
+            time_ms,
+            timestamp,
+            broadcaster,
+            data,
+            length,
+        }
+    }
+}
+
+impl From<Phase> for State {
+    fn from(phase: Phase) -> Self {
+        match phase {
+            Phase::Joining => Self::Joining,
+            Phase::CatchingUp => Self::CatchingUp,
+            Phase::Live => Self::Live,
+            Phase::Holding => Self::Holding,
+            Phase::Diverged => Self::Diverged,
+            Phase::Stopped => Self::Stopped,
+        }
     }
 }
 
@@ -225,14 +326,10 @@ impl Status {
     pub(crate) fn of(node: &Node) -> Self {
         let status = node.status();
         Self {
-            state: match status.phase {
-                Phase::Joining => State::Joining,
-                Phase::CatchingUp => State::CatchingUp,
-                Phase::Live => State::Live,
-                Phase::Holding => State::Holding,
-                Phase::Diverged => State::Diverged,
-                Phase::Stopped => State::Stopped,
-            },
+            state: status.phase.into(),
+            cause: status.cause,
+            reach: node.reach(),
+            reach_reason: c_text(&node.reach().to_string()),
             is_copy: status.is_copy,
             members: status.members as u64,
             position: status.position.0,

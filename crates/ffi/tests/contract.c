@@ -2,6 +2,7 @@
 
 #define _POSIX_C_SOURCE 199309L
 #include <assert.h>
+#include <stdio.h>
 #include <string.h>
 #include <time.h>
 
@@ -29,6 +30,7 @@ static MurmurationItem next(MurmurationPeer *peer, MurmurationKind kind) {
 static void bad_arguments_are_errors(MurmurationOptions options, MurmurationPeer *running) {
   MurmurationPeer *peer = running;
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_FAILED && !peer);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_DIRECTORY_IN_USE);
   options.join = "nobody";
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_BAD_ARGUMENT);
   assert(strstr(murmuration_error(), "join"));
@@ -48,6 +50,7 @@ static void outcomes_carry_their_tags(MurmurationPeer *peer) {
   murmuration_publish(peer, huge, sizeof huge, NULL, 7);
   MurmurationItem item = next(peer, MURMURATION_KIND_REFUSED);
   assert(item.tag == 7 && item.length > 0);
+  assert(item.error == MURMURATION_ERROR_CODE_TOO_LARGE && item.retry_after_ms == 0);
   for (uint64_t tag = 8; tag <= 9; tag++) {
     murmuration_publish(peer, (const uint8_t *)"first", 5, "same key", tag);
     item = next(peer, MURMURATION_KIND_ACCEPTED);
@@ -120,12 +123,13 @@ static void a_game_whose_history_is_given_up_is_told(MurmurationPeer *peer, Murm
   murmuration_free(bob);
 }
 
-// The next item, late gaps aside.
+// The next item, late gaps and changes of state aside.
 static MurmurationItem any(MurmurationPeer *peer) {
   for (MurmurationItem item;; nap()) {
     MurmurationCode code = murmuration_poll(peer, &item);
     assert(code >= 0);
-    if (code == MURMURATION_CODE_OK && item.kind != MURMURATION_KIND_LATE_GAP) return item;
+    bool is_local = item.kind == MURMURATION_KIND_LATE_GAP || item.kind == MURMURATION_KIND_STATE;
+    if (code == MURMURATION_CODE_OK && !is_local) return item;
   }
 }
 
@@ -135,7 +139,8 @@ static void a_game_has_rules_players_a_clock_and_sealed_bids(void) {
                                 .listen = "127.0.0.1:0", .found = true};
   MurmurationPeer *peer;
   assert(murmuration_world_new_with(options.world_file, &settings) == MURMURATION_CODE_OK);
-  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_OTHER_RULES);
+  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_FAILED);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_OTHER_RULES);
   options.rules = "chess 2";
   peer = start_live(options);
 
@@ -173,7 +178,41 @@ static void a_game_has_rules_players_a_clock_and_sealed_bids(void) {
   murmuration_free(peer);
 }
 
+static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
+  MurmurationWorldSettings settings = {.round_ms = 20, .epoch_rounds = 64, .has_liars_percent = true};
+  MurmurationOptions options = {.data_dir = "host", .listen = "127.0.0.1:0", .advertise = "127.0.0.9:9"};
+  MurmurationPeer *host, *guest;
+  assert(murmuration_start(&options, &host) == MURMURATION_CODE_FAILED);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_NOT_FOUND);
+  options.host = &settings;
+  host = start_live(options);
+  MurmurationStatus status;
+  murmuration_status(host, &status);
+  assert(strstr(status.contact, "@127.0.0.9:9") && status.reach == MURMURATION_REACH_PUBLIC);
+  char text[2000] = {0};
+  FILE *file = fopen("host/world.toml", "r");
+  assert(fread(text, 1, sizeof text - 1, file) && !fclose(file));
+  assert(strstr(text, "epoch_rounds = 64") && strstr(text, "liars_percent = 0"));
+
+  // Nobody is at the address in this ticket.
+  options = (MurmurationOptions){.data_dir = "guest", .listen = "127.0.0.1:0"};
+  assert(murmuration_ticket(host, &options.ticket) == MURMURATION_CODE_OK);
+  assert(murmuration_start(&options, &guest) == MURMURATION_CODE_OK);
+  MurmurationItem item = next(guest, MURMURATION_KIND_STATE);
+  assert(item.state == MURMURATION_STATE_JOINING && item.cause == MURMURATION_CAUSE_NO_ANSWER);
+  murmuration_publish(guest, NULL, 0, NULL, 1);
+  item = next(guest, MURMURATION_KIND_REFUSED);
+  assert(item.error == MURMURATION_ERROR_CODE_JOINING && item.retry_after_ms == 1000);
+  murmuration_stop(guest);
+  assert(next(guest, MURMURATION_KIND_STATE).state == MURMURATION_STATE_STOPPED);
+  assert(murmuration_poll(guest, &item) == MURMURATION_CODE_STOPPED);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_SHUT_DOWN);
+  murmuration_free(guest);
+  murmuration_free(host);
+}
+
 int main(void) {
+  a_host_has_settings_and_a_guest_hears_of_its_states();
   a_game_has_rules_players_a_clock_and_sealed_bids();
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};

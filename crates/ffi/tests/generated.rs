@@ -3,12 +3,16 @@
 use std::path::Path;
 
 const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+/// The enums that cross the border as the core and the library define them.
+const SHARED: [&str; 3] =
+    ["../core/src/types/cause.rs", "../murmuration/src/code.rs", "../murmuration/src/net/reach.rs"];
 
 #[test]
 fn the_header_matches_the_code() {
     let root = Path::new(ROOT);
     let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
     let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
+    let builder = SHARED.iter().fold(builder, |builder, file| builder.with_src(root.join(file)));
     let mut generated = Vec::new();
     builder.generate().unwrap().write(&mut generated);
     compare("include/murmuration.h", &generated);
@@ -17,7 +21,11 @@ fn the_header_matches_the_code() {
 #[test]
 fn the_csharp_declarations_match_the_code() {
     let scratch = Path::new(env!("CARGO_TARGET_TMPDIR")).join("Native.g.cs");
-    csbindgen::Builder::default()
+    let add =
+        |builder: csbindgen::Builder, file| builder.input_extern_file(Path::new(ROOT).join(file));
+    SHARED
+        .iter()
+        .fold(csbindgen::Builder::default(), add)
         .input_extern_file(Path::new(ROOT).join("src/lib.rs"))
         .input_extern_file(Path::new(ROOT).join("src/types.rs"))
         .csharp_namespace("Murmuration")
@@ -32,11 +40,11 @@ fn the_csharp_declarations_match_the_code() {
         })
         .generate_csharp_file(&scratch)
         .unwrap();
-    // Games use these two as they are, so a new kind of item needs no C# of its own.
+    // Games use the enums as they are, so a new kind of item needs no C# of its own.
     let generated = std::fs::read_to_string(scratch)
         .unwrap()
-        .replace("internal enum Kind", "public enum Kind")
-        .replace("internal enum State", "public enum State");
+        .replace("internal enum", "public enum")
+        .replace("public enum Code", "internal enum Code");
     compare("../../bindings/csharp/Runtime/Native.g.cs", generated.as_bytes());
 }
 

@@ -91,6 +91,7 @@ impl Node for Chatterer {
             sealed_snapshot: None,
             desync: None,
             phase: Phase::Live,
+            cause: murmuration_core::Cause::Publishing,
             reason: String::new(),
             contact: self.links[0],
             members: 0,

@@ -51,7 +51,7 @@ pub enum LogError {
     /// world may have no quorum without its seat.
     #[error(
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
-         move the `log` folder out of the data directory, keep the rest, and start the peer with --join"
+         move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through"
     )]
     Damaged {
         /// The segment's number, which is also its file name.
@@ -64,7 +64,7 @@ pub enum LogError {
     /// Another version of the program wrote the log.
     #[error(
         "the log has format {0}, which this program does not read; \
-         run the version that wrote it, or move the `log` folder away and start with --join"
+         run the version that wrote it, or move the `log` folder away and join again"
     )]
     Version(u32),
     /// The protocol tried to record deliveries out of order. They were not written.
@@ -105,12 +105,14 @@ pub enum StartError {
         game: String,
     },
     /// There is no log, no contact, and no order to found the world.
-    #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
+    #[error(
+        "a new peer needs a way in; give it a ticket or a contact to join through, or have it found the world"
+    )]
     NowhereToStart,
     /// The peer was to found a world that has a founder.
     #[error(
-        "this world was already founded, by {0}, and --found would start a second history; \
-         pass --join CONTACT instead, or make another world with `murmuration world new`"
+        "this world was already founded, by {0}, and founding it again would start a second history; \
+         join it instead, or make another world"
     )]
     AlreadyFounded(PeerId),
     /// The data directory or the key in it is unusable.
@@ -135,7 +137,7 @@ pub enum StartError {
 #[error(
     "the owner's recovery gave up the events after position {stands}, and what was read of them does \
      not count; {}go back to a state from no later than that position, and read on from there",
-    if *.needs_repair { "stop the peer, run `murmuration repair`, start it again, " } else { "" }
+    if *.needs_repair { "stop the peer, repair its data directory, start it again, " } else { "" }
 )]
 pub struct GivenUp {
     /// The last position that is known to stand. The game must undo whatever it made of later ones.

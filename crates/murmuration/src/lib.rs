@@ -31,6 +31,7 @@
 
 mod bookmark;
 mod clock;
+mod code;
 mod data_dir;
 mod disk_thread;
 mod driver;
@@ -53,23 +54,28 @@ mod showdown;
 mod snapshot_store;
 mod snapshots;
 mod stamp;
+mod states;
 mod subscription;
+mod ticket;
+mod whereabouts;
 mod world_file;
 
 pub use bytes::Bytes;
 pub use murmuration_core::{
-    Barred, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date,
-    Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
+    Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
+    Date, Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase,
     Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
     Timestamp, Validity, World,
 };
 
 pub use bookmark::Bookmark;
+pub use code::{Coded, ErrorCode};
 pub use data_dir::{peer_id, verify_log};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use feed::Delivery;
 pub use log::{LogStats, LogSummary};
+pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
 pub use owner::describe_recovery;
@@ -81,7 +87,9 @@ pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
 pub use snapshots::SnapshotError;
+pub use states::States;
 pub use subscription::Subscription;
+pub use ticket::{Ticket, TicketError};
 pub use world_file::{OwnerKey, WorldFile};
 
 #[cfg(doctest)]

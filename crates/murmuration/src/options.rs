@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use crate::{Certificate, CheckpointId, NamedContact, WorldFile};
 
-/// How to run a peer. Start from [`Options::new`], and set `found` or `join` on a first run.
+/// How to run a peer. Start from [`Options::host`] or [`Options::join`](Options::join()). Or start from
+/// [`Options::new`] with a world's file, and set `found` or `join` on a first run.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct Options {
@@ -26,6 +27,15 @@ pub struct Options {
     /// The address that others should dial, when a forwarded port makes it differ from `listen`.
     /// Without it, a peer behind NAT finds its address and a relay by itself.
     pub advertise: Option<SocketAddr>,
+    /// A host name that leads to this peer's port, such as one from a dynamic DNS service. The peer gives
+    /// out the name's address, and puts the name in its tickets, which then outlive a change of address.
+    pub public_name: Option<String>,
+    /// Asks the home router to open this peer's port, by UPnP. The start waits up to 5 s for that, and
+    /// [`Node::reach`](crate::Node::reach) says how it went. A peer on a loopback address never asks.
+    pub open_port: bool,
+    /// Announces this peer on the local network, and looks for its world's peers there, by multicast DNS.
+    /// A peer on a loopback address never does.
+    pub search_lan: bool,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
     /// Start the world, as its first peer. Ignored on a restart. The world's file is marked with the
@@ -66,6 +76,9 @@ impl Options {
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             certificate: None,
             advertise: None,
+            public_name: None,
+            open_port: false,
+            search_lan: false,
             relay_bytes_per_s: None,
             found: false,
             join: Vec::new(),

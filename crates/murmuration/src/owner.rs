@@ -72,7 +72,7 @@ pub fn describe_recovery(roll: &Roll) -> String {
         )
     }));
     lines.push(
-        "A peer that returns with a longer history stops as `diverged`, and needs `murmuration repair`.\n\
+        "A peer that returns with a longer history stops as `diverged`, and needs a repair.\n\
          Any other joins again by itself."
             .into(),
     );
@@ -95,7 +95,7 @@ impl Node {
     /// Goes on without the members that were missing from this peer's `roll`, if the world still holds
     /// where that found it. **It can lose accepted events**: first show [`describe_recovery`].
     pub fn recover(&self, owner: &OwnerKey, roll: &Roll) -> Pending<Result<(), CommandError>> {
-        self.enact(owner.recover(&self.state.world, roll))
+        self.enact(owner.recover(&self.state.world_file.world, roll))
     }
 
     /// Puts an owner's command into effect, and answers once this peer's history holds it.

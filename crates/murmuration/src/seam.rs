@@ -45,6 +45,9 @@ pub trait Transport: Send {
     /// Says which contacts the player and the world's owner now name.
     fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
 
+    /// Says where others can dial this peer from now on.
+    fn advertise(&mut self, _addr: std::net::SocketAddr) {}
+
     /// Totals since the start.
     fn stats(&self) -> WireStats;
 }

@@ -17,7 +17,7 @@ use serde::Deserialize;
 use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 
 use super::{ApiError, page, request};
-use crate::RunArgs;
+use crate::PeerArgs;
 use crate::server::Authenticated;
 
 pub(super) struct Guard {
@@ -28,7 +28,7 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    pub fn new(token: &str, args: &RunArgs) -> Self {
+    pub fn new(token: &str, args: &PeerArgs) -> Self {
         Self {
             token: blake3::hash(token.as_bytes()),
             hosts: args.allow_host.clone(),

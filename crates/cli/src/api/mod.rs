@@ -29,7 +29,7 @@ use self::cursors::Cursors;
 use self::error::ApiError;
 use self::guard::Guard;
 use self::monitor::Monitor;
-use crate::{RunArgs, data_dir};
+use crate::{PeerArgs, data_dir};
 
 /// What the handlers share.
 pub(crate) struct Api {
@@ -45,7 +45,7 @@ type Shared = State<Arc<Api>>;
 
 impl Api {
     /// `node` must already run in `args.data`, since its lock is what protects the API's files.
-    pub fn open(node: Node, args: &RunArgs) -> anyhow::Result<Arc<Self>> {
+    pub fn open(node: Node, args: &PeerArgs) -> anyhow::Result<Arc<Self>> {
         let token = data_dir::read_or_create_token(&args.data)?;
         Ok(Arc::new(Self {
             node,
@@ -75,6 +75,7 @@ impl Api {
             .route("/v1/snapshots/{position}", put(snapshots::put))
             .route("/v1/players", get(game::players))
             .route("/v1/showdowns", post(game::commit_reveal))
+            .route("/v1/ticket", get(roots::ticket))
             .route("/v1/roots", post(roots::set))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))

@@ -173,8 +173,8 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) {
 }
 
 fn log_state(status: &Status) {
-    let Status { phase: state, reason, members, rounds_behind, .. } = status;
-    let position = status.position.0;
+    let Status { phase: state, members, rounds_behind, .. } = status;
+    let (position, reason) = (status.position.0, crate::advice::explain(status));
     match state {
         Phase::Diverged => {
             let equivocators = CouncilReport::from(&status.council).equivocators.join(" ");

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::monitor::{Sample, millis};
 use super::{Api, Shared};
+use crate::advice::explain;
 use crate::{LinkReport, Report};
 
 /// A count since the start: its name, its meaning, and where it comes from.
@@ -81,7 +82,10 @@ impl Api {
             totals: totals.collect(),
             uptime_s: self.monitor.started.elapsed().as_secs(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            reason: status.reason,
+            cause: status.cause,
+            reach: self.node.reach(),
+            reach_reason: self.node.reach().to_string(),
+            reason: explain(&status),
         }
     }
 }

@@ -14,7 +14,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, GivenUp, HistoryId, Position, Stopped};
+use murmuration::{Bookmark, GivenUp, HistoryId, Position, States, Stopped};
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -46,6 +46,7 @@ impl Start {
 pub(super) struct Reader {
     api: Arc<Api>,
     items: murmuration_bridge::Reader,
+    states: States,
     is_given_up: bool,
 }
 
@@ -59,7 +60,9 @@ impl Reader {
         }
         api.monitor.streams.inc();
         let items = murmuration_bridge::Reader::new(&api.node, after, clock);
-        Ok(Self { items, api, is_given_up: false })
+        let mut states = api.node.states();
+        states.try_next();
+        Ok(Self { items, states, api, is_given_up: false })
     }
 
     /// Waits for the next item and takes those that are ready with it. `None` once the stream has
@@ -68,8 +71,16 @@ impl Reader {
         if self.is_given_up {
             return None;
         }
-        let items = match timeout(HEARTBEAT, self.items.next_items()).await {
-            Err(_) => vec![Item::Heartbeat { state: self.api.node.status().phase }],
+        let next = tokio::select! {
+            biased;
+            Some((state, cause)) = self.states.next() => return Some(vec![Item::Heartbeat { state, cause }]),
+            next = timeout(HEARTBEAT, self.items.next_items()) => next,
+        };
+        let items = match next {
+            Err(_) => {
+                let status = self.api.node.status();
+                vec![Item::Heartbeat { state: status.phase, cause: status.cause }]
+            }
             Ok(Err(Stopped::GivenUp(given_up))) => {
                 self.is_given_up = true;
                 return Some(vec![given_up.into()]);

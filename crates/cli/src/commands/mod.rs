@@ -1,14 +1,15 @@
 //! The commands that finish and exit, and what they share.
 
 pub mod doctor;
+pub mod friends;
 pub mod id;
-pub mod join;
 pub mod log;
 pub mod lookup;
 mod owner;
 pub mod plan;
 pub mod publish;
 pub mod repair;
+pub mod roots;
 pub mod status;
 mod symptoms;
 pub mod tail;
@@ -20,7 +21,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use murmuration_cli::{Client, ClientError, Problem};
+use murmuration::{Coded, ErrorCode, FileError, StartError, Stopped};
+use murmuration_cli::{Client, ClientError, LogFormat, PeerArgs, Problem, remedy};
 use serde::Serialize;
 
 /// Whether results are for people or for programs.
@@ -30,6 +32,14 @@ pub struct Output {
 }
 
 impl Output {
+    /// Starts a peer's log, in the same form as the results.
+    pub fn init_logging(self, args: &mut PeerArgs) -> anyhow::Result<()> {
+        if self.json {
+            args.log_format = LogFormat::Json;
+        }
+        murmuration_cli::init_logging(args)
+    }
+
     /// Prints one result, as a line of JSON or as `text`.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
@@ -39,12 +49,19 @@ impl Output {
 
 /// An error in the form that the API gives its own.
 pub fn problem(error: &anyhow::Error) -> Problem {
+    let library_code =
+        code_of::<StartError>(error).or(code_of::<FileError>(error)).or(code_of::<Stopped>(error));
     let code = match error.downcast_ref() {
         Some(ClientError::Api { problem, .. }) => &problem.error,
         Some(ClientError::NoAnswer(_)) => "no_answer",
-        _ => "failed",
+        _ => &library_code.map_or("failed".into(), |code| code.to_string()),
     };
-    Problem::new(code, format!("{error:#}"))
+    let how = library_code.and_then(remedy).map(|how| format!(" ({how})")).unwrap_or_default();
+    Problem::new(code, format!("{error:#}{how}"))
+}
+
+fn code_of<E: Coded + Send + Sync + 'static>(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref().map(E::code)
 }
 
 /// Which running peer to talk to.

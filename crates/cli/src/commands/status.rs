@@ -20,6 +20,10 @@ pub struct Args {
     #[arg(long)]
     contact: bool,
 
+    /// Print only a ticket, for a friend's `murmuration join`; it holds the world's invite
+    #[arg(long, conflicts_with_all = ["contact", "checkpoint", "page"])]
+    ticket: bool,
+
     /// Print only the latest checkpoint, for another peer's --trust
     #[arg(long, conflicts_with_all = ["contact", "page"])]
     checkpoint: bool,
@@ -42,6 +46,9 @@ impl Args {
         let report = client.status().await?;
         if self.contact {
             output.print(&report.contact, &report.contact)?;
+        } else if self.ticket {
+            let ticket = client.ticket().await?;
+            output.print(&ticket, &ticket)?;
         } else if self.checkpoint {
             let checkpoint =
                 report.checkpoint.context("this peer has no checkpoint yet; try --wait")?;
@@ -107,6 +114,7 @@ fn describe(report: &Report) -> String {
     let lines = [
         ("state", format!("{state}: {reason}")),
         ("contact", contact.clone()),
+        ("reach", report.reach_reason.clone()),
         ("members", members.to_string()),
         ("council", if *seats > 0 { council } else { "not known yet".into() }),
         ("links", format!("{alive} alive of {}", report.links.len())),

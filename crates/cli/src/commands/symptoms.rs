@@ -187,6 +187,7 @@ mod tests {
 
     fn report(changes: Value) -> Report {
         let mut report = json!({
+            "cause": "publishing", "reach": "public", "reach_reason": "why",
             "state": "live", "reason": "why", "contact": format!("{}@192.0.2.1:7700", "0".repeat(64)),
             "members": 9, "position": 5, "retained_after": 0, "retained_bytes": 0, "round": 50,
             "rounds_behind": 0, "round_ms": 100, "clock_error_us": 0, "uplink_bytes_per_s": 125_000,

@@ -33,6 +33,22 @@ pub struct New {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 
+    /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
+    #[arg(long, value_name = "TEXT")]
+    rules: Option<String>,
+
+    /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
+    /// changes these later
+    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
+    lasting_contact: Vec<NamedContact>,
+
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// A new world's settings, as `world new` and `host` take them.
+#[derive(clap::Args)]
+pub struct Settings {
     /// The length of a round: 100 suits the internet, 10 a LAN [default: 100]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(5..=10_000))]
     round_ms: Option<u32>,
@@ -49,18 +65,9 @@ pub struct New {
     #[arg(long)]
     certified: bool,
 
-    /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
-    #[arg(long, value_name = "TEXT")]
-    rules: Option<String>,
-
     /// Put joins and leaves in the stream, each at a position of its own
     #[arg(long)]
     presence: bool,
-
-    /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
-    /// changes these later
-    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
-    lasting_contact: Vec<NamedContact>,
 
     #[command(flatten)]
     council: Council,
@@ -155,16 +162,8 @@ impl Command {
 
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        if let (Some(publisher), Some(capacity)) =
-            (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
-        {
-            ensure!(
-                publisher <= capacity,
-                "one publisher cannot have more than the world's capacity"
-            );
-        }
-        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
-        let file = WorldFile::create(&self.out, |world| self.adjust(world))?;
+        self.settings.check()?;
+        let file = WorldFile::create(&self.out, |world| self.settings.adjust(world, &self.rules))?;
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
         let hosts = match self.lasting_contact.len() {
             0 => "",
@@ -175,7 +174,7 @@ impl New {
         };
         let owner_key = WorldFile::owner_key_path(&self.out);
         let (out, key) = (self.out.display(), owner_key.display());
-        let certify = if self.certified {
+        let certify = if self.settings.certified {
             format!(
                 "Certify each peer, the first included, with:\n  \
                  key=$(murmuration id --data DIR)\n  \
@@ -194,10 +193,24 @@ impl New {
         )?;
         Ok(())
     }
+}
 
-    fn adjust(&self, world: &mut World) {
+impl Settings {
+    pub fn check(&self) -> anyhow::Result<()> {
+        if let (Some(publisher), Some(capacity)) =
+            (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
+        {
+            ensure!(
+                publisher <= capacity,
+                "one publisher cannot have more than the world's capacity"
+            );
+        }
+        check_council(self.council.settings()).map_err(anyhow::Error::msg)
+    }
+
+    pub fn adjust(&self, world: &mut World, rules: &Option<String>) {
         world.certified = self.certified;
-        world.rules = self.rules.clone().unwrap_or_default();
+        world.rules = rules.clone().unwrap_or_default();
         world.presence = self.presence;
         world.council = self.council.settings();
         world.round_ms = self.round_ms.unwrap_or(world.round_ms);

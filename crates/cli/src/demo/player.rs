@@ -63,8 +63,8 @@ struct News {
 /// Plays from when its standard input closes until it is killed, or until nobody reads its reports
 /// because the demo has gone.
 pub async fn play(args: PlayerArgs) -> Result<()> {
-    init_logging(&args.run)?;
-    let daemon = Daemon::bind(&args.run).await?;
+    init_logging(&args.run.peer)?;
+    let daemon = Daemon::bind(&args.run.peer).await?;
     let node = Node::spawn(args.run.options()?).await?;
     tokio::select! {
         served = daemon.serve(node.clone(), axum::Router::new()) => served,

@@ -11,6 +11,7 @@ mod council;
 mod crashes;
 mod demo;
 mod disks;
+mod friends;
 mod games;
 mod harness;
 mod openapi;

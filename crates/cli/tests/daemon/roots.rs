@@ -43,7 +43,7 @@ fn a_peer_that_waits_for_a_root_says_so_and_takes_one_while_it_runs() {
         let reason = || peer.status()["reason"].as_str().unwrap().to_owned();
         eventually("it says why it waits", || reason().contains("too few").then_some(()));
         peer.call("POST /v1/roots", &[], br#"{"trust": "me"}"#).is_error(400, "bad_request", "");
-        world.succeeds(&format!("join --data {name} {root}"));
+        world.succeeds(&format!("roots --data {name} {root}"));
         peer.live();
     }
 }

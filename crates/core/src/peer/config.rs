@@ -29,7 +29,9 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecoverError {
     /// There is no log, no contact, and no order to found the world.
-    #[error("a new peer needs a way in; pass --join CONTACT, or --found to start the world")]
+    #[error(
+        "a new peer needs a way in; give it a ticket or a contact to join through, or have it found the world"
+    )]
     NoWayIn,
     /// The founder has no vote key.
     #[error("a world's first peer is its whole council, so it cannot be one that only follows")]
@@ -42,7 +44,7 @@ pub enum RecoverError {
     WrongWorld,
     /// The log's records contradict each other.
     #[error(
-        "the log is damaged ({0}); move the `log` folder out of the data directory, keep the rest, and start the peer with --join"
+        "the log is damaged ({0}); move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through"
     )]
     Damaged(&'static str),
     /// The world would not let this peer in.

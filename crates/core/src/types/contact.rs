@@ -30,8 +30,7 @@ impl Contact {
 impl FromStr for Contact {
     type Err = ParseError;
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let error =
-            || ParseError("a contact like KEY@HOST:PORT, as `murmuration status` prints it");
+        let error = || ParseError("a contact like KEY@HOST:PORT, as a peer's status gives it");
         let (id, route) = text.split_once('@').ok_or_else(error)?;
         let (addr, relay) = route.split_once('~').map_or((route, None), |(a, r)| (a, Some(r)));
         Ok(Self {

@@ -1,6 +1,7 @@
 //! Plain values, which know nothing of the protocol.
 
 pub(crate) mod bls;
+mod cause;
 pub(crate) mod codec;
 mod contact;
 mod event;
@@ -15,6 +16,7 @@ mod units;
 mod world;
 
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
+pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::types::Cause;
 use crate::types::codec::{Hash, text_form};
 use crate::types::contact::Contact;
 use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
@@ -100,6 +101,8 @@ impl std::fmt::Display for Phase {
 pub struct Status {
     /// What it is doing.
     pub phase: Phase,
+    /// Why, as a code.
+    pub cause: Cause,
     /// Why, in a sentence for people.
     pub reason: String,
     /// Its log is known to be a copy, so its votes count only if every seat of the council votes and

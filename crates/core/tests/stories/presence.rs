@@ -27,7 +27,10 @@ fn story(village: &mut Village, index: usize) -> Vec<String> {
         }
     }
     let (position, players) = village.with(index, |peer, _| peer.players()).unwrap();
-    assert_eq!((position.0, BTreeSet::from_iter(players)), (story.len() as u64, present));
+    assert_eq!(
+        (position.0, BTreeSet::from_iter(players.iter().map(|it| it.id))),
+        (story.len() as u64, present)
+    );
     story
 }
 

@@ -187,6 +187,7 @@ impl Village {
     fn roots(&self, index: usize, via: usize) -> Roots {
         let contact = |&it: &usize| contact(it, &self.moved);
         Roots {
+            nearby: Vec::new(),
             checkpoint: self.trusts.get(&index).copied(),
             lasting_contacts: self.lasting_contacts.iter().map(contact).collect(),
             contacts: [via].iter().chain(&self.more_contacts).map(contact).collect(),

@@ -212,6 +212,10 @@ impl Node for Peer {
             stands_through: None,
             is_copy: false,
             phase,
+            cause: match phase {
+                Phase::Live => murmuration_core::Cause::Publishing,
+                _ => murmuration_core::Cause::AwaitingPlace,
+            },
             reason: reason.into(),
             contact: self.contact(),
             members: self.population,

@@ -157,6 +157,12 @@ impl Homes {
         }
     }
 
+    /// Gives out this address from now on, whatever the witnesses say.
+    pub fn fix(&mut self, own: SocketAddr) {
+        (self.own, self.is_fixed, self.seen_at, self.named) = (own, true, None, None);
+        self.homes.clear();
+    }
+
     /// Takes the word of all the direct connections that work now.
     pub fn observe(&mut self, witnesses: Vec<Witness>) {
         for scope in witnesses.iter().filter_map(|it| Scope::of(it.at)) {

@@ -1,6 +1,6 @@
 //! The transport without its I/O: datagrams in and out on one side, UDP packets on the other.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,10 @@ const JOINING: Duration = Duration::from_secs(4);
 pub struct Router {
     links: Links,
     homes: Homes,
+    /// The peers on our own network. A router need not loop traffic back, so each is also dialled there.
+    nearby: Vec<Contact>,
+    /// The public address of each of those that relays.
+    nearby_relays: HashMap<PeerId, SocketAddr>,
     /// Present if we relay for others.
     budget: Option<Budget>,
     next_ask: Instant,
@@ -63,6 +67,8 @@ impl Router {
             ),
             contact: if is_relay { (own, Some(own)) } else { homes.contact() },
             homes,
+            nearby: Vec::new(),
+            nearby_relays: HashMap::new(),
             budget,
             next_ask: now,
             first_heard: None,
@@ -79,6 +85,8 @@ impl Router {
             let all = contacts.iter().flat_map(|it| [Some(it.addr), it.relay]).flatten();
             Vec::from_iter(all.filter(|&it| Scope::of(it).is_some()))
         };
+        self.nearby.clone_from(&roots.nearby);
+        self.nearby_relays.retain(|&id, _| roots.nearby.iter().any(|it| it.id == id));
         self.homes.listed = addresses(&roots.lasting_contacts);
         if !roots.contacts.is_empty() {
             self.homes.given = addresses(&roots.contacts);
@@ -125,6 +133,12 @@ impl Router {
         self.report_contact();
     }
 
+    /// Notes the address at which others can dial us from now on.
+    pub fn advertise(&mut self, addr: SocketAddr) {
+        self.homes.fix(addr);
+        self.report_contact();
+    }
+
     fn report_contact(&mut self) {
         let (addr, home) = self.homes.contact();
         let relay = if self.budget.is_some() { Some(addr) } else { home };
@@ -140,6 +154,11 @@ impl Router {
         if relay.is_some_and(|relay| self.homes.learn(now, to, relay)) {
             self.ask_homes(now);
         }
+        if let Some(relay) = relay.filter(|&relay| route.is_some_and(|it| it.addr == relay))
+            && self.nearby.iter().any(|it| it.id == to)
+        {
+            self.nearby_relays.insert(to, relay);
+        }
         // Were the core to join now, it would be a voter that most cannot reach. It will retry.
         if self.homes.is_unsure(now) && self.first_heard.is_none_or(|first| now - first < JOINING) {
             self.links.stats.datagrams_dropped += 1;
@@ -147,6 +166,7 @@ impl Router {
         }
         let lack = self.links.send(now, Far::Peer(to), datagram, route.is_some());
         let (Some(Contact { addr, .. }), Some(lack)) = (route, lack) else { return };
+        self.dial_nearby(now, Far::Peer(to));
         self.dial(now, Far::Peer(to), Path::Direct(addr));
         if lack == Lack::DirectPath || relay == Some(addr) {
             return;
@@ -168,6 +188,15 @@ impl Router {
         }
     }
 
+    fn dial_nearby(&mut self, now: Instant, far: Far) {
+        for &Contact { id, addr, .. } in &self.nearby {
+            let as_relay = self.nearby_relays.get(&id).copied().map(Far::Relay);
+            if far == Far::Peer(id) || Some(far) == as_relay {
+                self.links.dial(now, far, Path::Direct(addr), true);
+            }
+        }
+    }
+
     fn consult_witnesses(&mut self, now: Instant) {
         self.homes.observe(self.links.connections().filter_map(|it| it.witness(now)).collect());
     }
@@ -185,6 +214,7 @@ impl Router {
     /// Queues an encoded message for a relay.
     pub fn send_to_relay(&mut self, now: Instant, relay: SocketAddr, message: Bytes) {
         if self.links.send(now, Far::Relay(relay), message, true).is_some() {
+            self.dial_nearby(now, Far::Relay(relay));
             self.dial(now, Far::Relay(relay), Path::Direct(relay));
         }
     }

@@ -116,6 +116,11 @@ impl Socket {
         self.bound
     }
 
+    /// Its address on its own network, or the one that it was told to give out.
+    pub fn own_addr(&self) -> SocketAddr {
+        self.router.address_hints(self.bound.port()).own
+    }
+
     /// The address and the relay that others should dial.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         self.router.contact()
@@ -217,6 +222,11 @@ impl Transport for Socket {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn advertise(&mut self, addr: SocketAddr) {
+        self.roaming = None;
+        self.router.advertise(addr);
     }
 
     fn rest(&mut self, resting: bool) {

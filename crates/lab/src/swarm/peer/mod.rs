@@ -25,17 +25,17 @@ pub fn run(args: &RunArgs) -> anyhow::Result<()> {
     let first =
         std::io::stdin().lines().next().context("only `swarm` can start this command")??;
     let setup: Setup = serde_json::from_str(&first)?;
-    murmuration_cli::init_logging(args)?;
+    murmuration_cli::init_logging(&args.peer)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(args, setup))
 }
 
 async fn serve(args: &RunArgs, Setup { damage, surroundings }: Setup) -> anyhow::Result<()> {
-    let daemon = Daemon::bind(args).await?;
+    let daemon = Daemon::bind(&args.peer).await?;
     let timer = DriftingTimer::new(Instant::now());
     timer.set_speed(Instant::now(), surroundings.timer_speed);
     let (surroundings, for_disk) = watch::channel(surroundings);
-    let marks = args.data.join("lab-syncs");
+    let marks = args.peer.data.join("lab-syncs");
     let seams = Seams {
         disk: Some(Box::new(move |inner| {
             let disk = FaultyDisk::new(inner, &marks, damage, for_disk);

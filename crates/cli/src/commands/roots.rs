@@ -1,8 +1,8 @@
-//! `murmuration join`.
+//! `murmuration roots`.
 
 use std::path::PathBuf;
 
-use murmuration::{CheckpointId, NamedContact, NewRoots, WorldFile};
+use murmuration::{CheckpointId, NamedContact, NewRoots, Ticket, WorldFile};
 use serde_json::json;
 
 use super::{Output, Peer};
@@ -22,6 +22,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", group = "roots")]
     lasting_contacts_of: Option<PathBuf>,
 
+    /// A fresh ticket, which has all three
+    #[arg(long, group = "roots", conflicts_with_all = ["contacts", "trust", "lasting_contacts_of"])]
+    ticket: Option<Ticket>,
+
     #[command(flatten)]
     peer: Peer,
 }
@@ -34,6 +38,7 @@ impl Args {
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
             lasting_contacts: file.map(|file| file.lasting_contacts),
         };
+        let roots = self.ticket.map_or(roots, |ticket| ticket.roots());
         self.peer.client()?.set_roots(&roots).await?;
         let text = "The peer has taken them. `murmuration status` says how it gets on.";
         Ok(output.print(&json!({}), text)?)

@@ -1,0 +1,37 @@
+//! The commands and flags that go with the library's codes. Its own messages name none, since a game has none.
+
+use murmuration::{Cause, ErrorCode, Status};
+
+/// A peer's reason for its state, with how to do what that asks for.
+pub(crate) fn explain(status: &Status) -> String {
+    let how = match status.cause {
+        Cause::GivenUp => "`murmuration repair`",
+        Cause::FolderIsCopy | Cause::FolderIsBehind => "--join or --trust-folder",
+        Cause::GivenCheckpointGone
+        | Cause::CheckpointNotServed
+        | Cause::NoRoot
+        | Cause::RecoveriesUnknown
+        | Cause::LastingContactsDisagree
+        | Cause::LastingContactsSilent
+        | Cause::ContactsDisagree
+        | Cause::ContactsSilent => "`murmuration roots`",
+        _ => return status.reason.clone(),
+    };
+    format!("{} (use {how})", status.reason)
+}
+
+/// How to do what an error with this code asks for.
+pub fn remedy(code: ErrorCode) -> Option<&'static str> {
+    match code {
+        ErrorCode::NowhereToStart => {
+            Some("use --join CONTACT or --found, or `murmuration join TICKET`")
+        }
+        ErrorCode::AlreadyFounded => {
+            Some("use --join CONTACT in place of --found, or `murmuration world new`")
+        }
+        ErrorCode::LogDamaged | ErrorCode::LogVersion => Some("use --join CONTACT"),
+        ErrorCode::AddressInUse => Some("use --listen"),
+        ErrorCode::DirectoryInUse | ErrorCode::OtherWorld => Some("use --data"),
+        _ => None,
+    }
+}

@@ -1,0 +1,94 @@
+//! `murmuration host` and `murmuration join`: a peer with nothing to prepare.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use axum::Router;
+use murmuration::{Node, Options, Ticket};
+use murmuration_cli::{Daemon, PeerArgs};
+use serde_json::json;
+
+use super::{Output, world};
+
+/// A guest's default data directory. The last word stands for the start of the world's ID.
+const GUEST_DATA: &str = "murmuration-WORLD";
+
+#[derive(clap::Args)]
+#[command(mut_arg("data", |it| it.required(false).default_value("murmuration-host")))]
+#[command(mut_arg("relay", |it| it.hide(true)))]
+#[command(mut_arg("relay_mbit_s", |it| it.default_value("20").help("The most upload to use for relaying between guests")))]
+pub struct Host {
+    #[command(flatten)]
+    peer: PeerArgs,
+
+    #[command(flatten, next_help_heading = "The world's settings, which count on the first run")]
+    settings: world::Settings,
+}
+
+/// Its ports are any that are free, so that a host and its guests can share a machine.
+#[derive(clap::Args)]
+#[command(mut_arg("data", |it| it.required(false).default_value(GUEST_DATA)))]
+#[command(mut_arg("listen", |it| it.default_value("0.0.0.0:0")))]
+#[command(mut_arg("api", |it| it.default_value("127.0.0.1:0")))]
+pub struct Join {
+    /// From `murmuration host`, or `murmuration status --ticket` at any member; to come back, --data is enough
+    // It is parsed later, since an error here would print it.
+    #[arg(env = "MURMURATION_TICKET", hide_env_values = true)]
+    ticket: Option<String>,
+
+    #[command(flatten)]
+    peer: PeerArgs,
+}
+
+impl Host {
+    pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
+        output.init_logging(&mut self.peer)?;
+        self.settings.check()?;
+        let daemon = Daemon::bind(&self.peer).await?;
+        let options = Options::host(&self.peer.data, |world, _| {
+            self.settings.adjust(world, &self.peer.rules)
+        })?;
+        let node = Node::spawn(self.peer.apply(options)).await?;
+        let (ticket, reach, data) = (node.ticket().to_string(), node.reach(), &self.peer.data);
+        output.print(
+            &json!({ "ticket": ticket, "reach": reach, "reach_reason": reach.to_string(), "data": data }),
+            format_args!(
+                "Friends join with this. It lets anyone in, so share it as you would a password.\n\n  \
+                 murmuration join {ticket}\n\nThis peer uses UDP port {}: {reach}.\n{}",
+                node.local_addr().port(),
+                next_steps(data)
+            ),
+        )?;
+        daemon.serve(node, Router::new()).await
+    }
+}
+
+impl Join {
+    pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
+        output.init_logging(&mut self.peer)?;
+        let ticket = self.ticket.map(|text| text.parse::<Ticket>()).transpose()?;
+        let is_default = self.peer.data == Path::new(GUEST_DATA);
+        ensure!(
+            ticket.is_some() || !is_default,
+            "give a ticket, or the --data of a peer that has joined"
+        );
+        if let Some(ticket) = ticket.as_ref().filter(|_| is_default) {
+            self.peer.data =
+                GUEST_DATA.replace("WORLD", &hex::encode(&ticket.world.world.id()[..4])).into();
+        }
+        let (daemon, data) = (Daemon::bind(&self.peer).await?, &self.peer.data);
+        let options =
+            ticket.map_or_else(|| Options::resume(data), |it| Options::join(&it, data))?;
+        let node = Node::spawn(self.peer.apply(options)).await?;
+        output.print(&json!({ "data": data }), next_steps(data))?;
+        daemon.serve(node, Router::new()).await
+    }
+}
+
+fn next_steps(data: &Path) -> String {
+    let data = data.display();
+    format!(
+        "Ctrl-C quits, and the same command comes back. In another terminal, try:\n  \
+         murmuration tail --data {data}\n  murmuration publish --data {data} hello"
+    )
+}

@@ -1,0 +1,41 @@
+//! `host` and `join`, on loopback. `scripts/friends` tries them behind routers.
+
+use std::fs::{self, File};
+
+use serde_json::Value;
+
+use crate::harness::{World, eventually, payload};
+use crate::openapi;
+
+const HOST: &str = "host --json --round-ms 20 --listen 127.0.0.1:0 --api 127.0.0.1:0";
+
+#[test]
+fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone() {
+    let world = World::new();
+    let mut command = world.command(HOST);
+    command.stdout(File::create(world.path("printed")).unwrap());
+    let host = world.start_with("murmuration-host", command).live();
+    let printed: Value = serde_json::from_slice(&fs::read(world.path("printed")).unwrap()).unwrap();
+    assert_eq!(printed["reach"], "this_machine");
+    host.publish(b"welcome").ok();
+
+    let ticket = printed["ticket"].as_str().unwrap();
+    world.fails(&format!("join {}", &ticket[..100]), "copy the whole of it");
+    let id = fs::read_to_string(world.path("murmuration-host/world-id")).unwrap();
+    let data = format!("murmuration-{}", &id[..8]);
+    let join = |how: &str| world.command(&format!("join {how} --listen 127.0.0.1:0"));
+    let mut guest = world.start_with(&data, join(ticket)).seated();
+    assert_eq!(payload(&guest.events(0).next().unwrap()), b"welcome");
+    assert!(guest.get("/v1/ticket").ok()["ticket"].as_str().unwrap().starts_with("murm1"));
+    let fresh = world.succeeds("status --ticket --data murmuration-host");
+    world.succeeds(&format!("roots --data {data} --ticket {fresh}"));
+    let error = world.run(HOST, b"").unwrap_err();
+    assert!(error.contains(r#""error":"directory_in_use""#), "{error}");
+
+    guest.process.signal("TERM");
+    assert!(guest.process.wait().success());
+    let guest = world.start_with(&data, join(&format!("--data {data}"))).seated();
+    let mut lines = guest.lines("after=1", &[]).map(|line| openapi::parse("Item", &line));
+    drop(host);
+    eventually("the stream says why", || lines.next().filter(|it| it["cause"] == "outnumbered"));
+}

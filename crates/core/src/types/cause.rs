@@ -1,0 +1,66 @@
+//! The reasons for a peer's phase.
+
+/// Why a peer is doing what it is. Each variant's comment is also its sentence for people.
+#[repr(i32)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, displaydoc::Display, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// no contact has answered yet; check that one is running and can be reached
+    NoAnswer,
+    /// fetching the roster
+    FetchingRoster,
+    /// choosing where to start
+    ChoosingStart,
+    /// following the world, and waiting for its place on the roster
+    AwaitingPlace,
+    /// following the world, and going off the roster to join again: its vote key is new, or an earlier run began to leave
+    Rejoining,
+    /// replaying rounds that it missed
+    Replaying,
+    /// sitting out the rounds that were open before it started
+    SittingOut,
+    /// publishing and delivering
+    Publishing,
+    /// publishing and delivering, and waiting for its seat on the council
+    AwaitingSeat,
+    /// delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
+    Muted,
+    /// delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
+    KeysUnknown,
+    /// delivering, and publishing little while the world is flooded
+    Throttled,
+    /// too few of its neighbours answer: it is cut off, or too much of the world is gone
+    Outnumbered,
+    /// no round has been sealed for a while
+    Stalled,
+    /// the world has resumed, and is sealing the rounds that were open
+    Resuming,
+    /// its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
+    FolderIsCopy,
+    /// a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+    FolderIsBehind,
+    /// the owner has recovered the world, and this peer needs the earlier recoveries to tell whether its history stands; if this lasts, give it a fresh contact
+    RecoveriesUnknown,
+    /// no peer within reach has the checkpoint that it was given to trust, which may be too old or from another history; give it a fresh one
+    GivenCheckpointGone,
+    /// no peer within reach has served the checkpoint that it chose; it keeps trying, and takes fresh contacts or a checkpoint to trust
+    CheckpointNotServed,
+    /// peers say that the world is ahead, but none serves the rounds that it missed, and its world file lists no lasting contacts; give it a checkpoint to trust
+    NoRoot,
+    /// it needs a checkpoint to start from, and most of the world's lasting contacts do not agree on one; wait, or give it a checkpoint to trust
+    LastingContactsDisagree,
+    /// it needs a checkpoint to start from, and too few of the world's lasting contacts have named one; wait, get a newer world file, or give it a checkpoint to trust
+    LastingContactsSilent,
+    /// its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts
+    ContactsDisagree,
+    /// it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+    ContactsSilent,
+    /// it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
+    ConflictingProofs,
+    /// the owner recovered the world from a history that lacks this peer's last rounds; stop it, repair its data directory, and start it again
+    GivenUp,
+    /// it has left the world, or was stopped
+    Stopped,
+}

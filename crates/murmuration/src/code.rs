@@ -1,0 +1,279 @@
+//! A code for each error, which is the same in every language and in the HTTP API.
+
+use std::fmt;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use murmuration_core::RecoverError;
+use serde::Serialize;
+
+use crate::{
+    CommandError, FileError, LogError, Phase, PublishError, Refused, Rejected, ShowdownError,
+    SnapshotError, StartError, Stopped,
+};
+
+/// When to come back to a peer that is not live. A state seldom changes faster.
+const NOT_LIVE_RETRY: Duration = Duration::from_secs(1);
+
+/// What went wrong, for programs. New codes are added at the end.
+#[repr(i32)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The call may yet take effect. Repeat a publish with the same key.
+    Unknown,
+    /// Murmuration has a bug. Please report it.
+    Bug,
+    /// An argument cannot be used.
+    BadRequest,
+    /// A file or a directory is missing.
+    NotFound,
+    /// A file or a directory may not be used.
+    PermissionDenied,
+    /// The file is there already, and was left as it is.
+    Exists,
+    /// A file's contents are wrong.
+    InvalidFile,
+    /// There is no room to write.
+    DiskFull,
+    /// The disk failed in another way.
+    Disk,
+    /// The log has changed since it was synced.
+    LogDamaged,
+    /// Another version of the program wrote the log.
+    LogVersion,
+    /// Another peer holds the data directory.
+    DirectoryInUse,
+    /// Another program holds the port.
+    AddressInUse,
+    /// The socket could not be opened at that address.
+    AddressUnavailable,
+    /// The operating system would not start a thread.
+    NoThreads,
+    /// The data directory belongs to another world.
+    OtherWorld,
+    /// The world names other rules than the game does.
+    OtherRules,
+    /// A new peer was given no way in.
+    NowhereToStart,
+    /// The world has a founder already.
+    AlreadyFounded,
+    /// The peer has left the world.
+    Left,
+    /// The peer was stopped.
+    ShutDown,
+    /// The contacts are in another world, or run another version.
+    WrongWorld,
+    /// The world does not honour this peer's certificate.
+    Barred,
+    /// The owner's recovery gave up events that the game has read.
+    GivenUp,
+    /// The peer is not live yet.
+    Joining,
+    /// The peer is replaying what it missed.
+    CatchingUp,
+    /// The peer has no quorum in reach.
+    Holding,
+    /// The peer's history is not the world's.
+    Diverged,
+    /// The peer is no longer running.
+    Stopped,
+    /// The peer is leaving the world.
+    Leaving,
+    /// The publisher is over its share. Try again after the given delay.
+    Busy,
+    /// The payload, snapshot or value is over its limit.
+    TooLarge,
+    /// The idempotency key was used for another payload.
+    KeyReused,
+    /// An earlier event of the same batch was refused.
+    Skipped,
+    /// A snapshot's position is past what the peer has delivered.
+    NotDelivered,
+    /// The game's state differs from the world's.
+    Desync,
+    /// The peer lacks events of a showdown.
+    Lost,
+    /// An owner's command needs a live peer.
+    NotLive,
+    /// The peer is not holding where the roll call found it.
+    NotHolding,
+    /// This needs a peer that votes.
+    FollowsOnly,
+    /// This needs a peer that has been a member.
+    NoHistory,
+}
+
+/// Its name in JSON, such as `disk_full`.
+impl fmt::Display for ErrorCode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// An error that has a code.
+pub trait Coded: std::error::Error {
+    /// What went wrong.
+    fn code(&self) -> ErrorCode;
+
+    /// When the same call has a fair chance, if waiting can help.
+    fn retry_after(&self) -> Option<Duration> {
+        None
+    }
+}
+
+impl Coded for std::io::Error {
+    fn code(&self) -> ErrorCode {
+        match self.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => ErrorCode::NotFound,
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+                ErrorCode::PermissionDenied
+            }
+            ErrorKind::AlreadyExists => ErrorCode::Exists,
+            ErrorKind::IsADirectory => ErrorCode::InvalidFile,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => ErrorCode::DiskFull,
+            _ => ErrorCode::Disk,
+        }
+    }
+}
+
+impl Coded for FileError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Exists(_) => ErrorCode::Exists,
+            Self::Invalid { .. } => ErrorCode::InvalidFile,
+            Self::Io { error, .. } => error.code(),
+        }
+    }
+}
+
+impl Coded for LogError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Full => ErrorCode::DiskFull,
+            Self::Io(error) => error.code(),
+            Self::Damaged { .. } => ErrorCode::LogDamaged,
+            Self::Version(_) => ErrorCode::LogVersion,
+            Self::OutOfOrder => ErrorCode::Bug,
+        }
+    }
+}
+
+impl Coded for StartError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::DirectoryInUse(_) => ErrorCode::DirectoryInUse,
+            Self::AddressInUse(_) => ErrorCode::AddressInUse,
+            Self::OtherWorld(_) | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
+            Self::OtherRules { .. } => ErrorCode::OtherRules,
+            Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
+                ErrorCode::NowhereToStart
+            }
+            Self::AlreadyFounded(_) => ErrorCode::AlreadyFounded,
+            Self::File(error) => error.code(),
+            Self::Log(error) => error.code(),
+            Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
+            Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
+            Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
+            Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
+            Self::Network(..) => ErrorCode::AddressUnavailable,
+            Self::Thread(_) => ErrorCode::NoThreads,
+        }
+    }
+}
+
+/// The code says why the peer stopped.
+impl Coded for Stopped {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Left => ErrorCode::Left,
+            Self::Shutdown => ErrorCode::ShutDown,
+            Self::WrongWorld(_) => ErrorCode::WrongWorld,
+            Self::Barred(_) => ErrorCode::Barred,
+            Self::Log(error) => error.code(),
+            Self::GivenUp(_) => ErrorCode::GivenUp,
+            Self::Panicked => ErrorCode::Bug,
+        }
+    }
+}
+
+impl Coded for Refused {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NotLive(Phase::Joining) => ErrorCode::Joining,
+            Self::NotLive(Phase::CatchingUp) => ErrorCode::CatchingUp,
+            Self::NotLive(Phase::Holding) => ErrorCode::Holding,
+            Self::NotLive(Phase::Diverged) => ErrorCode::Diverged,
+            Self::NotLive(Phase::Stopped) => ErrorCode::Stopped,
+            Self::NotLive(Phase::Live) => ErrorCode::NotLive,
+            Self::Leaving => ErrorCode::Leaving,
+            Self::Busy { .. } => ErrorCode::Busy,
+            Self::KeyReused => ErrorCode::KeyReused,
+        }
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        match *self {
+            Self::Busy { retry_after } => Some(retry_after),
+            Self::NotLive(_) | Self::Leaving => Some(NOT_LIVE_RETRY),
+            Self::TooLarge | Self::KeyReused => None,
+        }
+    }
+}
+
+impl Coded for PublishError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Refused(refused) => refused.code(),
+            Self::Stopped(_) => ErrorCode::Stopped,
+            Self::Unknown => ErrorCode::Unknown,
+            Self::Skipped => ErrorCode::Skipped,
+        }
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        if let Self::Refused(refused) = self { refused.retry_after() } else { None }
+    }
+}
+
+impl Coded for CommandError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::Rejected(Rejected::Forged | Rejected::NoCertificates) => ErrorCode::BadRequest,
+            Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
+            Self::Rejected(Rejected::NotHolding) => ErrorCode::NotHolding,
+            Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,
+            Self::Rejected(Rejected::NoHistory) => ErrorCode::NoHistory,
+            Self::Unknown => ErrorCode::Unknown,
+        }
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        matches!(self, Self::Rejected(Rejected::NotLive)).then_some(NOT_LIVE_RETRY)
+    }
+}
+
+impl Coded for SnapshotError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NotDelivered(_) => ErrorCode::NotDelivered,
+            Self::Desync(_) => ErrorCode::Desync,
+            Self::Disk(error) if error.code() == ErrorCode::DiskFull => ErrorCode::DiskFull,
+            Self::Disk(_) => ErrorCode::Disk,
+            Self::Stopped(_) => ErrorCode::Stopped,
+        }
+    }
+}
+
+impl Coded for ShowdownError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::TooLarge => ErrorCode::TooLarge,
+            Self::NoTimeToReveal => ErrorCode::BadRequest,
+            Self::Lost(_) => ErrorCode::Lost,
+            Self::Stopped(_) => ErrorCode::Stopped,
+        }
+    }
+}

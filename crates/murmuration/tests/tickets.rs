@@ -1,0 +1,153 @@
+//! Hosting and joining with a ticket, and codes for errors and states, on real peers.
+
+use std::time::{Duration, Instant};
+
+use murmuration::*;
+use tempfile::TempDir;
+
+/// Only a broken peer takes this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[track_caller]
+fn until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[track_caller]
+fn answer<T>(mut pending: Pending<T>) -> T {
+    until(|| pending.try_take())
+}
+
+fn start(options: Result<Options, StartError>) -> Result<Node, StartError> {
+    let mut options = options?;
+    (options.listen, options.publish_timeout) = ("127.0.0.1:0".parse().unwrap(), PATIENCE);
+    Node::start(options)
+}
+
+#[track_caller]
+fn seated(options: Result<Options, StartError>) -> Node {
+    let node = start(options).unwrap();
+    until(|| (node.status().cause == Cause::Publishing).then_some(()));
+    node
+}
+
+fn host(dir: &TempDir) -> Result<Options, StartError> {
+    Options::host(dir.path(), |world, _| world.round_ms = 5)
+}
+
+fn join(ticket: &Ticket, dir: &TempDir) -> Result<Options, StartError> {
+    Options::join(&ticket.to_string().parse().unwrap(), dir.path())
+}
+
+fn dirs<const N: usize>() -> [TempDir; N] {
+    [(); N].map(|()| TempDir::new().unwrap())
+}
+
+#[track_caller]
+fn first_payload(node: &Node) -> Bytes {
+    let mut stream = node.subscribe(Position(0));
+    loop {
+        match stream.next_timeout(PATIENCE).unwrap().unwrap() {
+            Delivery::Event(event) => return event.payload,
+            other => assert!(matches!(other, Delivery::Gap(Gap::Late { .. })), "{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_guests_ticket_lets_a_friend_read_from_the_beginning_after_both_issuer_and_host_have_gone() {
+    let dirs = dirs::<4>();
+    let ann = seated(host(&dirs[0]));
+    answer(ann.publish("first")).unwrap();
+    let [bob, _cat] = [1, 2].map(|index| seated(join(&ann.ticket(), &dirs[index])));
+    // The newest checkpoint is then past the first event, which no snapshot covers.
+    until(|| bob.status().checkpoint.filter(|it| it.position > Position(0)));
+    let ticket = bob.ticket();
+    answer(ann.leave()).unwrap();
+    answer(bob.leave()).unwrap();
+    assert_eq!(first_payload(&seated(join(&ticket, &dirs[3]))), "first");
+}
+
+#[test]
+fn the_hosts_ticket_outlives_its_checkpoint() {
+    let dirs = dirs::<2>();
+    let ann = seated(host(&dirs[0]));
+    answer(ann.publish("first")).unwrap();
+    let mut ticket = ann.ticket();
+    // No peer has a checkpoint at this round, as if it had been dropped.
+    ticket.checkpoint.as_mut().unwrap().round = Round(1);
+    until(|| ann.status().checkpoint.filter(|it| it.round > Round(1)));
+    answer(seated(join(&ticket, &dirs[1])).publish("second")).unwrap();
+}
+
+#[test]
+fn both_come_back_with_nothing_but_their_directories_and_a_guest_never_founds() {
+    let dirs = dirs::<2>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    answer(bob.publish("first")).unwrap();
+    [ann.stop(), bob.stop()].into_iter().for_each(answer);
+    let [ann, bob] = [host(&dirs[0]), Options::resume(dirs[1].path())].map(|it| start(it).unwrap());
+    answer(bob.live()).unwrap();
+    assert_eq!(answer(bob.publish("second")).unwrap().position, Position(2));
+    assert_eq!(ann.ticket().world.lasting_contacts[0].id(), ann.id());
+
+    answer(bob.stop());
+    std::fs::remove_dir_all(dirs[1].path().join("log")).unwrap();
+    let mut options = host(&dirs[1]).unwrap();
+    assert!(!options.found);
+    options.found = true;
+    assert_eq!(start(Ok(options)).unwrap_err().code(), ErrorCode::AlreadyFounded);
+}
+
+#[test]
+fn a_public_name_goes_into_the_ticket() {
+    let dirs = dirs::<2>();
+    let mut options = host(&dirs[0]).unwrap();
+    options.public_name = Some("localhost".into());
+    let ann = seated(Ok(options));
+    let named = format!("{}@localhost:{}", ann.id(), ann.local_addr().port());
+    assert_eq!(ann.ticket().contacts[0].to_string(), named);
+    seated(join(&ann.ticket(), &dirs[1]));
+}
+
+#[test]
+fn each_way_not_to_start_has_its_own_code() {
+    let dirs = dirs::<4>();
+    let code = |options| start(options).unwrap_err().code();
+    assert_eq!(code(Options::resume(dirs[0].path())), ErrorCode::NotFound);
+    let [ann, bob] = [0, 1].map(|index| start(host(&dirs[index])).unwrap());
+    assert_eq!(code(host(&dirs[0])), ErrorCode::DirectoryInUse);
+    assert_eq!(code(join(&bob.ticket(), &dirs[0])), ErrorCode::OtherWorld);
+    let mut busy = host(&dirs[2]).unwrap();
+    busy.listen = ann.local_addr();
+    assert_eq!(Node::start(busy).unwrap_err().code().to_string(), "address_in_use");
+    std::fs::write(dirs[3].path().join("world.toml"), "junk").unwrap();
+    assert_eq!(code(host(&dirs[3])), ErrorCode::InvalidFile);
+}
+
+#[test]
+fn a_game_is_told_of_each_change_of_state_and_a_refusal_says_when_to_retry() {
+    let dirs = dirs::<2>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    let mut states = ann.states();
+    assert_eq!(states.try_next(), Some((Phase::Live, Cause::Publishing)));
+    answer(bob.stop());
+    assert_eq!(until(|| states.try_next()), (Phase::Holding, Cause::Outnumbered));
+    let refusal = answer(ann.publish("move")).unwrap_err();
+    assert_eq!(refusal.code(), ErrorCode::Holding);
+    assert_eq!(refusal.retry_after(), Some(Duration::from_secs(1)));
+    answer(ann.stop());
+    assert_eq!(
+        [states.try_next(), states.try_next()],
+        [Some((Phase::Stopped, Cause::Stopped)), None]
+    );
+}
