@@ -26,6 +26,12 @@ namespace Murmuration
         internal static extern byte* murmuration_error();
 
         /// <summary>
+        ///  The same as a code. After `MURMURATION_CODE_STOPPED`, it says what stopped the peer.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_error_code", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern ErrorCode murmuration_error_code();
+
+        /// <summary>
         ///  Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_world_new", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -139,6 +145,13 @@ namespace Murmuration
         internal static extern Code murmuration_poll(void* peer, NativeItem* item);
 
         /// <summary>
+        ///  Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
+        ///  until this thread asks for another. The status says from where it can be used, in `reach`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_ticket", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_ticket(void* peer, byte** ticket);
+
+        /// <summary>
         ///  Fills `*status` with what the peer is doing.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_status", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -156,6 +169,13 @@ namespace Murmuration
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_leave", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_leave(void* peer);
+
+        /// <summary>
+        ///  Stops the peer at once, as a crash would, and returns when its port and directory are free. Another
+        ///  thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_stop", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_stop(void* peer);
 
         /// <summary>
         ///  Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
@@ -185,6 +205,42 @@ namespace Murmuration
         ///  Put joins and leaves in the stream, each at a position of its own.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool presence;
+        /// <summary>
+        ///  Admit only players that the owner has certified.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool certified;
+        /// <summary>
+        ///  The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
+        /// </summary>
+        public uint publisher_bytes_per_s;
+        /// <summary>
+        ///  The most that all peers together may publish. 0 means 1 MiB.
+        /// </summary>
+        public uint capacity_bytes_per_s;
+        /// <summary>
+        ///  About how many rounds a council sits for. 0 means 640.
+        /// </summary>
+        public uint epoch_rounds;
+        /// <summary>
+        ///  The most members that sit at once. 0 means as many as `liars_percent` calls for.
+        /// </summary>
+        public ushort seats;
+        /// <summary>
+        ///  The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+        /// </summary>
+        public byte liars_percent;
+        /// <summary>
+        ///  Whether to use `liars_percent`.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool has_liars_percent;
+        /// <summary>
+        ///  How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise it is 1.
+        /// </summary>
+        public byte rollbacks;
+        /// <summary>
+        ///  Whether to use `rollbacks`.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool has_rollbacks;
     }
 
     /// <summary>
@@ -220,13 +276,22 @@ namespace Murmuration
     }
 
     /// <summary>
-    ///  How to start a peer. Zero it, then set what you need.
+    ///  How to start a peer. Zero it, then set `data_dir` and one of `host`, `ticket` and `world_file`. With none of
+    ///  the three, the peer comes back to the world that it has hosted, or joined with a ticket.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
     internal unsafe partial struct NativeOptions
     {
         /// <summary>
-        ///  The path of the world's file.
+        ///  Host the world in `data_dir`. If there is none, it is created with these settings.
+        /// </summary>
+        public NativeWorldSettings* host;
+        /// <summary>
+        ///  Join with this, from a member's `murmuration_ticket`.
+        /// </summary>
+        public byte* ticket;
+        /// <summary>
+        ///  The path of the world's file. A first run then needs `found` or `join`.
         /// </summary>
         public byte* world_file;
         /// <summary>
@@ -241,6 +306,26 @@ namespace Murmuration
         ///  The UDP address to use, as `IP:PORT`. NULL means any.
         /// </summary>
         public byte* listen;
+        /// <summary>
+        ///  The address that others should dial, when a forwarded port makes it differ from `listen`.
+        /// </summary>
+        public byte* advertise;
+        /// <summary>
+        ///  A host name that leads to this peer's port, for its tickets and in place of `advertise`.
+        /// </summary>
+        public byte* public_name;
+        /// <summary>
+        ///  A small file on another volume, by which to notice that `data_dir` was rolled back.
+        /// </summary>
+        public byte* counter_file;
+        /// <summary>
+        ///  Ask the home router to open the port, by UPnP. By default a host does.
+        /// </summary>
+        public Choice open_port;
+        /// <summary>
+        ///  Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
+        /// </summary>
+        public Choice search_lan;
         /// <summary>
         ///  Contacts of peers in the world, with spaces between. A restart needs none.
         /// </summary>
@@ -258,7 +343,7 @@ namespace Murmuration
         /// </summary>
         public ulong retention_bytes;
         /// <summary>
-        ///  How much to carry for players behind NAT. 0 means nothing.
+        ///  How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
         /// </summary>
         public ulong relay_bytes_per_s;
         /// <summary>
@@ -299,6 +384,22 @@ namespace Murmuration
         ///  What it is.
         /// </summary>
         public Kind kind;
+        /// <summary>
+        ///  Why a call was refused.
+        /// </summary>
+        public ErrorCode error;
+        /// <summary>
+        ///  When a refused call has a fair chance. 0 means that waiting will not help.
+        /// </summary>
+        public uint retry_after_ms;
+        /// <summary>
+        ///  The peer's new state.
+        /// </summary>
+        public State state;
+        /// <summary>
+        ///  The cause of that state.
+        /// </summary>
+        public Cause cause;
         /// <summary>
         ///  A place in the stream, counted from 1. It is the same at every peer.
         /// </summary>
@@ -348,6 +449,14 @@ namespace Murmuration
         /// </summary>
         public State state;
         /// <summary>
+        ///  Why.
+        /// </summary>
+        public Cause cause;
+        /// <summary>
+        ///  From where others can dial it.
+        /// </summary>
+        public Reach reach;
+        /// <summary>
         ///  Its directory is a copy, and the world has not gone on with it yet.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool is_copy;
@@ -383,11 +492,345 @@ namespace Murmuration
         ///  Why it is in this state, for people. While it is holding, this names who is needed.
         /// </summary>
         public fixed byte reason[1024];
+        /// <summary>
+        ///  `reach`, and what to do about it, for people.
+        /// </summary>
+        public fixed byte reach_reason[256];
     }
 
 
     /// <summary>
-    ///  How a call went. After a negative one, `murmuration_error` says more.
+    ///  Why a peer is doing what it is. Each variant's comment is also its sentence for people.
+    /// </summary>
+    public enum Cause : int
+    {
+        /// <summary>
+        ///  no contact has answered yet; check that one is running and can be reached
+        /// </summary>
+        NoAnswer,
+        /// <summary>
+        ///  fetching the roster
+        /// </summary>
+        FetchingRoster,
+        /// <summary>
+        ///  choosing where to start
+        /// </summary>
+        ChoosingStart,
+        /// <summary>
+        ///  following the world, and waiting for its place on the roster
+        /// </summary>
+        AwaitingPlace,
+        /// <summary>
+        ///  following the world, and going off the roster to join again: its vote key is new, or an earlier run began to leave
+        /// </summary>
+        Rejoining,
+        /// <summary>
+        ///  replaying rounds that it missed
+        /// </summary>
+        Replaying,
+        /// <summary>
+        ///  sitting out the rounds that were open before it started
+        /// </summary>
+        SittingOut,
+        /// <summary>
+        ///  publishing and delivering
+        /// </summary>
+        Publishing,
+        /// <summary>
+        ///  publishing and delivering, and waiting for its seat on the council
+        /// </summary>
+        AwaitingSeat,
+        /// <summary>
+        ///  delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
+        /// </summary>
+        Muted,
+        /// <summary>
+        ///  delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
+        /// </summary>
+        KeysUnknown,
+        /// <summary>
+        ///  delivering, and publishing little while the world is flooded
+        /// </summary>
+        Throttled,
+        /// <summary>
+        ///  too few of its neighbours answer: it is cut off, or too much of the world is gone
+        /// </summary>
+        Outnumbered,
+        /// <summary>
+        ///  no round has been sealed for a while
+        /// </summary>
+        Stalled,
+        /// <summary>
+        ///  the world has resumed, and is sealing the rounds that were open
+        /// </summary>
+        Resuming,
+        /// <summary>
+        ///  its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
+        /// </summary>
+        FolderIsCopy,
+        /// <summary>
+        ///  a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+        /// </summary>
+        FolderIsBehind,
+        /// <summary>
+        ///  the owner has recovered the world, and this peer needs the earlier recoveries to tell whether its history stands; if this lasts, give it a fresh contact
+        /// </summary>
+        RecoveriesUnknown,
+        /// <summary>
+        ///  no peer within reach has the checkpoint that it was given to trust, which may be too old or from another history; give it a fresh one
+        /// </summary>
+        GivenCheckpointGone,
+        /// <summary>
+        ///  no peer within reach has served the checkpoint that it chose; it keeps trying, and takes fresh contacts or a checkpoint to trust
+        /// </summary>
+        CheckpointNotServed,
+        /// <summary>
+        ///  peers say that the world is ahead, but none serves the rounds that it missed, and its world file lists no lasting contacts; give it a checkpoint to trust
+        /// </summary>
+        NoRoot,
+        /// <summary>
+        ///  it needs a checkpoint to start from, and most of the world's lasting contacts do not agree on one; wait, or give it a checkpoint to trust
+        /// </summary>
+        LastingContactsDisagree,
+        /// <summary>
+        ///  it needs a checkpoint to start from, and too few of the world's lasting contacts have named one; wait, get a newer world file, or give it a checkpoint to trust
+        /// </summary>
+        LastingContactsSilent,
+        /// <summary>
+        ///  its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts
+        /// </summary>
+        ContactsDisagree,
+        /// <summary>
+        ///  it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+        /// </summary>
+        ContactsSilent,
+        /// <summary>
+        ///  it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
+        /// </summary>
+        ConflictingProofs,
+        /// <summary>
+        ///  the owner recovered the world from a history that lacks this peer's last rounds; stop it, repair its data directory, and start it again
+        /// </summary>
+        GivenUp,
+        /// <summary>
+        ///  it has left the world, or was stopped
+        /// </summary>
+        Stopped,
+    }
+
+    /// <summary>
+    ///  What went wrong, for programs. New codes are added at the end.
+    /// </summary>
+    public enum ErrorCode : int
+    {
+        /// <summary>
+        ///  The call may yet take effect. Repeat a publish with the same key.
+        /// </summary>
+        Unknown,
+        /// <summary>
+        ///  Murmuration has a bug. Please report it.
+        /// </summary>
+        Bug,
+        /// <summary>
+        ///  An argument cannot be used.
+        /// </summary>
+        BadRequest,
+        /// <summary>
+        ///  A file or a directory is missing.
+        /// </summary>
+        NotFound,
+        /// <summary>
+        ///  A file or a directory may not be used.
+        /// </summary>
+        PermissionDenied,
+        /// <summary>
+        ///  The file is there already, and was left as it is.
+        /// </summary>
+        Exists,
+        /// <summary>
+        ///  A file's contents are wrong.
+        /// </summary>
+        InvalidFile,
+        /// <summary>
+        ///  There is no room to write.
+        /// </summary>
+        DiskFull,
+        /// <summary>
+        ///  The disk failed in another way.
+        /// </summary>
+        Disk,
+        /// <summary>
+        ///  The log has changed since it was synced.
+        /// </summary>
+        LogDamaged,
+        /// <summary>
+        ///  Another version of the program wrote the log.
+        /// </summary>
+        LogVersion,
+        /// <summary>
+        ///  Another peer holds the data directory.
+        /// </summary>
+        DirectoryInUse,
+        /// <summary>
+        ///  Another program holds the port.
+        /// </summary>
+        AddressInUse,
+        /// <summary>
+        ///  The socket could not be opened at that address.
+        /// </summary>
+        AddressUnavailable,
+        /// <summary>
+        ///  The operating system would not start a thread.
+        /// </summary>
+        NoThreads,
+        /// <summary>
+        ///  The data directory belongs to another world.
+        /// </summary>
+        OtherWorld,
+        /// <summary>
+        ///  The world names other rules than the game does.
+        /// </summary>
+        OtherRules,
+        /// <summary>
+        ///  A new peer was given no way in.
+        /// </summary>
+        NowhereToStart,
+        /// <summary>
+        ///  The world has a founder already.
+        /// </summary>
+        AlreadyFounded,
+        /// <summary>
+        ///  The peer has left the world.
+        /// </summary>
+        Left,
+        /// <summary>
+        ///  The peer was stopped.
+        /// </summary>
+        ShutDown,
+        /// <summary>
+        ///  The contacts are in another world, or run another version.
+        /// </summary>
+        WrongWorld,
+        /// <summary>
+        ///  The world does not honour this peer's certificate.
+        /// </summary>
+        Barred,
+        /// <summary>
+        ///  The owner's recovery gave up events that the game has read.
+        /// </summary>
+        GivenUp,
+        /// <summary>
+        ///  The peer is not live yet.
+        /// </summary>
+        Joining,
+        /// <summary>
+        ///  The peer is replaying what it missed.
+        /// </summary>
+        CatchingUp,
+        /// <summary>
+        ///  The peer has no quorum in reach.
+        /// </summary>
+        Holding,
+        /// <summary>
+        ///  The peer's history is not the world's.
+        /// </summary>
+        Diverged,
+        /// <summary>
+        ///  The peer is no longer running.
+        /// </summary>
+        Stopped,
+        /// <summary>
+        ///  The peer is leaving the world.
+        /// </summary>
+        Leaving,
+        /// <summary>
+        ///  The publisher is over its share. Try again after the given delay.
+        /// </summary>
+        Busy,
+        /// <summary>
+        ///  The payload, snapshot or value is over its limit.
+        /// </summary>
+        TooLarge,
+        /// <summary>
+        ///  The idempotency key was used for another payload.
+        /// </summary>
+        KeyReused,
+        /// <summary>
+        ///  An earlier event of the same batch was refused.
+        /// </summary>
+        Skipped,
+        /// <summary>
+        ///  A snapshot's position is past what the peer has delivered.
+        /// </summary>
+        NotDelivered,
+        /// <summary>
+        ///  The game's state differs from the world's.
+        /// </summary>
+        Desync,
+        /// <summary>
+        ///  The peer lacks events of a showdown.
+        /// </summary>
+        Lost,
+        /// <summary>
+        ///  An owner's command needs a live peer.
+        /// </summary>
+        NotLive,
+        /// <summary>
+        ///  The peer is not holding where the roll call found it.
+        /// </summary>
+        NotHolding,
+        /// <summary>
+        ///  This needs a peer that votes.
+        /// </summary>
+        FollowsOnly,
+        /// <summary>
+        ///  This needs a peer that has been a member.
+        /// </summary>
+        NoHistory,
+    }
+
+    /// <summary>
+    ///  From where a peer can be dialled. Each variant's comment is also its sentence for people.
+    /// </summary>
+    public enum Reach : int
+    {
+        /// <summary>
+        ///  it has a public address, or was told one, so anyone can dial it unless a firewall is in the way
+        /// </summary>
+        Public,
+        /// <summary>
+        ///  the router has opened its port, so anyone can dial it unless a firewall is in the way
+        /// </summary>
+        PortOpened,
+        /// <summary>
+        ///  only this machine can dial it, since it listens on a loopback address or has no network
+        /// </summary>
+        ThisMachine,
+        /// <summary>
+        ///  only the local network can dial it directly, since it has not asked the router for a port
+        /// </summary>
+        NotAsked,
+        /// <summary>
+        ///  only the local network can dial it, since no router answered; turn on UPnP there, or forward its UDP port and tell the peer its public address
+        /// </summary>
+        NoUpnp,
+        /// <summary>
+        ///  only the local network can dial it, since the router would not open a port; forward its UDP port there and tell the peer its public address
+        /// </summary>
+        RouterRefused,
+        /// <summary>
+        ///  only the local network can dial it, since the router is itself behind another, often the provider's; let a friend or a server host
+        /// </summary>
+        DoubleNat,
+        /// <summary>
+        ///  only the local network can dial it, since its public name has no address
+        /// </summary>
+        NameNotFound,
+    }
+
+    /// <summary>
+    ///  How a call went. After a negative one, `murmuration_error_code` says what exactly went wrong, and
+    ///  `murmuration_error` has a sentence for people.
     /// </summary>
     internal enum Code : int
     {
@@ -404,7 +847,7 @@ namespace Murmuration
         /// </summary>
         BadArgument = -1,
         /// <summary>
-        ///  A file, the data directory or the port cannot be used.
+        ///  A file, the data directory, the port or the world cannot be used.
         /// </summary>
         Failed = -2,
         /// <summary>
@@ -421,10 +864,25 @@ namespace Murmuration
         ///  position, and start again.
         /// </summary>
         GivenUp = -5,
+    }
+
+    /// <summary>
+    ///  A switch whose default depends on the other options.
+    /// </summary>
+    public enum Choice : int
+    {
         /// <summary>
-        ///  The world names other rules than the options do.
+        ///  As the option says.
         /// </summary>
-        OtherRules = -6,
+        Default,
+        /// <summary>
+        ///  On.
+        /// </summary>
+        On,
+        /// <summary>
+        ///  Off.
+        /// </summary>
+        Off,
     }
 
     /// <summary>
@@ -449,7 +907,7 @@ namespace Murmuration
         /// </summary>
         Accepted,
         /// <summary>
-        ///  The call with `tag` had no effect, and never will. `data` is a sentence that says why.
+        ///  The call with `tag` had no effect, and never will. `error` says why, and `data` is the same for people.
         /// </summary>
         Refused,
         /// <summary>
@@ -521,6 +979,11 @@ namespace Murmuration
         ///  `position` until it has one, and apply nothing meanwhile.
         /// </summary>
         ShowdownLost,
+        /// <summary>
+        ///  The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
+        ///  start and after each change. It is no part of the order, so keep it out of the game's rules.
+        /// </summary>
+        State,
     }
 
     /// <summary>

@@ -1,7 +1,7 @@
 // Murmuration for C: one peer inside your game, on threads of its own.
 //
 // Start a peer, publish whenever you like, and call murmuration_poll every frame until it returns
-// MURMURATION_CODE_EMPTY. Nothing calls back, and only start, leave and free block.
+// MURMURATION_CODE_EMPTY. Nothing calls back, and only start, leave, stop and free block.
 //
 // Strings are UTF-8 and end in NUL. The library copies what you pass in. A pointer that you pass is
 // either valid or NULL; a NULL that is not allowed is an error, never a crash. Any thread may call,
@@ -16,7 +16,105 @@
 #include <stddef.h>
 #include <stdint.h>
 
-// How a call went. After a negative one, `murmuration_error` says more.
+// What went wrong, for programs. New codes are added at the end.
+enum MurmurationErrorCode
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // The call may yet take effect. Repeat a publish with the same key.
+  MURMURATION_ERROR_CODE_UNKNOWN,
+  // Murmuration has a bug. Please report it.
+  MURMURATION_ERROR_CODE_BUG,
+  // An argument cannot be used.
+  MURMURATION_ERROR_CODE_BAD_REQUEST,
+  // A file or a directory is missing.
+  MURMURATION_ERROR_CODE_NOT_FOUND,
+  // A file or a directory may not be used.
+  MURMURATION_ERROR_CODE_PERMISSION_DENIED,
+  // The file is there already, and was left as it is.
+  MURMURATION_ERROR_CODE_EXISTS,
+  // A file's contents are wrong.
+  MURMURATION_ERROR_CODE_INVALID_FILE,
+  // There is no room to write.
+  MURMURATION_ERROR_CODE_DISK_FULL,
+  // The disk failed in another way.
+  MURMURATION_ERROR_CODE_DISK,
+  // The log has changed since it was synced.
+  MURMURATION_ERROR_CODE_LOG_DAMAGED,
+  // Another version of the program wrote the log.
+  MURMURATION_ERROR_CODE_LOG_VERSION,
+  // Another peer holds the data directory.
+  MURMURATION_ERROR_CODE_DIRECTORY_IN_USE,
+  // Another program holds the port.
+  MURMURATION_ERROR_CODE_ADDRESS_IN_USE,
+  // The socket could not be opened at that address.
+  MURMURATION_ERROR_CODE_ADDRESS_UNAVAILABLE,
+  // The operating system would not start a thread.
+  MURMURATION_ERROR_CODE_NO_THREADS,
+  // The data directory belongs to another world.
+  MURMURATION_ERROR_CODE_OTHER_WORLD,
+  // The world names other rules than the game does.
+  MURMURATION_ERROR_CODE_OTHER_RULES,
+  // A new peer was given no way in.
+  MURMURATION_ERROR_CODE_NOWHERE_TO_START,
+  // The world has a founder already.
+  MURMURATION_ERROR_CODE_ALREADY_FOUNDED,
+  // The peer has left the world.
+  MURMURATION_ERROR_CODE_LEFT,
+  // The peer was stopped.
+  MURMURATION_ERROR_CODE_SHUT_DOWN,
+  // The contacts are in another world, or run another version.
+  MURMURATION_ERROR_CODE_WRONG_WORLD,
+  // The world does not honour this peer's certificate.
+  MURMURATION_ERROR_CODE_BARRED,
+  // The owner's recovery gave up events that the game has read.
+  MURMURATION_ERROR_CODE_GIVEN_UP,
+  // The peer is not live yet.
+  MURMURATION_ERROR_CODE_JOINING,
+  // The peer is replaying what it missed.
+  MURMURATION_ERROR_CODE_CATCHING_UP,
+  // The peer has no quorum in reach.
+  MURMURATION_ERROR_CODE_HOLDING,
+  // The peer's history is not the world's.
+  MURMURATION_ERROR_CODE_DIVERGED,
+  // The peer is no longer running.
+  MURMURATION_ERROR_CODE_STOPPED,
+  // The peer is leaving the world.
+  MURMURATION_ERROR_CODE_LEAVING,
+  // The publisher is over its share. Try again after the given delay.
+  MURMURATION_ERROR_CODE_BUSY,
+  // The payload, snapshot or value is over its limit.
+  MURMURATION_ERROR_CODE_TOO_LARGE,
+  // The idempotency key was used for another payload.
+  MURMURATION_ERROR_CODE_KEY_REUSED,
+  // An earlier event of the same batch was refused.
+  MURMURATION_ERROR_CODE_SKIPPED,
+  // A snapshot's position is past what the peer has delivered.
+  MURMURATION_ERROR_CODE_NOT_DELIVERED,
+  // The game's state differs from the world's.
+  MURMURATION_ERROR_CODE_DESYNC,
+  // The peer lacks events of a showdown.
+  MURMURATION_ERROR_CODE_LOST,
+  // An owner's command needs a live peer.
+  MURMURATION_ERROR_CODE_NOT_LIVE,
+  // The peer is not holding where the roll call found it.
+  MURMURATION_ERROR_CODE_NOT_HOLDING,
+  // This needs a peer that votes.
+  MURMURATION_ERROR_CODE_FOLLOWS_ONLY,
+  // This needs a peer that has been a member.
+  MURMURATION_ERROR_CODE_NO_HISTORY,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MurmurationErrorCode MurmurationErrorCode;
+#else
+typedef int32_t MurmurationErrorCode;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// How a call went. After a negative one, `murmuration_error_code` says what exactly went wrong, and
+// `murmuration_error` has a sentence for people.
 enum MurmurationCode
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
   : int32_t
@@ -28,7 +126,7 @@ enum MurmurationCode
   MURMURATION_CODE_EMPTY = 1,
   // An argument is NULL or cannot be read. Nothing changed.
   MURMURATION_CODE_BAD_ARGUMENT = -1,
-  // A file, the data directory or the port cannot be used.
+  // A file, the data directory, the port or the world cannot be used.
   MURMURATION_CODE_FAILED = -2,
   // The peer has stopped. Free it.
   MURMURATION_CODE_STOPPED = -3,
@@ -38,14 +136,33 @@ enum MurmurationCode
   // the world's. Free the peer, call `murmuration_repair`, go back to a state from no later than that
   // position, and start again.
   MURMURATION_CODE_GIVEN_UP = -5,
-  // The world names other rules than the options do.
-  MURMURATION_CODE_OTHER_RULES = -6,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
 typedef enum MurmurationCode MurmurationCode;
 #else
 typedef int32_t MurmurationCode;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// A switch whose default depends on the other options.
+enum MurmurationChoice
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // As the option says.
+  MURMURATION_CHOICE_DEFAULT,
+  // On.
+  MURMURATION_CHOICE_ON,
+  // Off.
+  MURMURATION_CHOICE_OFF,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MurmurationChoice MurmurationChoice;
+#else
+typedef int32_t MurmurationChoice;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -63,7 +180,7 @@ enum MurmurationKind
   MURMURATION_KIND_LOST_GAP,
   // The event that you published with `tag` has its place, at `position`.
   MURMURATION_KIND_ACCEPTED,
-  // The call with `tag` had no effect, and never will. `data` is a sentence that says why.
+  // The call with `tag` had no effect, and never will. `error` says why, and `data` is the same for people.
   MURMURATION_KIND_REFUSED,
   // The event with `tag` may still be delivered. Publish it again with the same key.
   MURMURATION_KIND_UNKNOWN,
@@ -102,6 +219,9 @@ enum MurmurationKind
   // This peer lacks events of the showdown with `tag`. Call `murmuration_load_snapshot` with
   // `position` until it has one, and apply nothing meanwhile.
   MURMURATION_KIND_SHOWDOWN_LOST,
+  // The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
+  // start and after each change. It is no part of the order, so keep it out of the game's rules.
+  MURMURATION_KIND_STATE,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -138,6 +258,108 @@ typedef int32_t MurmurationState;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
+// Why a peer is doing what it is. Each variant's comment is also its sentence for people.
+enum MurmurationCause
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // no contact has answered yet; check that one is running and can be reached
+  MURMURATION_CAUSE_NO_ANSWER,
+  // fetching the roster
+  MURMURATION_CAUSE_FETCHING_ROSTER,
+  // choosing where to start
+  MURMURATION_CAUSE_CHOOSING_START,
+  // following the world, and waiting for its place on the roster
+  MURMURATION_CAUSE_AWAITING_PLACE,
+  // following the world, and going off the roster to join again: its vote key is new, or an earlier run began to leave
+  MURMURATION_CAUSE_REJOINING,
+  // replaying rounds that it missed
+  MURMURATION_CAUSE_REPLAYING,
+  // sitting out the rounds that were open before it started
+  MURMURATION_CAUSE_SITTING_OUT,
+  // publishing and delivering
+  MURMURATION_CAUSE_PUBLISHING,
+  // publishing and delivering, and waiting for its seat on the council
+  MURMURATION_CAUSE_AWAITING_SEAT,
+  // delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
+  MURMURATION_CAUSE_MUTED,
+  // delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
+  MURMURATION_CAUSE_KEYS_UNKNOWN,
+  // delivering, and publishing little while the world is flooded
+  MURMURATION_CAUSE_THROTTLED,
+  // too few of its neighbours answer: it is cut off, or too much of the world is gone
+  MURMURATION_CAUSE_OUTNUMBERED,
+  // no round has been sealed for a while
+  MURMURATION_CAUSE_STALLED,
+  // the world has resumed, and is sealing the rounds that were open
+  MURMURATION_CAUSE_RESUMING,
+  // its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
+  MURMURATION_CAUSE_FOLDER_IS_COPY,
+  // a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+  MURMURATION_CAUSE_FOLDER_IS_BEHIND,
+  // the owner has recovered the world, and this peer needs the earlier recoveries to tell whether its history stands; if this lasts, give it a fresh contact
+  MURMURATION_CAUSE_RECOVERIES_UNKNOWN,
+  // no peer within reach has the checkpoint that it was given to trust, which may be too old or from another history; give it a fresh one
+  MURMURATION_CAUSE_GIVEN_CHECKPOINT_GONE,
+  // no peer within reach has served the checkpoint that it chose; it keeps trying, and takes fresh contacts or a checkpoint to trust
+  MURMURATION_CAUSE_CHECKPOINT_NOT_SERVED,
+  // peers say that the world is ahead, but none serves the rounds that it missed, and its world file lists no lasting contacts; give it a checkpoint to trust
+  MURMURATION_CAUSE_NO_ROOT,
+  // it needs a checkpoint to start from, and most of the world's lasting contacts do not agree on one; wait, or give it a checkpoint to trust
+  MURMURATION_CAUSE_LASTING_CONTACTS_DISAGREE,
+  // it needs a checkpoint to start from, and too few of the world's lasting contacts have named one; wait, get a newer world file, or give it a checkpoint to trust
+  MURMURATION_CAUSE_LASTING_CONTACTS_SILENT,
+  // its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts
+  MURMURATION_CAUSE_CONTACTS_DISAGREE,
+  // it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+  MURMURATION_CAUSE_CONTACTS_SILENT,
+  // it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
+  MURMURATION_CAUSE_CONFLICTING_PROOFS,
+  // the owner recovered the world from a history that lacks this peer's last rounds; stop it, repair its data directory, and start it again
+  MURMURATION_CAUSE_GIVEN_UP,
+  // it has left the world, or was stopped
+  MURMURATION_CAUSE_STOPPED,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MurmurationCause MurmurationCause;
+#else
+typedef int32_t MurmurationCause;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// From where a peer can be dialled. Each variant's comment is also its sentence for people.
+enum MurmurationReach
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // it has a public address, or was told one, so anyone can dial it unless a firewall is in the way
+  MURMURATION_REACH_PUBLIC,
+  // the router has opened its port, so anyone can dial it unless a firewall is in the way
+  MURMURATION_REACH_PORT_OPENED,
+  // only this machine can dial it, since it listens on a loopback address or has no network
+  MURMURATION_REACH_THIS_MACHINE,
+  // only the local network can dial it directly, since it has not asked the router for a port
+  MURMURATION_REACH_NOT_ASKED,
+  // only the local network can dial it, since no router answered; turn on UPnP there, or forward its UDP port and tell the peer its public address
+  MURMURATION_REACH_NO_UPNP,
+  // only the local network can dial it, since the router would not open a port; forward its UDP port there and tell the peer its public address
+  MURMURATION_REACH_ROUTER_REFUSED,
+  // only the local network can dial it, since the router is itself behind another, often the provider's; let a friend or a server host
+  MURMURATION_REACH_DOUBLE_NAT,
+  // only the local network can dial it, since its public name has no address
+  MURMURATION_REACH_NAME_NOT_FOUND,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MurmurationReach MurmurationReach;
+#else
+typedef int32_t MurmurationReach;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
 // A running peer.
 typedef struct MurmurationPeer MurmurationPeer;
 
@@ -149,11 +371,34 @@ typedef struct {
   uint32_t round_ms;
   // Put joins and leaves in the stream, each at a position of its own.
   bool presence;
+  // Admit only players that the owner has certified.
+  bool certified;
+  // The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
+  uint32_t publisher_bytes_per_s;
+  // The most that all peers together may publish. 0 means 1 MiB.
+  uint32_t capacity_bytes_per_s;
+  // About how many rounds a council sits for. 0 means 640.
+  uint32_t epoch_rounds;
+  // The most members that sit at once. 0 means as many as `liars_percent` calls for.
+  uint16_t seats;
+  // The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+  uint8_t liars_percent;
+  // Whether to use `liars_percent`.
+  bool has_liars_percent;
+  // How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise it is 1.
+  uint8_t rollbacks;
+  // Whether to use `rollbacks`.
+  bool has_rollbacks;
 } MurmurationWorldSettings;
 
-// How to start a peer. Zero it, then set what you need.
+// How to start a peer. Zero it, then set `data_dir` and one of `host`, `ticket` and `world_file`. With none of
+// the three, the peer comes back to the world that it has hosted, or joined with a ticket.
 typedef struct {
-  // The path of the world's file.
+  // Host the world in `data_dir`. If there is none, it is created with these settings.
+  const MurmurationWorldSettings *host;
+  // Join with this, from a member's `murmuration_ticket`.
+  const char *ticket;
+  // The path of the world's file. A first run then needs `found` or `join`.
   const char *world_file;
   // This peer's own directory, for its key and its log.
   const char *data_dir;
@@ -161,6 +406,16 @@ typedef struct {
   const char *rules;
   // The UDP address to use, as `IP:PORT`. NULL means any.
   const char *listen;
+  // The address that others should dial, when a forwarded port makes it differ from `listen`.
+  const char *advertise;
+  // A host name that leads to this peer's port, for its tickets and in place of `advertise`.
+  const char *public_name;
+  // A small file on another volume, by which to notice that `data_dir` was rolled back.
+  const char *counter_file;
+  // Ask the home router to open the port, by UPnP. By default a host does.
+  MurmurationChoice open_port;
+  // Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
+  MurmurationChoice search_lan;
   // Contacts of peers in the world, with spaces between. A restart needs none.
   const char *join;
   // A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
@@ -169,7 +424,7 @@ typedef struct {
   const char *certificate;
   // How much log to keep. 0 means 1 GiB.
   uint64_t retention_bytes;
-  // How much to carry for players behind NAT. 0 means nothing.
+  // How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
   uint64_t relay_bytes_per_s;
   // The last position that your saved game has applied. 0 is the very beginning.
   uint64_t after;
@@ -207,6 +462,14 @@ typedef struct {
 typedef struct {
   // What it is.
   MurmurationKind kind;
+  // Why a call was refused.
+  MurmurationErrorCode error;
+  // When a refused call has a fair chance. 0 means that waiting will not help.
+  uint32_t retry_after_ms;
+  // The peer's new state.
+  MurmurationState state;
+  // The cause of that state.
+  MurmurationCause cause;
   // A place in the stream, counted from 1. It is the same at every peer.
   uint64_t position;
   // For an event or a lost gap, the history of that place. Save it with the position.
@@ -231,6 +494,10 @@ typedef struct {
 typedef struct {
   // What it is doing.
   MurmurationState state;
+  // Why.
+  MurmurationCause cause;
+  // From where others can dial it.
+  MurmurationReach reach;
   // Its directory is a copy, and the world has not gone on with it yet.
   bool is_copy;
   // How many members it knows of, itself included.
@@ -249,6 +516,8 @@ typedef struct {
   char rules[256];
   // Why it is in this state, for people. While it is holding, this names who is needed.
   char reason[1024];
+  // `reach`, and what to do about it, for people.
+  char reach_reason[256];
 } MurmurationStatus;
 
 #ifdef __cplusplus
@@ -258,6 +527,9 @@ extern "C" {
 // What went wrong in this thread's last failed call, and what to do about it. It is never NULL,
 // and is valid until this thread's next call.
 const char *murmuration_error(void);
+
+// The same as a code. After `MURMURATION_CODE_STOPPED`, it says what stopped the peer.
+MurmurationErrorCode murmuration_error_code(void);
 
 // Writes the file of a new world to `path`, and its owner's key beside it. It never overwrites.
 MurmurationCode murmuration_world_new(const char *path);
@@ -354,6 +626,11 @@ MurmurationCode murmuration_recover(MurmurationPeer *peer,
 // Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
 MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);
 
+// Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
+// until this thread asks for another. The status says from where it can be used, in `reach`.
+MurmurationCode murmuration_ticket(MurmurationPeer *peer,
+                                   const char **ticket);
+
 // Fills `*status` with what the peer is doing.
 MurmurationCode murmuration_status(MurmurationPeer *peer, MurmurationStatus *status);
 
@@ -363,6 +640,10 @@ MurmurationCode murmuration_set_roots(MurmurationPeer *peer, const char *join, c
 
 // Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_leave(MurmurationPeer *peer);
+
+// Stops the peer at once, as a crash would, and returns when its port and directory are free. Another
+// thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
+MurmurationCode murmuration_stop(MurmurationPeer *peer);
 
 // Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
 // `peer` may be NULL.

@@ -47,5 +47,7 @@ impl Node {
 }
 
 fn send(orders: &WeakUnboundedSender<Order>, order: Order) {
-    drop(orders.upgrade().map(|orders| orders.send(order)));
+    if let Some(orders) = orders.upgrade() {
+        let _ = orders.send(order);
+    }
 }
