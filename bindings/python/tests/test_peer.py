@@ -146,7 +146,7 @@ def test_mistakes_are_explained(tmp_path: Path) -> None:
     with pytest.raises(Refused, match="`trust`"):
         Peer(tmp_path / "world.toml", tmp_path / "other", trust="anyone")
     with pytest.raises(Refused, match="no setting `round`"):
-        create_world(tmp_path / "other.toml", round=10)
+        create_world(tmp_path / "other.toml", round=10)  # type: ignore[call-arg]
     ignored = peer.publish(bytes(20_000))
     peer.publish("answered after it").result(120)
     with pytest.warns(RuntimeWarning, match="unnoticed: a payload holds at most"):

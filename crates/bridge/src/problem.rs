@@ -20,7 +20,7 @@ pub struct Problem {
     pub retry_after_ms: Option<u64>,
     /// With `stopped`, the code of what stopped the peer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cause: Option<String>,
+    pub cause: Option<ErrorCode>,
     /// With `given_up`, the last position that stands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stands: Option<u64>,
@@ -72,7 +72,7 @@ impl From<Stopped> for Problem {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
             stopped => {
-                let cause = Some(stopped.code().to_string());
+                let cause = Some(stopped.code());
                 Self { cause, ..Self::unavailable(ErrorCode::Stopped, stopped) }
             }
         }

@@ -43,6 +43,8 @@ struct Inbox {
     results: VecDeque<Filled>,
     /// Each gives its call's outcome, once there is one.
     calls: Vec<Box<dyn FnMut() -> Option<Filled> + Send>>,
+    /// The outcomes that have come. A receipt waits here until the stream has reached its event.
+    outcomes: VecDeque<Filled>,
     /// Keeps alive what the last item points to.
     lent: Bytes,
 }
@@ -62,6 +64,7 @@ impl Peer {
             woken,
             results,
             calls,
+            outcomes: VecDeque::new(),
             lent,
         };
         Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
@@ -139,8 +142,8 @@ impl Peer {
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
         let next = match inbox.next_in_stream(&self.node) {
-            Ok(next) => next.or_else(|| inbox.outcome()).or_else(|| inbox.new_state()),
-            Err(stopped) => Some(inbox.outcome().or_else(|| inbox.new_state()).ok_or(stopped)?),
+            Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
+            Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
             inbox.lent = data;
@@ -251,11 +254,14 @@ impl Inbox {
         ))
     }
 
-    fn outcome(&mut self) -> Option<Filled> {
-        let mut calls = self.calls.iter_mut().enumerate();
-        let (index, outcome) = calls.find_map(|(index, call)| Some((index, call()?)))?;
-        drop(self.calls.remove(index));
-        Some(outcome)
+    fn outcome(&mut self, has_ended: bool) -> Option<Filled> {
+        let reached = if has_ended { u64::MAX } else { self.stream.position().0 };
+        let is_due =
+            |(it, _): &Filled| !matches!(it.kind, Kind::Accepted) || it.position <= reached;
+        if !self.outcomes.iter().any(is_due) {
+            self.calls.retain_mut(|call| call().map(|it| self.outcomes.push_back(it)).is_none());
+        }
+        self.outcomes.remove(self.outcomes.iter().position(is_due)?)
     }
 }
 

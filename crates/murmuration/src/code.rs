@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use murmuration_core::RecoverError;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandError, FileError, LogError, Phase, PublishError, Refused, Rejected, ShowdownError,
@@ -17,7 +17,7 @@ const NOT_LIVE_RETRY: Duration = Duration::from_secs(1);
 
 /// What went wrong, for programs. New codes are added at the end.
 #[repr(i32)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// The call may yet take effect. Repeat a publish with the same key.
