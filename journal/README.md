@@ -80,6 +80,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
 | [120](120-world-time.md) | World time, joins and leaves, and commit and reveal | Yes |
+| [121](121-tickets.md) | Tickets, UPnP and finding peers on a LAN | Yes |
+| [122](122-codes.md) | Codes for errors and states, in every language | Yes |
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
 | [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |

@@ -63,3 +63,40 @@ def test_two_programs_play_the_example(tmp_path: Path) -> None:
         assert (ann.communicate(timeout=120)[0], ann.returncode) == ("total 10\n", 0)
     finally:
         ann.kill()
+
+
+def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
+    page = (Path(__file__).parents[3] / "docs/tutorial.md").read_text()
+    source = page.split("```python\n")[1].split("```")[0]
+    assert len(source.splitlines()) < 50
+    source = source.replace('rules="market 1"', f'rules="market 1", listen="{HERE}"')
+    games: list[subprocess.Popen[str]] = []
+
+    def start(*arguments: str) -> "subprocess.Popen[str]":
+        command = ["timeout", "120", sys.executable, "-uc", source, *arguments]
+        pipe = subprocess.PIPE
+        games.append(subprocess.Popen(command, cwd=tmp_path, text=True, stdin=pipe, stdout=pipe))
+        return games[-1]
+
+    def shown(game: "subprocess.Popen[str]", words: str, typed: str | None = None) -> str:
+        assert game.stdin and game.stdout
+        if typed:
+            print(typed, file=game.stdin, flush=True)
+        return next(line for line in game.stdout if words in line)
+
+    try:
+        ann = start("ann")
+        bob = start("bob", shown(ann, "ticket").split()[-1])
+        shown(ann, "Type")
+        shown(bob, "Type")
+        shown(ann, "offers ore for 3", typed="sell 3")
+        shown(bob, "offers ore for 3")
+        trade = shown(bob, "has 6 ore", typed="buy")
+        assert shown(ann, "buys") == trade
+        for game in (bob, ann):
+            game.communicate()
+            assert game.returncode == 0
+        assert shown(start("ann"), "buys") == trade
+    finally:
+        for game in games:
+            game.terminate()

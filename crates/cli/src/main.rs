@@ -54,7 +54,7 @@ enum Command {
     /// Print a peer's public key, which a world's owner needs to certify it
     Id(id::Args),
     /// Give a running peer a fresh ticket, other contacts, or a checkpoint to trust
-    Roots(roots::Args),
+    Roots(Box<roots::Args>),
     /// Publish events through a running peer
     Publish(publish::Args),
     /// Say what became of an idempotency key, without publishing
