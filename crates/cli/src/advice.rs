@@ -27,7 +27,7 @@ pub fn remedy(code: ErrorCode) -> Option<&'static str> {
             Some("use --join CONTACT or --found, or `murmuration join TICKET`")
         }
         ErrorCode::AlreadyFounded => {
-            Some("use --join CONTACT in place of --found, or `murmuration world new`")
+            Some("pass --join CONTACT in place of --found, or run `murmuration world new`")
         }
         ErrorCode::LogDamaged | ErrorCode::LogVersion => Some("use --join CONTACT"),
         ErrorCode::AddressInUse => Some("use --listen"),

@@ -201,7 +201,7 @@ fn bids_stay_sealed_until_the_close_and_survive_a_restart() {
     let watching = host.commit_reveal(&terms, None);
     let bids = [(&ann, "ann bids 70"), (&bob, "bob bids 80"), (&cat, "cat bids 90")];
     let [anns, ..] = bids.map(|(node, bid)| node.commit_reveal(&terms, Some(bid.as_bytes())));
-    until(|| host.status().position == Position(3));
+    until(|| ann.status().position == Position(3));
     drop(ann.commit_reveal(&terms, Some(b"ann thinks again")));
     bob.stop().wait();
     // Bob's next run does not know his bid.

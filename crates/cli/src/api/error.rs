@@ -51,7 +51,11 @@ impl From<Refused> for ApiError {
 
 impl From<GivenUp> for ApiError {
     fn from(given_up: GivenUp) -> Self {
-        Self { status: StatusCode::CONFLICT, problem: given_up.into() }
+        let mut problem = Problem::from(given_up);
+        if given_up.needs_repair {
+            problem.message += " (use `murmuration repair`)";
+        }
+        Self { status: StatusCode::CONFLICT, problem }
     }
 }
 
