@@ -39,7 +39,7 @@ fn seated(options: Result<Options, StartError>) -> Node {
 }
 
 fn host(dir: &TempDir) -> Result<Options, StartError> {
-    Options::host(dir.path(), |world, _| world.round_ms = 5)
+    Options::host(dir.path(), |world, _| world.round_ms = 20)
 }
 
 fn join(ticket: &Ticket, dir: &TempDir) -> Result<Options, StartError> {
@@ -48,6 +48,14 @@ fn join(ticket: &Ticket, dir: &TempDir) -> Result<Options, StartError> {
 
 fn dirs<const N: usize>() -> [TempDir; N] {
     [(); N].map(|()| TempDir::new().unwrap())
+}
+
+/// Publishes until the peer has a checkpoint that is past its first event.
+fn pass_a_checkpoint(node: &Node) {
+    for _ in 0..(1 << 20) / MAX_PAYLOAD_BYTES + 1 {
+        until(|| answer(node.publish(vec![0; MAX_PAYLOAD_BYTES])).ok());
+    }
+    until(|| node.status().checkpoint.filter(|it| it.position > Position(0)));
 }
 
 #[track_caller]
@@ -67,8 +75,7 @@ fn a_guests_ticket_lets_a_friend_read_from_the_beginning_after_both_issuer_and_h
     let ann = seated(host(&dirs[0]));
     answer(ann.publish("first")).unwrap();
     let [bob, _cat] = [1, 2].map(|index| seated(join(&ann.ticket(), &dirs[index])));
-    // The newest checkpoint is then past the first event, which no snapshot covers.
-    until(|| bob.status().checkpoint.filter(|it| it.position > Position(0)));
+    pass_a_checkpoint(&bob);
     let ticket = bob.ticket();
     answer(ann.leave()).unwrap();
     answer(bob.leave()).unwrap();
@@ -83,7 +90,7 @@ fn the_hosts_ticket_outlives_its_checkpoint() {
     let mut ticket = ann.ticket();
     // No peer has a checkpoint at this round, as if it had been dropped.
     ticket.checkpoint.as_mut().unwrap().round = Round(1);
-    until(|| ann.status().checkpoint.filter(|it| it.round > Round(1)));
+    pass_a_checkpoint(&ann);
     answer(seated(join(&ticket, &dirs[1])).publish("second")).unwrap();
 }
 

@@ -160,7 +160,9 @@ fn a_lone_host_with_a_copied_folder_holds_until_it_is_told_to_trust_it() {
     village.start(0, 0);
     village.run(60.0);
     let status = village.with(0, |peer, now| peer.status(now));
-    assert!(status.phase == Phase::Holding && status.reason.contains("--trust-folder"));
+    assert!(
+        status.phase == Phase::Holding && status.cause == murmuration_core::Cause::FolderIsCopy
+    );
     village.cut_power(0);
     village.houses[0].disk.push(Record::copied(false));
     village.start(0, 0);
@@ -191,7 +193,7 @@ fn a_lone_host_goes_on_against_a_claim_that_nobody_proves_only_when_it_is_told_t
     village.run(120.0);
     let status = village.with(0, |peer, now| peer.status(now));
     assert!(
-        status.phase == Phase::Holding && status.reason.contains("--trust-folder"),
+        status.phase == Phase::Holding && status.cause == murmuration_core::Cause::FolderIsBehind,
         "{status:?}"
     );
     village.cut_power(0);
