@@ -911,7 +911,7 @@ components:
     Cause:
       description: Why a peer is in its state. `docs/errors.md` says what to do about each.
       enum: [no_answer, fetching_roster, choosing_start, awaiting_place, rejoining, replaying, sitting_out,
-        publishing, awaiting_seat, muted, keys_unknown, throttled, outnumbered, stalled, resuming,
+        publishing, awaiting_seat, suspended, keys_unknown, throttled, outnumbered, stalled, resuming,
         folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
         checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
         contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped]

@@ -214,7 +214,7 @@ namespace Murmuration
         /// </summary>
         public uint publisher_bytes_per_s;
         /// <summary>
-        ///  The most that all peers together may publish. 0 means 1 MiB.
+        ///  The most that all peers together may publish. 0 means 1.25 MiB.
         /// </summary>
         public uint capacity_bytes_per_s;
         /// <summary>
@@ -541,9 +541,9 @@ namespace Murmuration
         /// </summary>
         AwaitingSeat,
         /// <summary>
-        ///  delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
+        ///  delivering, but suspended for publishing over its share; check that no other program uses its key, and publish again in 3,000 rounds
         /// </summary>
-        Muted,
+        Suspended,
         /// <summary>
         ///  delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
         /// </summary>

@@ -17,7 +17,7 @@ namespace Murmuration
         public bool Certified { get; set; }
         /// <summary>The most that one peer may publish, with signatures and headers. 0 means 512 KiB.</summary>
         public uint PublisherBytesPerSecond { get; set; }
-        /// <summary>The most that all peers together may publish. 0 means 1 MiB.</summary>
+        /// <summary>The most that all peers together may publish. 0 means 1.25 MiB.</summary>
         public uint CapacityBytesPerSecond { get; set; }
         /// <summary>The share of the members that may lie, from 0 to 25. Null means 10.</summary>
         public byte? LiarsPercent { get; set; }

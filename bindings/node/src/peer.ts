@@ -19,7 +19,7 @@ export interface WorldSettings {
   certified?: boolean;
   /** The most that one peer may publish, with signatures and headers. 512 KiB by default. */
   publisherBytesPerS?: number;
-  /** The most that all peers together may publish. 1 MiB by default. */
+  /** The most that all peers together may publish. 1.25 MiB by default. */
   capacityBytesPerS?: number;
   /** The share of the members that may lie, from 0 to 25. 10 by default. */
   liarsPercent?: number;

@@ -94,7 +94,7 @@ export type Cause =
   | "sitting_out"
   | "publishing"
   | "awaiting_seat"
-  | "muted"
+  | "suspended"
   | "keys_unknown"
   | "throttled"
   | "outnumbered"

@@ -133,7 +133,7 @@ Cause = Literal[
     "sitting_out",
     "publishing",
     "awaiting_seat",
-    "muted",
+    "suspended",
     "keys_unknown",
     "throttled",
     "outnumbered",

@@ -282,8 +282,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_PUBLISHING,
   // publishing and delivering, and waiting for its seat on the council
   MURMURATION_CAUSE_AWAITING_SEAT,
-  // delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
-  MURMURATION_CAUSE_MUTED,
+  // delivering, but suspended for publishing over its share; check that no other program uses its key, and publish again in 3,000 rounds
+  MURMURATION_CAUSE_SUSPENDED,
   // delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
   MURMURATION_CAUSE_KEYS_UNKNOWN,
   // delivering, and publishing little while the world is flooded
@@ -375,7 +375,7 @@ typedef struct {
   bool certified;
   // The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
   uint32_t publisher_bytes_per_s;
-  // The most that all peers together may publish. 0 means 1 MiB.
+  // The most that all peers together may publish. 0 means 1.25 MiB.
   uint32_t capacity_bytes_per_s;
   // About how many rounds a council sits for. 0 means 640.
   uint32_t epoch_rounds;

@@ -40,7 +40,7 @@ pub struct WorldSettings {
     pub certified: bool,
     /// The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
     pub publisher_bytes_per_s: u32,
-    /// The most that all peers together may publish. 0 means 1 MiB.
+    /// The most that all peers together may publish. 0 means 1.25 MiB.
     pub capacity_bytes_per_s: u32,
     /// About how many rounds a council sits for. 0 means 640.
     pub epoch_rounds: u32,

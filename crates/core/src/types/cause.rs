@@ -25,8 +25,8 @@ pub enum Cause {
     Publishing,
     /// publishing and delivering, and waiting for its seat on the council
     AwaitingSeat,
-    /// delivering, but its neighbours have muted it for flooding; it can publish again within 3,000 rounds
-    Muted,
+    /// delivering, but suspended for publishing over its share; check that no other program uses its key, and publish again in 3,000 rounds
+    Suspended,
     /// delivering, but nobody retains its latest idempotency keys; for up to ten minutes it publishes only events whose key is new, or that have none
     KeysUnknown,
     /// delivering, and publishing little while the world is flooded
