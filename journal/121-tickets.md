@@ -31,3 +31,8 @@ What `mdns-sd` finds must not join the player's contacts, since a newcomer belie
 The transport also dials a peer at its local address, as a peer and as a relay, because many routers loop nothing back to their own public address.
 
 The script has a control: two peers whose addresses have both changed stay apart with the search off, and play on with it.
+
+## A fault found on the way
+
+A test published 16 KiB events one after another, to reach a checkpoint, and after 32 of them every call was refused for good. The publisher had passed its own limit in the ledger,
+so its parcels were void. Void parcels count as usage, and it stamped them again in every round. It now waits until its usage has room for the next event.
