@@ -64,9 +64,10 @@ namespace Murmuration
         internal static Choice Choose(bool? on) => on == null ? Choice.Default : on.Value ? Choice.On : Choice.Off;
 
         /// <summary>The settings, given their text while it is pinned.</summary>
-        internal static NativeWorldSettings Write(WorldSettings settings, byte* rules) => new NativeWorldSettings
+        internal static NativeWorldSettings Write(WorldSettings settings, byte* rules, byte* voters) => new NativeWorldSettings
         {
             rules = rules,
+            voters = voters,
             round_ms = settings.RoundMs,
             presence = settings.Presence,
             certified = settings.Certified,

@@ -13,6 +13,8 @@ namespace Murmuration
         public uint RoundMs { get; set; }
         /// <summary>Put joins and leaves in the stream, each at a position of its own.</summary>
         public bool Presence { get; set; }
+        /// <summary>The only peers that may vote: public keys, or "host". No other can hold the world up, and they alone decide its rounds.</summary>
+        public string[] Voters { get; set; }
         /// <summary>Admit only players that the owner has certified.</summary>
         public bool Certified { get; set; }
         /// <summary>The most that one peer may publish, with signatures and headers. 0 means 512 KiB.</summary>

@@ -15,6 +15,8 @@ export interface WorldSettings {
   presence?: boolean;
   /** The length of a round: 100, the default, suits the internet, and 10 a LAN. */
   roundMs?: number;
+  /** The only peers that may vote: public keys, or `"host"`. No other can hold the world up, and they alone decide its rounds. */
+  voters?: string[];
   /** Admit only players that the owner has certified. */
   certified?: boolean;
   /** The most that one peer may publish, with signatures and headers. 512 KiB by default. */

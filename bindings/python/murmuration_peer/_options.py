@@ -12,6 +12,7 @@ class Settings(TypedDict, total=False):
 
     rules: str
     presence: bool
+    voters: list[str]
     round_ms: int
     certified: bool
     publisher_bytes_per_s: int

@@ -100,3 +100,8 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
     finally:
         for game in games:
             game.terminate()
+
+
+def test_a_host_can_be_the_only_voter(tmp_path: Path) -> None:
+    with Peer.host(tmp_path, {"voters": ["host"]}, listen=HERE) as ann:
+        assert f'voters = ["{ann.id}"]' in (tmp_path / "world.toml").read_text()

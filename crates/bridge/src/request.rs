@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Cause, ErrorCode, NewRoots, Options, PeerId, Phase, World, WorldFile};
+use murmuration::{
+    Cause, ErrorCode, NewRoots, Options, PeerId, Phase, World, WorldFile, parse_voters,
+};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -115,7 +117,8 @@ impl Start {
                 if let Some(rules) = &self.rules {
                     settings.entry("rules").or_insert(rules.as_str().into());
                 }
-                let chosen = world_with(settings)?;
+                let me = murmuration::peer_id(&self.data_dir).map_err(Problem::of)?;
+                let chosen = world_with(settings, Some(me))?;
                 Options::host(self.data_dir, |world, _| {
                     *world = World { owner: world.owner, ..chosen }
                 })
@@ -149,13 +152,16 @@ impl Start {
 
 /// Writes a new world's file.
 pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
-    let chosen = world_with(settings)?;
+    let chosen = world_with(settings, None)?;
     let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
     WorldFile::create(path, adjust).map(drop).map_err(Problem::of)
 }
 
 /// `settings` are fields of [`World`] or of its council, so a new one needs no code here.
-fn world_with(settings: Map<String, Value>) -> Result<World, Problem> {
+fn world_with(mut settings: Map<String, Value>, host: Option<PeerId>) -> Result<World, Problem> {
+    let voters = settings.remove("voters").map(serde_json::from_value::<Vec<String>>);
+    let voters = voters.transpose().map_err(bad_request)?.unwrap_or_default();
+    let voters = parse_voters(voters.iter().map(String::as_str), host).map_err(bad_request)?;
     let mut world = serde_json::json!(World::new(PeerId([0; 32])));
     for (name, value) in settings {
         let in_council = world["council"].get(&name).is_some();
@@ -163,7 +169,7 @@ fn world_with(settings: Map<String, Value>) -> Result<World, Problem> {
         let setting = table.get_mut(&name).filter(|_| name != "owner");
         *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
     }
-    serde_json::from_value(world).map_err(bad_request)
+    Ok(World { voters, ..serde_json::from_value(world).map_err(bad_request)? })
 }
 
 pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {

@@ -2,20 +2,23 @@
 
 use std::path::Path;
 
-use murmuration::{CouncilSettings, PeerId, World, WorldFile};
+use murmuration::{CouncilSettings, PeerId, World, WorldFile, parse_voters};
 
 use crate::boundary::{Failure, optional_text, parse, text};
 use crate::types::{Options, WorldSettings};
 
 /// A world with these settings, and no owner yet.
-pub unsafe fn world(given: &WorldSettings) -> Result<World, Failure> {
+pub unsafe fn world(given: &WorldSettings, host: Option<PeerId>) -> Result<World, Failure> {
     let or = |chosen: u32, default| if chosen > 0 { chosen } else { default };
     let usual = World::new(PeerId([0; 32]));
     let council = match given.has_liars_percent {
         true => CouncilSettings::bearing(given.liars_percent),
         false => usual.council,
     };
+    let voters = unsafe { optional_text(given.voters, "voters") }?.unwrap_or_default();
     Ok(World {
+        voters: parse_voters(voters.split_whitespace(), host)
+            .map_err(|it| Failure::argument("voters", it))?,
         rules: unsafe { optional_text(given.rules, "rules") }?.unwrap_or_default().into(),
         presence: given.presence,
         certified: given.certified,
@@ -47,7 +50,8 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
             murmuration::Options::join(&parse(ticket, "ticket")?, data_dir)
         }
         (None, None, Some(settings)) => {
-            let mut chosen = unsafe { world(settings) }?;
+            let me = murmuration::peer_id(Path::new(data_dir)).map_err(Failure::failed)?;
+            let mut chosen = unsafe { world(settings, Some(me)) }?;
             if settings.rules.is_null() {
                 chosen.rules = rules.unwrap_or_default().into();
             }

@@ -179,7 +179,7 @@ static void a_game_has_rules_players_a_clock_and_sealed_bids(void) {
 }
 
 static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
-  MurmurationWorldSettings settings = {.round_ms = 20, .epoch_rounds = 64, .has_liars_percent = true};
+  MurmurationWorldSettings settings = {.voters = "host", .round_ms = 20, .epoch_rounds = 64, .has_liars_percent = true};
   MurmurationOptions options = {.data_dir = "host", .listen = "127.0.0.1:0", .advertise = "127.0.0.9:9"};
   MurmurationPeer *host, *guest;
   assert(murmuration_start(&options, &host) == MURMURATION_CODE_FAILED);
@@ -192,6 +192,7 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   char text[2000] = {0};
   FILE *file = fopen("host/world.toml", "r");
   assert(fread(text, 1, sizeof text - 1, file) && !fclose(file));
+  assert(strstr(text, "voters = "));
   assert(strstr(text, "epoch_rounds = 64") && strstr(text, "liars_percent = 0"));
 
   // Nobody is at the address in this ticket.

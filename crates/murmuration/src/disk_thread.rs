@@ -12,9 +12,9 @@ use tokio::sync::oneshot;
 
 use crate::bookmark::Doubts;
 use crate::data_dir::DataDir;
-use crate::feed::Cursor;
+use crate::feed::{Cursor, Deliveries};
 use crate::log::Log;
-use crate::{Delivery, LogError, LogStats, Pending, lock};
+use crate::{LogError, LogStats, Pending, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one
 /// batch at a time.
@@ -27,7 +27,7 @@ enum Job {
 
 enum Query {
     Core(Ticket, Read),
-    Reader(Cursor, oneshot::Sender<VecDeque<Delivery>>),
+    Reader(Cursor, oneshot::Sender<Deliveries>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -75,7 +75,7 @@ impl DiskHandle {
     }
 
     /// A batch of what follows `cursor`. Empty if nothing does, or if the log is closed.
-    pub fn deliveries(&self, cursor: Cursor) -> Pending<VecDeque<Delivery>> {
+    pub fn deliveries(&self, cursor: Cursor) -> Pending<Deliveries> {
         let (reply, batch) = Pending::new(VecDeque::new());
         let _ = self.jobs.send(Job::Read(Query::Reader(cursor, reply)));
         batch

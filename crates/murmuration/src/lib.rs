@@ -89,7 +89,7 @@ pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown
 pub use snapshots::SnapshotError;
 pub use states::States;
 pub use subscription::Subscription;
-pub use ticket::{Ticket, TicketError};
+pub use ticket::{Ticket, TicketError, parse_voters};
 pub use world_file::{OwnerKey, WorldFile};
 
 #[cfg(doctest)]

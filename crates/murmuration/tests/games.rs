@@ -259,3 +259,23 @@ fn a_peer_that_lacks_part_of_a_showdown_gives_no_result() {
     let lost = answer(host.commit_reveal(&terms, None));
     assert!(matches!(lost, Err(ShowdownError::Lost(through)) if through > Position(2)), "{lost:?}");
 }
+
+#[test]
+fn a_friend_that_quits_takes_no_time_from_a_showdown() {
+    let world = new_world();
+    let ([host, ann, bob], dirs) = party(&world);
+    let (start, began) = (host.time(), Instant::now());
+    let terms = showdown(&host, 4, 8);
+    let bid = ann.commit_reveal(&terms, Some(b"70"));
+    answer(bob.leave()).unwrap();
+    answer(host.publish("move")).unwrap();
+    assert!(host.time() < host.world().round() * host.status().round.0 as u32);
+    // An idle world's time is up to one batch of rounds old.
+    assert!(host.time() - start < began.elapsed() + seconds(1));
+    assert_eq!(answer(bid).unwrap().values.len(), 1);
+
+    let story = play(&host, start, terms.commit_by);
+    [host, ann].iter().for_each(|node| node.stop().wait());
+    let alone = Node::start(options(&world, &dirs[1], None)).unwrap();
+    assert_eq!(play(&alone, start, terms.commit_by), story);
+}

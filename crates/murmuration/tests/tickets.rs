@@ -158,3 +158,14 @@ fn a_game_is_told_of_each_change_of_state_and_a_refusal_says_when_to_retry() {
         [Some((Phase::Stopped, Cause::Stopped)), None]
     );
 }
+
+#[test]
+fn a_host_that_alone_votes_plays_on_when_its_only_guest_crashes() {
+    let dirs = dirs::<2>();
+    let ann = seated(Options::host(dirs[0].path(), |world, me| world.voters = vec![me]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    answer(bob.publish("first")).unwrap();
+    assert_eq!((bob.world().voters.clone(), bob.status().council.seats), (vec![ann.id()], 1));
+    answer(bob.stop());
+    assert_eq!(answer(ann.publish("second")).unwrap().position, Position(2));
+}

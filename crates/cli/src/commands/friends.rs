@@ -43,10 +43,10 @@ pub struct Join {
 impl Host {
     pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
         output.init_logging(&mut self.peer)?;
-        self.settings.check()?;
+        let voters = self.settings.check(Some(murmuration::peer_id(&self.peer.data)?))?;
         let daemon = Daemon::bind(&self.peer).await?;
         let options = Options::host(&self.peer.data, |world, _| {
-            self.settings.adjust(world, &self.peer.rules)
+            self.settings.adjust(world, &self.peer.rules, voters)
         })?;
         let node = Node::spawn(self.peer.apply(options)).await?;
         let (ticket, reach, data) = (node.ticket().to_string(), node.reach(), &self.peer.data);

@@ -65,6 +65,11 @@ pub struct Settings {
     #[arg(long)]
     certified: bool,
 
+    /// Let only these peers vote, so that no guest can hold the world up; they alone then decide what
+    /// each round holds. Each is a key from `murmuration id`, or with `host` the word host
+    #[arg(long, value_name = "KEY", value_delimiter = ',')]
+    voters: Vec<String>,
+
     /// Put joins and leaves in the stream, each at a position of its own
     #[arg(long)]
     presence: bool,
@@ -162,8 +167,9 @@ impl Command {
 
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        self.settings.check()?;
-        let file = WorldFile::create(&self.out, |world| self.settings.adjust(world, &self.rules))?;
+        let voters = self.settings.check(None)?;
+        let file =
+            WorldFile::create(&self.out, |world| self.settings.adjust(world, &self.rules, voters))?;
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
         let hosts = match self.lasting_contact.len() {
             0 => "",
@@ -196,7 +202,8 @@ impl New {
 }
 
 impl Settings {
-    pub fn check(&self) -> anyhow::Result<()> {
+    /// Checks them, and reads the voters.
+    pub fn check(&self, host: Option<PeerId>) -> anyhow::Result<Vec<PeerId>> {
         if let (Some(publisher), Some(capacity)) =
             (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
         {
@@ -205,10 +212,12 @@ impl Settings {
                 "one publisher cannot have more than the world's capacity"
             );
         }
-        check_council(self.council.settings()).map_err(anyhow::Error::msg)
+        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
+        Ok(murmuration::parse_voters(self.voters.iter().map(String::as_str), host)?)
     }
 
-    pub fn adjust(&self, world: &mut World, rules: &Option<String>) {
+    pub fn adjust(&self, world: &mut World, rules: &Option<String>, voters: Vec<PeerId>) {
+        world.voters = voters;
         world.certified = self.certified;
         world.rules = rules.clone().unwrap_or_default();
         world.presence = self.presence;

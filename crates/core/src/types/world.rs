@@ -30,6 +30,10 @@ pub struct World {
     /// Whether joins and leaves take positions in the stream, as events do.
     #[serde(default)]
     pub presence: bool,
+    /// The only peers that may vote, so that no other can hold the world up. They then decide alone what
+    /// each round holds. If it is empty, any member may.
+    #[serde(default)]
+    pub voters: Vec<PeerId>,
     /// How its council is drawn.
     #[serde(default)]
     pub council: CouncilSettings,
@@ -85,6 +89,7 @@ impl World {
             certified: false,
             rules: String::new(),
             presence: false,
+            voters: Vec::new(),
             council: CouncilSettings::default(),
         }
     }

@@ -73,3 +73,46 @@ fn one_of_three_or_more_that_quits_can_be_killed_after_two_seconds() {
         });
     }
 }
+
+#[test]
+fn any_number_of_up_to_eight_friends_are_gone_within_three_seconds_and_world_time_does_not_jump() {
+    for (size, leavers) in [(2, 1), (3, 1), (3, 2), (4, 1), (4, 2), (5, 4), (8, 1), (8, 7)] {
+        let (least, most) = range(size, |village| {
+            let time = |it: &mut Village| it.with(size - 1, |peer, _| peer.world_time());
+            assert!(village.accepts(size - 1, "before"));
+            let (before, began) = (time(village), village.now);
+            (0..leavers).for_each(|index| village.with(index, |peer, now| peer.leave(now)));
+            let seconds =
+                seconds_until(village, |it| it.houses[..leavers].iter().all(|it| it.left));
+            assert!(village.houses[..leavers].iter().all(|it| it.off_roster));
+            assert!(village.accepts(size - 1, "after"));
+            let lag =
+                village.now.since(began).as_secs_f64() - (time(village) - before) as f64 / 10.0;
+            assert!((-0.2..1.5).contains(&lag), "{leavers} of {size}: world time lost {lag} s");
+            village.assert_one_world(leavers..size);
+            seconds
+        });
+        println!("{leavers} of {size}: {least:.2} to {most:.2} s");
+        assert!(most <= 3.0, "{leavers} of {size}: {least:.2} to {most:.2} s");
+    }
+}
+
+#[test]
+fn where_only_the_host_votes_no_guest_can_hold_it_up_and_one_that_quits_is_soon_gone() {
+    let mut village = Village::with_settings(4, |village| {
+        village.world.voters = vec![crate::village::identity(0).id()];
+        village.followers.extend(1..4);
+    });
+    // This one asks for a vote all the same.
+    let greedy = village.add(0);
+    village.run(20.0);
+    assert_eq!(village.phase(greedy), Phase::Joining);
+    assert_eq!(village.with(0, |peer, now| peer.status(now)).council.seats, 1);
+
+    village.with(1, |peer, now| peer.leave(now));
+    let seconds = seconds_until(&mut village, |it| it.houses[1].left);
+    println!("{seconds:.2} s");
+    assert!(seconds <= 3.0, "{seconds:.2} s");
+    (2..5).for_each(|index| village.cut_power(index));
+    assert!(village.accepts(0, "still here"));
+}
