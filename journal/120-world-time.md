@@ -14,6 +14,8 @@ The rule for all three was that whatever follows from the delivered stream stays
 | Timers in the ledger | They are state that any member could fill, for something that each reader can work out |
 | **The length of the rounds so far, with wake-ups placed by each reader** | Kept. A sealed round, even an empty one, proves that nothing earlier will come |
 
+[Entry 123](123-quitting-among-friends.md) later left out the rounds that a leaver skips.
+
 The price is that world time stands still while the world does, and that a wake-up takes no position, so a game must keep its pending times in its own state.
 
 Measured on three real peers in one process, on loopback with 100 ms rounds, on a busy machine. One reader asked through the Python package for 300 wake-ups, 97 ms apart.

@@ -30,7 +30,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
-| [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | Yes |
+| [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | **In part.** 123 extends the jump to eight seats, and keeps it out of world time |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 
 ## Gossip, load and cheaters
@@ -83,6 +83,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [120](120-world-time.md) | World time, joins and leaves, and commit and reveal | Yes |
 | [121](121-tickets.md) | Tickets, UPnP and finding peers on a LAN | Yes |
 | [122](122-codes.md) | Codes for errors and states, in every language | Yes |
+| [123](123-quitting-among-friends.md) | Quitting in two seconds among up to eight, and naming the voters | Yes |
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
 | [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |

@@ -165,7 +165,7 @@ namespace Murmuration
         internal static extern Code murmuration_set_roots(void* peer, byte* join, byte* trust);
 
         /// <summary>
-        ///  Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
+        ///  Leaves the world gracefully, in about 2 s among friends and up to 10 s elsewhere. Call `murmuration_free` afterwards.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_leave", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_leave(void* peer);
@@ -197,6 +197,11 @@ namespace Murmuration
         ///  The game and the version of its rules, in at most 128 bytes. NULL names none.
         /// </summary>
         public byte* rules;
+        /// <summary>
+        ///  The only peers that may vote, with spaces between: public keys in hex, or `host` in the options' `host`.
+        ///  No other can then hold the world up, and they alone decide what each round holds. NULL means everyone.
+        /// </summary>
+        public byte* voters;
         /// <summary>
         ///  The length of a round. 0 means 100, which suits the internet.
         /// </summary>

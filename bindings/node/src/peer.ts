@@ -255,7 +255,7 @@ export class Peer implements AsyncDisposable {
     await this.#call({ call: "recover", roll, owner_key: ownerKey });
   }
 
-  /** Leaves the world gracefully, which takes up to 10 s, and frees the port and directory. `signal` stops the peer at once. */
+  /** Leaves the world gracefully, in about 2 s among friends and up to 10 s elsewhere, and frees the port and directory. `signal` stops the peer at once. */
   async leave({ signal }: Abortable = {}): Promise<void> {
     this.#ending = true;
     try {

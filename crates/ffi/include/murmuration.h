@@ -367,6 +367,9 @@ typedef struct MurmurationPeer MurmurationPeer;
 typedef struct {
   // The game and the version of its rules, in at most 128 bytes. NULL names none.
   const char *rules;
+  // The only peers that may vote, with spaces between: public keys in hex, or `host` in the options' `host`.
+  // No other can then hold the world up, and they alone decide what each round holds. NULL means everyone.
+  const char *voters;
   // The length of a round. 0 means 100, which suits the internet.
   uint32_t round_ms;
   // Put joins and leaves in the stream, each at a position of its own.
@@ -638,7 +641,7 @@ MurmurationCode murmuration_status(MurmurationPeer *peer, MurmurationStatus *sta
 // NULL, which keeps what the peer has.
 MurmurationCode murmuration_set_roots(MurmurationPeer *peer, const char *join, const char *trust);
 
-// Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
+// Leaves the world gracefully, in about 2 s among friends and up to 10 s elsewhere. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_leave(MurmurationPeer *peer);
 
 // Stops the peer at once, as a crash would, and returns when its port and directory are free. Another

@@ -317,7 +317,7 @@ pub unsafe extern "C" fn murmuration_set_roots(
     })
 }
 
-/// Leaves the world gracefully, which takes up to 10 s. Call `murmuration_free` afterwards.
+/// Leaves the world gracefully, in about 2 s among friends and up to 10 s elsewhere. Call `murmuration_free` afterwards.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
     guard(|| {
