@@ -23,7 +23,8 @@ A checkpoint also rules out belief in the contacts ([100](100-roots-of-trust.md)
 |---|---|
 | Public relays and address discovery, run by others | A game would depend on a third party |
 | Each side sends the other a ticket, and both knock | Two messages in place of one, at the same moment, and it fails with random ports |
-| **UPnP, with `igd-next`, and a code that says why not** | Kept. NAT-PMP and PCP are not spoken |
+| **UPnP, with `igd-next`, and a code that says why not** | Kept. A host does not speak NAT-PMP or PCP |
+| `portmapper`, which other peers use, and which speaks all three | It takes no outside port from its caller, so under UPnP a host's tickets would stop working at each restart |
 
 ## The local network
 

@@ -324,10 +324,6 @@ namespace Murmuration
         /// </summary>
         public byte* counter_file;
         /// <summary>
-        ///  Ask the home router to open the port, by UPnP. By default a host does.
-        /// </summary>
-        public Choice open_port;
-        /// <summary>
         ///  Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
         /// </summary>
         public Choice search_lan;
@@ -377,6 +373,10 @@ namespace Murmuration
         ///  Publish and deliver, but never sit on the council: for a weak line or machine.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool follow_only;
+        /// <summary>
+        ///  Never ask the home router to forward a port.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool no_port_mapping;
     }
 
     /// <summary>
@@ -574,7 +574,7 @@ namespace Murmuration
         /// </summary>
         FolderIsCopy,
         /// <summary>
-        ///  a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+        ///  a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, and a checkpoint to trust if that does not help; or start it once with its folder trusted if that peer is wrong or gone for good
         /// </summary>
         FolderIsBehind,
         /// <summary>
@@ -812,7 +812,7 @@ namespace Murmuration
         /// </summary>
         ThisMachine,
         /// <summary>
-        ///  only the local network can dial it directly, since it has not asked the router for a port
+        ///  it is on a private network, and is no relay or may not ask its router for a port, so others find it through a peer that they can dial
         /// </summary>
         NotAsked,
         /// <summary>

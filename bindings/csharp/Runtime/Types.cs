@@ -101,14 +101,14 @@ namespace Murmuration
         public string Trust { get; set; }
         /// <summary>Publish and deliver, but never sit on the council: for a weak line or machine.</summary>
         public bool FollowOnly { get; set; }
+        /// <summary>Never ask the home router to forward a port.</summary>
+        public bool NoPortMapping { get; set; }
         /// <summary>The UDP address to use, as IP:PORT. Any, by default.</summary>
         public string Listen { get; set; }
         /// <summary>The address that others should dial, when a forwarded port makes it differ from Listen.</summary>
         public string Advertise { get; set; }
         /// <summary>A host name that leads to this peer's port, for its tickets and in place of Advertise.</summary>
         public string PublicName { get; set; }
-        /// <summary>Ask the home router to open the port, by UPnP. By default a host does.</summary>
-        public bool? OpenPort { get; set; }
         /// <summary>Look for the world's peers on the local network. By default a peer does, unless it has a WorldFile.</summary>
         public bool? SearchLan { get; set; }
         /// <summary>A small file on another volume, by which to notice that DataDir was rolled back.</summary>

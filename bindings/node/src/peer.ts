@@ -71,8 +71,8 @@ export interface PeerOptions extends Abortable {
   advertise?: string;
   /** A host name that leads to this peer's port, for its tickets and in place of `advertise`. */
   publicName?: string;
-  /** Ask the home router to open the port, by UPnP. By default a host does. */
-  openPort?: boolean;
+  /** Never ask the home router to forward a port. */
+  noPortMapping?: boolean;
   /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
   searchLan?: boolean;
   /** The owner's certificate for this peer's key, if the world asks for one. */

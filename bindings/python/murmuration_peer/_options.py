@@ -46,8 +46,8 @@ class Options(TypedDict, total=False):
     """The address that others should dial, when a forwarded port makes it differ from `listen`."""
     public_name: str | None
     """A host name that leads to this peer's port, for its tickets and in place of `advertise`."""
-    open_port: bool | None
-    """Ask the home router to open the port, by UPnP. By default a host does."""
+    no_port_mapping: bool
+    """Never ask the home router to forward a port."""
     search_lan: bool | None
     """Look for the world's peers on the local network. By default hosts and their guests do."""
     certificate: str | None

@@ -99,7 +99,8 @@ pub(crate) struct Start {
     listen: Option<String>,
     advertise: Option<String>,
     public_name: Option<String>,
-    open_port: Option<bool>,
+    #[serde(default)]
+    no_port_mapping: bool,
     search_lan: Option<bool>,
     certificate: Option<String>,
     retention_bytes: Option<u64>,
@@ -138,7 +139,7 @@ impl Start {
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
         options.public_name = self.public_name;
-        options.open_port = self.open_port.unwrap_or(options.open_port);
+        options.no_port_mapping = self.no_port_mapping;
         options.search_lan = self.search_lan.unwrap_or(options.search_lan);
         options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
         options.retention_bytes = self.retention_bytes.unwrap_or(options.retention_bytes);

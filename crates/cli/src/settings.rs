@@ -60,9 +60,9 @@ pub struct PeerArgs {
     #[arg(long, value_name = "HOST", env = "MURMURATION_PUBLIC_NAME")]
     pub public_name: Option<String>,
 
-    /// Ask the home router to open the port, by UPnP [default: only for `host`]
-    #[arg(long, value_name = "BOOL", env = "MURMURATION_OPEN_PORT", value_parser = BoolishValueParser::new())]
-    pub open_port: Option<bool>,
+    /// Never ask the home router to forward a port (by PCP, NAT-PMP or UPnP)
+    #[arg(long, env = "MURMURATION_NO_PORT_MAPPING", value_parser = BoolishValueParser::new())]
+    pub no_port_mapping: bool,
 
     /// Look for the world's peers on the local network [default: only for `host` and `join`]
     #[arg(long, value_name = "BOOL", env = "MURMURATION_SEARCH_LAN", value_parser = BoolishValueParser::new())]
@@ -157,7 +157,7 @@ impl PeerArgs {
         options.listen = self.listen;
         options.advertise = self.advertise;
         options.public_name = self.public_name.clone();
-        options.open_port = self.open_port.unwrap_or(options.open_port);
+        options.no_port_mapping = self.no_port_mapping;
         options.search_lan = self.search_lan.unwrap_or(options.search_lan);
         let relays = self.relay || options.relay_bytes_per_s.is_some();
         options.relay_bytes_per_s = relays.then(|| u64::from(self.relay_mbit_s) * 125_000);

@@ -296,7 +296,7 @@ enum MurmurationCause
   MURMURATION_CAUSE_RESUMING,
   // its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
   MURMURATION_CAUSE_FOLDER_IS_COPY,
-  // a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+  // a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, and a checkpoint to trust if that does not help; or start it once with its folder trusted if that peer is wrong or gone for good
   MURMURATION_CAUSE_FOLDER_IS_BEHIND,
   // the owner has recovered the world, and this peer needs the earlier recoveries to tell whether its history stands; if this lasts, give it a fresh contact
   MURMURATION_CAUSE_RECOVERIES_UNKNOWN,
@@ -341,7 +341,7 @@ enum MurmurationReach
   MURMURATION_REACH_PORT_OPENED,
   // only this machine can dial it, since it listens on a loopback address or has no network
   MURMURATION_REACH_THIS_MACHINE,
-  // only the local network can dial it directly, since it has not asked the router for a port
+  // it is on a private network, and is no relay or may not ask its router for a port, so others find it through a peer that they can dial
   MURMURATION_REACH_NOT_ASKED,
   // only the local network can dial it, since no router answered; turn on UPnP there, or forward its UDP port and tell the peer its public address
   MURMURATION_REACH_NO_UPNP,
@@ -415,8 +415,6 @@ typedef struct {
   const char *public_name;
   // A small file on another volume, by which to notice that `data_dir` was rolled back.
   const char *counter_file;
-  // Ask the home router to open the port, by UPnP. By default a host does.
-  MurmurationChoice open_port;
   // Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
   MurmurationChoice search_lan;
   // Contacts of peers in the world, with spaces between. A restart needs none.
@@ -443,6 +441,8 @@ typedef struct {
   bool trust_folder;
   // Publish and deliver, but never sit on the council: for a weak line or machine.
   bool follow_only;
+  // Never ask the home router to forward a port.
+  bool no_port_mapping;
 } MurmurationOptions;
 
 // The terms of one commit and reveal. Every copy of the game must derive the same from its state.

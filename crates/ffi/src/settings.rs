@@ -91,7 +91,7 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
     }
     options.public_name = optional(given.public_name, "public_name")?.map(Into::into);
     options.counter_file = optional(given.counter_file, "counter_file")?.map(Into::into);
-    options.open_port = given.open_port.or(options.open_port);
+    options.no_port_mapping = given.no_port_mapping;
     options.search_lan = given.search_lan.or(options.search_lan);
     options.rules = rules.map(Into::into);
     options.found |= given.found;

@@ -120,8 +120,6 @@ pub struct Options {
     pub public_name: *const c_char,
     /// A small file on another volume, by which to notice that `data_dir` was rolled back.
     pub counter_file: *const c_char,
-    /// Ask the home router to open the port, by UPnP. By default a host does.
-    pub open_port: Choice,
     /// Look for the world's peers on the local network. By default a peer does, unless it has a `world_file`.
     pub search_lan: Choice,
     /// Contacts of peers in the world, with spaces between. A restart needs none.
@@ -148,6 +146,8 @@ pub struct Options {
     pub trust_folder: bool,
     /// Publish and deliver, but never sit on the council: for a weak line or machine.
     pub follow_only: bool,
+    /// Never ask the home router to forward a port.
+    pub no_port_mapping: bool,
 }
 
 /// What an item is.

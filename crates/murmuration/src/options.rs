@@ -22,7 +22,8 @@ pub struct Options {
     /// file `certificate` in the data directory is used.
     pub certificate: Option<Certificate>,
     /// The UDP address to bind. The default is every IPv4 interface and port 0, which means the
-    /// port of the last run if that is free, and else any.
+    /// port of the last run if that is free, and else any. On a machine with a public IPv6 address,
+    /// every IPv4 interface means every IPv6 interface too.
     pub listen: SocketAddr,
     /// The address that others should dial, when a forwarded port makes it differ from `listen`.
     /// Without it, a peer behind NAT finds its address and a relay by itself.
@@ -30,9 +31,10 @@ pub struct Options {
     /// A host name that leads to this peer's port, such as one from a dynamic DNS service. The peer gives
     /// out the name's address, and puts the name in its tickets, which then outlive a change of address.
     pub public_name: Option<String>,
-    /// Asks the home router to open this peer's port, by UPnP. The start waits up to 5 s for that, and
-    /// [`Node::reach`](crate::Node::reach) says how it went. A peer on a loopback address never asks.
-    pub open_port: bool,
+    /// Never ask the home router to forward a port. Otherwise a peer asks, by PCP, NAT-PMP or UPnP,
+    /// once members on the internet have shown it that it is behind NAT. A relay on a private
+    /// network asks at its start, by UPnP, and [`Node::reach`](crate::Node::reach) says how that went.
+    pub no_port_mapping: bool,
     /// Announces this peer on the local network, and looks for its world's peers there, by multicast DNS.
     /// A peer on a loopback address never does.
     pub search_lan: bool,
@@ -77,7 +79,7 @@ impl Options {
             certificate: None,
             advertise: None,
             public_name: None,
-            open_port: false,
+            no_port_mapping: false,
             search_lan: false,
             relay_bytes_per_s: None,
             found: false,

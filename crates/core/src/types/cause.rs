@@ -39,7 +39,7 @@ pub enum Cause {
     Resuming,
     /// its folder is a copy, so it cannot vouch for its votes; bring the other members back, or give it a contact; if no newer copy has run, or what that did may be lost, start it once with its folder trusted
     FolderIsCopy,
-    /// a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, or start it once with its folder trusted if that peer is wrong or gone for good
+    /// a peer says that the world is ahead of its disk, which would then be an old copy; give it a contact, and a checkpoint to trust if that does not help; or start it once with its folder trusted if that peer is wrong or gone for good
     FolderIsBehind,
     /// the owner has recovered the world, and this peer needs the earlier recoveries to tell whether its history stands; if this lasts, give it a fresh contact
     RecoveriesUnknown,

@@ -1,4 +1,7 @@
 //! Becoming reachable from the internet: by a port that the home router opens (UPnP), or by a host name.
+//!
+//! Other peers use `port_mapping` once members have shown them where they are. A host has no members yet, and
+//! needs the same outside port in every run, which that library does not let it ask for.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -31,7 +34,7 @@ pub enum Reach {
     PortOpened,
     /// only this machine can dial it, since it listens on a loopback address or has no network
     ThisMachine,
-    /// only the local network can dial it directly, since it has not asked the router for a port
+    /// it is on a private network, and is no relay or may not ask its router for a port, so others find it through a peer that they can dial
     NotAsked,
     /// only the local network can dial it, since no router answered; turn on UPnP there, or forward its UDP port and tell the peer its public address
     NoUpnp,
@@ -59,7 +62,13 @@ impl Opener {
             _ if let Some(name) = &options.public_name => Self::Name(name.clone()),
             Some(Scope::Public) => Self::Settled(Reach::Public),
             Some(Scope::Loopback) | None => Self::Settled(Reach::ThisMachine),
-            Some(_) if options.open_port && own.is_ipv4() => Self::Router(None),
+            Some(_)
+                if options.relay_bytes_per_s.is_some()
+                    && !options.no_port_mapping
+                    && own.is_ipv4() =>
+            {
+                Self::Router(None)
+            }
             Some(_) => Self::Settled(Reach::NotAsked),
         }
     }
@@ -86,9 +95,12 @@ impl Opener {
 }
 
 fn ask_router(own: SocketAddr, wanted: u16) -> Result<SocketAddr, Reach> {
-    let mut search = SearchOptions::default();
-    search.bind_addr = (own.ip(), 0).into();
-    (search.timeout, search.single_search_timeout) = (Some(SEARCH), Some(SEARCH));
+    let search = SearchOptions {
+        bind_addr: (own.ip(), 0).into(),
+        timeout: Some(SEARCH),
+        single_search_timeout: Some(SEARCH),
+        ..SearchOptions::default()
+    };
     let router = igd_next::search_gateway(search).map_err(|_| Reach::NoUpnp)?;
     // A router that has no public address says so by giving a private one, or none.
     let public = router.get_external_ip().ok();
