@@ -10,12 +10,15 @@ jump by up to 8 s, so a player could quit to make an auction's deadline pass. An
 | Go as soon as the rest have a quorum | Rejected on paper. It does nothing for two of three. For some seconds the world is one seat short, and the leaver must either keep its vote key or be of no help |
 | **Jump the clock in any council of up to eight that bears no liar** | Kept. 105 feared a liar that hurries an accused member's rounds, and such a council assumes that there is none |
 
+**Not cured: all but one of three or more, at the same moment.** With the jump they were gone in 1.7 s, and the story in which the last seat then loses its log failed.
+Those still take 6 to 10 s.
+
 The ledger now counts world time itself, and a round that was jumped over takes none. So do the few rounds between the leave and its seal, so world time loses about a second and never gains.
 
 | Seconds until it is gone | Before | After |
 |---|---|---|
 | Real: one of 3 to 8, quitting in turn just after an event (21 quits each) | 6.2 to 9.5 | 1.4 to 1.7 |
-| Simulated: from one of two to seven of eight, at 8 moments in a term | | 1.7 to 1.8 |
+| Simulated: from one of two to six of eight, at 8 moments in a term | | 1.7 to 1.8 |
 
 The real runs were debug builds of `host` and `join` on loopback, on a machine with more work than cores, timed from SIGTERM to the exit. The simulated ones are
 `cargo test -p murmuration-core --test stories waiting -- --nocapture`. A member that only follows now goes once its leave is sealed.

@@ -23,8 +23,8 @@ impl Moment {
 
     /// The time of something in a block.
     pub fn of(block: &Block, timestamp: Timestamp) -> Self {
-        let fraction = if block.time.is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
-        Self(Self::after_rounds(block.time.start).0 + fraction)
+        let fraction = if block.time().is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
+        Self(Self::after_rounds(block.time().start).0 + fraction)
     }
 }
 

@@ -18,7 +18,7 @@ struct Abridged {
     round: Round,
     after: Position,
     presence: Vec<(PeerId, bool)>,
-    time: std::ops::Range<u64>,
+    skips: (u64, bool),
     chain: Hash,
     /// The hash of the set, which shows that the right note was used.
     set: Hash,
@@ -72,7 +72,7 @@ impl Block {
             round: self.round(),
             after: self.after(),
             presence: self.presence().to_vec(),
-            time: self.time.clone(),
+            skips: self.skips,
             chain: self.chain,
             set: *self.set.hash(),
             parcels: self
@@ -104,7 +104,7 @@ impl Block {
         }
         let Abridged { round, after, presence, .. } = abridged;
         let mut block = Self::assemble(round, after, presence, Arc::new(set), counted);
-        (block.time, block.chain, block.proof) = (abridged.time, abridged.chain, abridged.proof);
+        (block.skips, block.chain, block.proof) = (abridged.skips, abridged.chain, abridged.proof);
         Ok(block)
     }
 }
