@@ -81,6 +81,10 @@ pub struct PeerArgs {
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
     pub follow_only: bool,
 
+    /// The most that this peer should upload for others, on average; the default is half of its line
+    #[arg(long, value_name = "KBIT_S", env = "MURMURATION_UPLOAD_KBIT_S")]
+    pub upload_kbit_s: Option<u32>,
+
     /// Take --data for the latest there is, although it is a copy: for one start, after a move
     ///
     /// If a newer copy has run, events that it accepted can be lost, and its world can split.
@@ -163,6 +167,7 @@ impl PeerArgs {
         options.relay_bytes_per_s = relays.then(|| u64::from(self.relay_mbit_s) * 125_000);
         options.trust_folder = self.trust_folder;
         options.counter_file = self.counter_file.clone();
+        options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);
         options.follow_only = self.follow_only;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());

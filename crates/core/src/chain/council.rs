@@ -1,11 +1,12 @@
 //! The council: the committee whose votes seal a round, and the check of what it has signed.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::chain::change::Slot;
-use crate::chain::roster::Roster;
+use crate::chain::roster::{Member, Roster};
 use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::params::{self, MAX_SEATS};
 use crate::types::bls::Cosigners;
@@ -21,11 +22,16 @@ pub(crate) struct Council {
     slots: Vec<Slot>,
     liars: usize,
     rollbacks: u8,
+    /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
+    hubs: Vec<u16>,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
-    /// The seats that add up the others' votes: the first by rank.
+    /// The keys of the hubs, in order.
     #[serde(skip)]
-    collectors: Vec<u16>,
+    hub_ids: Vec<PeerId>,
+
+    /// The members from which the [trees](crate::gossip::tree) grow, in the order of their keys.
+    feeders: Vec<PeerId>,
 }
 
 /// A member's place in a lot. The lowest come first.
@@ -44,10 +50,40 @@ impl Council {
     ) -> Self {
         slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
         let liars = liars.min(slots.len().saturating_sub(1));
-        let mut council =
-            Self { seed, slots, liars, rollbacks, members: Vec::new(), collectors: Vec::new() };
+        // The lot picks the hubs from the strongest lines that can be dialled.
+        let mut hubs = Vec::from_iter(0..slots.len() as u16);
+        hubs.sort_by_cached_key(|&seat| {
+            let member = roster.member(slots[usize::from(seat)]).expect("a council has members");
+            let line = member.contact.relay.is_none().then_some(member.line);
+            (Reverse(line), rank(&seed, member.contact.id))
+        });
+
+        let (members, hub_ids, feeders) = Default::default();
+        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
+        council.feeders = council.choose_feeders(roster);
         council
+    }
+
+    /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
+    /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
+    fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
+        let is_strong = |&seat: &u16| {
+            roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
+        };
+        if !self.is_large() || !self.hubs().iter().all(is_strong) {
+            return Vec::new();
+        }
+        let members = roster.members().map(|(_, it)| it);
+        let fit =
+            members.filter(|it| it.is_strong() && it.until.is_none() && it.suspected.is_none());
+        let mut lots = Vec::from_iter(
+            fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
+        );
+        lots.sort_unstable();
+        let mut feeders = Vec::from_iter(lots.into_iter().take(params::FEEDERS).map(|(_, id)| id));
+        feeders.sort_unstable();
+        feeders
     }
 
     /// Works out the fields that are not stored.
@@ -58,12 +94,20 @@ impl Council {
         };
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
-        if !is_sorted || self.len() > MAX_SEATS || self.liars >= self.len() {
+        let has_hubs = self.hubs.len() == self.len()
+            && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
+        let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
+        if !is_sorted
+            || !has_hubs
+            || !has_feeders
+            || self.len() > MAX_SEATS
+            || self.liars >= self.len()
+        {
             return Err(Malformed);
         }
-        let mut seats = Vec::from_iter(0..self.len() as u16);
-        seats.sort_by_cached_key(|&seat| rank(&self.seed, self.id(seat)));
-        self.collectors = seats[..params::collectors(self.len())].to_vec();
+        self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
+        self.hub_ids.sort_unstable();
+
         Ok(())
     }
 
@@ -79,13 +123,46 @@ impl Council {
         &self.slots
     }
 
-    pub fn collectors(&self) -> &[u16] {
-        &self.collectors
+    /// Whether it is too large for every seat to add up the votes itself. Hubs then do that.
+    pub fn is_large(&self) -> bool {
+        self.len() > params::ALL_COLLECT
     }
 
-    /// The members that hold the collectors' seats.
-    pub fn collector_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
-        self.collectors.iter().map(|&seat| self.id(seat))
+    /// The seats that add up the others' votes. In a small council that is every seat.
+    pub fn hubs(&self) -> &[u16] {
+        &self.hubs[..params::hubs(self.len())]
+    }
+
+    /// The crews that can add up votes, in turn. The first is the hubs, and a small council has no other.
+    pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
+        self.hubs.chunks_exact(params::hubs(self.len()))
+    }
+
+    pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
+        self.feeders.iter().copied()
+    }
+
+    pub fn is_feeder(&self, member: PeerId) -> bool {
+        self.feeders.binary_search(&member).is_ok()
+    }
+
+    /// The seats with which a seat swaps sums: its crew, if it is in one.
+    pub fn crew_of(&self, seat: u16) -> &[u16] {
+        self.crews().find(|it| it.contains(&seat)).unwrap_or_default()
+    }
+
+    pub fn hub_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
+        self.hub_ids.iter().copied()
+    }
+
+    /// Whether its hubs admit parcels and draft sets, and trees carry the parcels. That takes strong lines.
+    /// Otherwise publishers gossip their parcels, and each seat prevotes those that it has.
+    pub fn has_ingress(&self) -> bool {
+        !self.feeders.is_empty()
+    }
+
+    pub fn is_hub(&self, member: PeerId) -> bool {
+        self.hub_ids.binary_search(&member).is_ok()
     }
 
     pub fn seat_of(&self, member: PeerId) -> Option<u16> {
