@@ -11,7 +11,7 @@ jump by up to 8 s, so a player could quit to make an auction's deadline pass. An
 | **Jump the clock in any council of up to eight that bears no liar** | Kept. 105 feared a liar that hurries an accused member's rounds, and such a council assumes that there is none |
 
 **Not cured: all but one of three or more, at the same moment.** With the jump they were gone in 1.7 s, and the story in which the last seat then loses its log failed.
-Those still take 6 to 10 s. If their leaves are sealed a round or two apart, the jump is called off after it has begun, and world time can gain up to 32 rounds.
+Those still take 6 to 10 s. The ledger cannot tell that a second leave is a round behind the first, so the leaver, which hears who else is quitting, asks for the jump.
 
 The ledger now counts world time itself, and a round that was jumped over takes none. So do the few rounds between the leave and its seal, so world time loses about a second and does not gain.
 
