@@ -20,14 +20,14 @@ The ledger now counts world time itself, and a round that was jumped over takes 
 | Real: one of 3 to 8, quitting in turn just after an event (21 quits each) | 6.2 to 9.5 | 1.4 to 1.7 |
 | Simulated: from one of two to six of eight, at 8 moments in a term | | 1.7 to 1.8 |
 
-The real runs were debug builds of `host` and `join` on loopback, on a machine with more work than cores, timed from SIGTERM to the exit. The simulated ones are
+The real runs were debug builds of `host` and `join` on loopback, on a machine with more work than cores, timed from SIGTERM to the exit, under the old spread and with the two changes below. The simulated ones are
 `cargo test -p murmuration-core --test stories waiting -- --nocapture`. A member that only follows now goes once its leave is sealed.
 
-**We expected the jump to be all that was needed,** and one of three then took 3 to 15 s. A peer's last heartbeat before a lull still said *busy*, so its links took it for dead after 5 rounds,
-while its next came after 6. A leave is published 12 rounds after the last event, just when the leaver had nobody to push to, and each retry fell in the same hole. A peer now stops saying *busy* two rounds early.
+**We expected the jump to be all that was needed,** and under the old spread one of three then took 3 to 15 s. A peer's last heartbeat before a lull still says *busy*, so its links take it for dead after 5 rounds,
+while its next comes after 6. A leave is published 12 rounds after the last event, just when the leaver had nobody to push to, and each retry fell in the same hole.
 
-That moved the worst restart of one of two from 3.95 s to 4.02, over its story's limit. An idle peer ticks once a round, so it was late to vote on the empty rounds of a batch that has events. It now ticks
-promptly for those, and the figure is 3.85.
+We had peers stop saying *busy* two rounds early, and tick promptly for the empty rounds of a busy batch. With those two changes one case of the story in which two of three quit while the third loses its log failed:
+the third took 3 s to fetch a checkpoint, and we did not find why. Under the new spread the stories of quitting pass without them, so both were taken out. **The moment in which links seem dead is not cured.**
 
 ## Naming the voters
 
