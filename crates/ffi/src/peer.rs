@@ -1,14 +1,13 @@
 //! A peer, its stream and its open calls, merged into one queue of items for a frame loop.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use murmuration::{
-    Bookmark, Bytes, CommandError, Delivery, Desync, Event, Gap, KeyFate, Node, Options, OwnerKey,
-    PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown, ShowdownError, Snapshot,
-    Stopped, Subscription, Timestamp, describe_recovery,
+    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
+    Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown,
+    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, describe_recovery,
 };
 
 use crate::boundary::Failure;
@@ -30,6 +29,7 @@ pub struct Peer {
 
 struct Inbox {
     stream: Subscription,
+    states: States,
     /// The place of the last event or snapshot polled.
     applied: Bookmark,
     /// While this is open, the stream waits.
@@ -43,17 +43,20 @@ struct Inbox {
     results: VecDeque<Filled>,
     /// Each gives its call's outcome, once there is one.
     calls: Vec<Box<dyn FnMut() -> Option<Filled> + Send>>,
+    /// The outcomes that have come. A receipt waits here until the stream has reached its event.
+    outcomes: VecDeque<Filled>,
     /// Keeps alive what the last item points to.
     lent: Bytes,
 }
 
 impl Peer {
     pub(crate) fn start(options: Options, after: Bookmark) -> Result<Self, Failure> {
-        let node = Node::start(options).map_err(Failure::not_started)?;
+        let node = Node::start(options).map_err(Failure::failed)?;
         let (snapshot, wake_ups, woken, results, calls, lent) = Default::default();
         let (stream, desynced) = (node.subscribe(after), node.desynced());
         let inbox = Inbox {
             stream,
+            states: node.states(),
             applied: after,
             snapshot,
             desynced,
@@ -61,6 +64,7 @@ impl Peer {
             woken,
             results,
             calls,
+            outcomes: VecDeque::new(),
             lent,
         };
         Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
@@ -118,8 +122,9 @@ impl Peer {
     }
 
     pub(crate) fn recover(&self, owner: &OwnerKey, tag: u64) -> Result<(), Failure> {
-        let roll =
-            lock(&self.roll).clone().ok_or_else(|| Failure::failed("call the roll first"))?;
+        let roll = lock(&self.roll)
+            .clone()
+            .ok_or_else(|| Failure::new(ErrorCode::BadRequest, "call the roll first"))?;
         self.expect(self.node.recover(owner, &roll), tag, move |outcome| match outcome {
             Ok(()) => at(Kind::Recovered, roll.position),
             Err(CommandError::Unknown) => at(Kind::Unknown, Position(0)),
@@ -137,8 +142,8 @@ impl Peer {
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
         let next = match inbox.next_in_stream(&self.node) {
-            Ok(next) => next.or_else(|| inbox.outcome()),
-            Err(stopped) => Some(inbox.outcome().ok_or(stopped)?),
+            Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
+            Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
         Ok(next.map(|(item, data)| {
             inbox.lent = data;
@@ -241,11 +246,22 @@ impl Inbox {
         })
     }
 
-    fn outcome(&mut self) -> Option<Filled> {
-        let mut calls = self.calls.iter_mut().enumerate();
-        let (index, outcome) = calls.find_map(|(index, call)| Some((index, call()?)))?;
-        drop(self.calls.remove(index));
-        Some(outcome)
+    fn new_state(&mut self) -> Option<Filled> {
+        let (phase, cause) = self.states.try_next()?;
+        Some((
+            Item { state: phase.into(), cause, ..Item::new(Kind::State) },
+            cause.to_string().into(),
+        ))
+    }
+
+    fn outcome(&mut self, has_ended: bool) -> Option<Filled> {
+        let reached = if has_ended { u64::MAX } else { self.stream.position().0 };
+        let is_due =
+            |(it, _): &Filled| !matches!(it.kind, Kind::Accepted) || it.position <= reached;
+        if !self.outcomes.iter().any(is_due) {
+            self.calls.retain_mut(|call| call().map(|it| self.outcomes.push_back(it)).is_none());
+        }
+        self.outcomes.remove(self.outcomes.iter().position(is_due)?)
     }
 }
 
@@ -275,6 +291,8 @@ fn at(kind: Kind, position: Position) -> Filled {
     (Item { position: position.0, ..Item::new(kind) }, Bytes::new())
 }
 
-fn refused(why: impl Display) -> Filled {
-    (Item::new(Kind::Refused), why.to_string().into())
+fn refused(why: impl Coded) -> Filled {
+    let retry_after_ms =
+        why.retry_after().map_or(0, |it| it.as_micros().div_ceil(1000).max(1) as u32);
+    (Item { error: why.code(), retry_after_ms, ..Item::new(Kind::Refused) }, why.to_string().into())
 }

@@ -33,6 +33,22 @@ pub struct New {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 
+    /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
+    #[arg(long, value_name = "TEXT")]
+    rules: Option<String>,
+
+    /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
+    /// changes these later
+    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
+    lasting_contact: Vec<NamedContact>,
+
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// A new world's settings, as `world new` and `host` take them.
+#[derive(clap::Args)]
+pub struct Settings {
     /// The length of a round: 100 suits the internet, 10 a LAN [default: 100]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(5..=10_000))]
     round_ms: Option<u32>,
@@ -49,18 +65,14 @@ pub struct New {
     #[arg(long)]
     certified: bool,
 
-    /// The game and the version of its rules, such as "skyreach 3"; a game with others does not start
-    #[arg(long, value_name = "TEXT")]
-    rules: Option<String>,
+    /// Let only these peers vote, so that no guest can hold the world up; they alone then decide what
+    /// each round holds. Each is a key from `murmuration id`, or with `host` the word host
+    #[arg(long, value_name = "KEY", value_delimiter = ',')]
+    voters: Vec<String>,
 
     /// Put joins and leaves in the stream, each at a position of its own
     #[arg(long)]
     presence: bool,
-
-    /// A peer that you run or trust and that keeps its address, as KEY@HOST:PORT; `world contacts`
-    /// changes these later
-    #[arg(long, value_name = "CONTACT", num_args = 1.., value_delimiter = ',')]
-    lasting_contact: Vec<NamedContact>,
 
     #[command(flatten)]
     council: Council,
@@ -155,16 +167,9 @@ impl Command {
 
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        if let (Some(publisher), Some(capacity)) =
-            (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
-        {
-            ensure!(
-                publisher <= capacity,
-                "one publisher cannot have more than the world's capacity"
-            );
-        }
-        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
-        let file = WorldFile::create(&self.out, |world| self.adjust(world))?;
+        let voters = self.settings.check(None)?;
+        let file =
+            WorldFile::create(&self.out, |world| self.settings.adjust(world, &self.rules, voters))?;
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
         let hosts = match self.lasting_contact.len() {
             0 => "",
@@ -175,7 +180,7 @@ impl New {
         };
         let owner_key = WorldFile::owner_key_path(&self.out);
         let (out, key) = (self.out.display(), owner_key.display());
-        let certify = if self.certified {
+        let certify = if self.settings.certified {
             format!(
                 "Certify each peer, the first included, with:\n  \
                  key=$(murmuration id --data DIR)\n  \
@@ -194,10 +199,27 @@ impl New {
         )?;
         Ok(())
     }
+}
 
-    fn adjust(&self, world: &mut World) {
+impl Settings {
+    /// Checks them, and reads the voters.
+    pub fn check(&self, host: Option<PeerId>) -> anyhow::Result<Vec<PeerId>> {
+        if let (Some(publisher), Some(capacity)) =
+            (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
+        {
+            ensure!(
+                publisher <= capacity,
+                "one publisher cannot have more than the world's capacity"
+            );
+        }
+        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
+        Ok(murmuration::parse_voters(self.voters.iter().map(String::as_str), host)?)
+    }
+
+    pub fn adjust(&self, world: &mut World, rules: &Option<String>, voters: Vec<PeerId>) {
+        world.voters = voters;
         world.certified = self.certified;
-        world.rules = self.rules.clone().unwrap_or_default();
+        world.rules = rules.clone().unwrap_or_default();
         world.presence = self.presence;
         world.council = self.council.settings();
         world.round_ms = self.round_ms.unwrap_or(world.round_ms);
