@@ -10,7 +10,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
 [90](90-layout.md) has the table, and [the core's front page](../crates/core/src/lib.rs) has today's glossary.
 
-**For the short story,** read 02, 10, 11, 82, 72 and 73.
+**For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
 
 ## The order and the vote
 
@@ -25,7 +25,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [30](30-vote.md) | The sampled vote | **No.** It can be split: 82 |
 | [31](31-trust.md) | Five holes around the sampled vote | **Mostly not.** Proofs have replaced juries and advisers |
 | [72](72-the-council.md) | Why a council, which vote, and why no beacon | Yes |
-| [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | Yes |
+| [73](73-collectors.md) | Collecting 2,048 votes twice a round, and what it did to the p99 | **In part.** Collectors are now hubs: 112 |
 | [71](71-the-council-for-users.md) | The council as users meet it, and its math | **In part.** Since 105 a newcomer is live before it sits |
 | [93](93-searching-the-vote.md) | Searching the council's vote exhaustively | Yes |
 | [99](99-attacking-the-council.md) | Attacking the council | Yes |
@@ -37,7 +37,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 | Entry | About | Holds? |
 |---|---|---|
-| [11](11-spread.md) | Push with a reach, then announce and pull | Yes |
+| [11](11-spread.md) | Push with a reach, then announce and pull | **In part.** In a large world with strong lines, bodies go by 113 |
+| [112](112-hubs-and-drafts.md) | Hubs, a cutoff near the publisher, and prevoting drafts unseen | Yes |
+| [113](113-trees.md) | Trees for the bodies, and gossip for the names | Yes |
+| [114](114-roles-follow-lines.md) | Leaves, slow heartbeats, and keeping to half of a line | Yes |
 | [12](12-uplink.md) | Finding the uplink's rate | **No.** [85](85-congestion-control.md) has replaced it |
 | [85](85-congestion-control.md) | Pacing, and two congestion controllers | Yes |
 | [15](15-admission.md) | Refusing what does not fit | **In part.** The fair share does. Its bars on heavy publishers are gone: 18 |
