@@ -8,4 +8,5 @@
 pub(crate) mod draft;
 pub(crate) mod round;
 pub(crate) mod suggestion;
+pub(crate) mod timing;
 pub(crate) mod window;
