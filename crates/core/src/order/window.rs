@@ -148,7 +148,14 @@ impl Window {
     /// Whether the vote on a round waits for the end of its quiet batch, when one vote will do for all.
     pub fn is_postponed(&self, round: Round, now: Time, stable_age: Duration) -> bool {
         let last = Round(round.0.next_multiple_of(QUIET_BATCH));
-        self.is_quiet(round) && !self.open(last).is_some_and(|last| last.is_stable(now, stable_age))
+        let is_stable = |open: &OpenRound| open.is_stable(now, stable_age);
+        // After the clock has jumped, the last round may be stable before the one ahead of it. The batch
+        // would then be voted on in parts, which do not add up with the other seats' votes for the whole.
+        let is_due = || {
+            self.open(last).is_some_and(is_stable)
+                && self.batch(round).into_iter().flatten().all(is_stable)
+        };
+        self.is_quiet(round) && !is_due()
     }
 }
 
