@@ -66,10 +66,10 @@ With the hubs and their standbys dead the world stood still, since votes then we
 crew by the stall's age, which they all see alike. A counter of their own would drift apart.
 
 With all hubs lying, publishers at first kept using them, because a parcel that was left out of a *contested* round was not held against the hubs. Now any loss sends a publisher to gossip, for 2 s and then four times as long each time.
-At 1,000 peers and full load `hubs-lost` had no hung call, and `hubs-lie` had 83, all in the first 10 s. With the standbys lost or lying too, at 400 peers and full load, which is 28% of the world and half of its strong lines, only 90% and 72% of the calls were accepted after 10 s.
+At 1,000 peers and full load `hubs-lost` had no hung call, and `hubs-lie` had 83 and 562 on two seeds, all in the first 10 s. With the standbys lost or lying too, at 400 peers and full load, which is 28% of the world and half of its strong lines, only 90% and 72% of the calls were accepted after 10 s.
 
 ## Left
 
-- **`peak-power-loss` fails**: p99 2,700 to 4,800 in the 10 s after. The busiest uploaders are half of the hubs and nearly all feeders. Before this design the world stopped outright (p99 7,516 and 43% accepted, at 2,100 peers).
+- **`peak-power-loss` fails on most seeds**: p99 1,800 to 4,800 in the 10 s after. The busiest uploaders are half of the hubs and nearly all feeders. Before this design the world stopped outright (p99 7,516 and 43% accepted, at 2,100 peers).
   Noticing a dead hub sooner changed nothing. Next: have hubs gossip more as feeders stop answering.
 - A single contested round in a minute still moves the p99 by 100 ms or more. Sending each seat two hubs' drafts was not tried.

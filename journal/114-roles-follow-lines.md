@@ -20,7 +20,7 @@ A straggler finds holders by their heartbeats, so [the bound on misses](../docs/
 | Everyone | 50 to 52% at 3,000 peers, 57 to 61% at 10,000 | **52%** | **9 to 18 s** |
 | **Hubs, and peers whose player set a limit** | 43% at 400 peers | 95%, and 100% once leaves pushed nothing on | 5 s |
 
-In a world that is nearly full everyone is over half, and all shed at once. **The limit of a half is not met at 10,000 peers.** The peers over it are on the fastest lines, and we take them to be the hubs of the busiest publishers.
+In a world that is nearly full everyone is over half, and all shed at once. **The limit of a half is not met at 10,000 peers.** Most peers over it are on the fastest lines, and we take them to be the hubs of the busiest publishers. In one run it was a line of 5 Mbit/s.
 With 3,000 peers and 600 seats, a hub's bytes are 46% votes and sums, 16% parcels, 15% proofs and 14% reports and drafts.
 
 ## Worlds without strong lines
