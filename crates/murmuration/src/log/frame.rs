@@ -35,7 +35,7 @@ pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 /// Earlier formats have the same frames, but records that this version cannot read.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
 const RUN: u8 = 6;
