@@ -52,6 +52,6 @@ Their seeds and limits were left alone, since the faults are in the spread of ev
 | Keep-alives within the cap | 1.2 MB/s under a cap of 125 KB/s | Under the cap |
 | Closing a backlogged connection | It stays open | Closed after 3 s |
 
-The four attacks on whole peers over loopback, in `tests/hostile_transport.rs`, each failed with their fix off too.
+The four attacks on whole peers over loopback, in `tests/hostile_transport`, each failed with their fix off too.
 
 [network.md](../docs/network.md#what-is-not-defended) lists what a member can still do.

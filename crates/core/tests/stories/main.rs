@@ -12,15 +12,23 @@
 //! | A restarted peer resumes where it was | `an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher` |
 
 mod attacks;
+mod costs;
 mod council;
 mod disks;
+mod drafts;
 mod evictions;
 mod excess;
+mod forgery;
 mod gangs;
+mod ghosts;
+mod guests;
+mod handovers;
+mod heartbeats;
 mod histories;
 mod hubs;
 mod keys;
 mod liars;
+mod lying_hubs;
 mod owner;
 mod presence;
 mod quiet;
@@ -29,6 +37,7 @@ mod roots;
 mod seating;
 mod snapshots;
 mod surrounded;
+mod versions;
 mod village;
 mod waiting;
 

@@ -6,6 +6,7 @@ use murmuration_core::wire::{
 };
 use murmuration_core::{Round, Status};
 
+use crate::forgery::tell;
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;
@@ -32,12 +33,6 @@ fn status(village: &mut Village, index: usize) -> Status {
 
 fn round_under_way(village: &mut Village) -> Round {
     village.with(0, |peer, now| peer.bearings(now)).unwrap().round
-}
-
-fn tell(village: &mut Village, from: usize, to: usize, frame: &Frame) {
-    let mut datagram = Vec::new();
-    frame.write(&mut datagram);
-    village.inject(from, to, &datagram);
 }
 
 /// Makes a liar one of a peer's links.

@@ -1,8 +1,6 @@
 //! One modified guest against real peers, over loopback. It is the shipped core and the shipped `Router`,
 //! driven by hand, with no disk and no vote.
 
-#![cfg(all(feature = "lab", target_os = "linux"))]
-
 use std::net::UdpSocket;
 use std::thread::sleep;
 use std::time::{Duration, Instant};

@@ -3,6 +3,8 @@
 
 #![cfg(all(feature = "lab", target_os = "linux"))]
 
+mod guest;
+
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::thread::sleep;

@@ -339,3 +339,26 @@ fn one_holder_of_the_invite_cannot_take_every_place_for_newcomers() {
     }
     assert_eq!(status(&mut village, 2).cause, Cause::Publishing, "after two minutes");
 }
+
+/// A follower says that it is ready and then that it leaves, which makes the clocks jump.
+#[test]
+fn a_guest_cannot_hurry_the_rounds_in_which_the_voters_that_it_accuses_must_answer() {
+    let fewest_seats = Vec::from_iter((0..8).map(|moment| {
+        let mut village = Village::with_settings(4, |village| {
+            village.world.voters = Vec::from_iter((0..3).map(|it| identity(it).id()));
+            village.followers.insert(3);
+        });
+        village.run(0.43 * f64::from(moment));
+        let slots = (0..3).map(|it| village.with(3, |peer, _| peer.slot_of(identity(it).id())));
+        let accusations = Vec::from_iter(slots.flatten().map(Change::Accuse));
+        for change in accusations.into_iter().chain([Change::Ready, Change::LeaveSoon]) {
+            village.with(3, |peer, now| peer.publish_change(now, change));
+        }
+        let seats = (0..1000).map(|_| {
+            village.run(0.01);
+            village.with(0, |peer, now| peer.status(now).council.seats)
+        });
+        seats.min().unwrap()
+    }));
+    assert_eq!(fewest_seats, [3; 8]);
+}

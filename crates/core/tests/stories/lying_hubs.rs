@@ -1,5 +1,4 @@
-//! What journal 119 lists under "What is left". Each test first checks that the promises hold under the
-//! attack, and then fails because the attack has the effect that the journal describes.
+//! Hubs and members that try to slow a world with hubs. The promises hold under each attack.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -9,7 +8,7 @@ use murmuration_core::Round;
 use murmuration_core::vote::Digest;
 use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Slot};
 
-use crate::stalls::{hand_over, hello, round_under_way, tell};
+use crate::forgery::{hand_over, hello, round_under_way, tell};
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;

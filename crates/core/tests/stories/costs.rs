@@ -7,6 +7,7 @@ use murmuration_core::wire::{
 };
 use murmuration_core::{Config, Contact, Peer, Record, Roots, Round, Scheme, Shared, Time};
 
+use crate::forgery::tell;
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;
@@ -16,12 +17,6 @@ fn town() -> Village {
     village.settle();
     village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
     village
-}
-
-fn tell(village: &mut Village, from: usize, to: usize, frame: &Frame) {
-    let mut datagram = Vec::new();
-    frame.write(&mut datagram);
-    village.inject(from, to, &datagram);
 }
 
 /// Has one liar publish 40 parcels of an item in each of 40 rounds, which is within its limit. Returns
@@ -138,4 +133,30 @@ fn a_liars_suggestions_cannot_fill_the_memory_of_peers_that_hold() {
     let bytes =
         -allocation_counter::measure(|| (0..6).for_each(|it| village.cut_power(it))).bytes_current;
     assert!(bytes < 16 << 20, "after two minutes each peer holds over {} MB", bytes >> 20);
+}
+
+/// One of two friends stops voting, so the round stays open. Each of its suggestions makes the next attempt's
+/// believable, and no limit of the pool applies to them.
+#[test]
+fn a_seat_cannot_fill_anothers_memory_with_suggestions() {
+    let mut village = Village::of(2);
+    let slot = village.with(1, |peer, _| peer.slot_of(identity(1).id())).unwrap();
+    village.cut_power(1);
+    village.run(0.1);
+    let round = village.with(0, |peer, now| peer.bearings(now)).unwrap().head + 1;
+    let mut items = Vec::new();
+    Item::Piece(&[0; 1040]).write(&mut items);
+    let allocated = allocation_counter::measure(|| {
+        for index in SUGGESTION_INDEX..SUGGESTION_INDEX + 50_000 {
+            let header = Header { round, name: ParcelId { slot, index }, sequence: 0, fraction: 0 };
+            let parcel = Parcel::sign(&village.world.id(), &identity(1), header, &items);
+            tell(&mut village, 1, 0, &Frame::Ball(0, &parcel.bytes));
+            if index % 100 == 0 {
+                village.run(0.01);
+            }
+        }
+    });
+    let (megabytes, vote) =
+        (allocated.bytes_current >> 20, village.with(0, |peer, _| peer.describe_vote()));
+    assert!(megabytes < 8, "it holds {megabytes} MiB more: {vote}");
 }

@@ -1,0 +1,38 @@
+//! What stories need to put words in a liar's mouth.
+
+use murmuration_core::Round;
+use murmuration_core::wire::{
+    Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Parcel, ParcelId,
+};
+
+use crate::village::{Village, identity};
+
+pub fn tell(village: &mut Village, from: usize, to: usize, frame: &Frame) {
+    let mut datagram = Vec::new();
+    frame.write(&mut datagram);
+    village.inject(from, to, &datagram);
+}
+
+pub fn round_under_way(village: &mut Village, index: usize) -> Round {
+    village.with(index, |peer, now| peer.bearings(now)).unwrap().round
+}
+
+pub fn hello(village: &mut Village, liar: usize, round: Round, nonce: u64) -> Parcel {
+    let slot = village.with(liar, |peer, _| peer.slot_of(identity(liar).id())).unwrap();
+    let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
+    Item::Change(Change::Hello(nonce)).write(&mut items);
+    let header = Header { round, name, sequence: 0, fraction: 0 };
+    Parcel::sign(&village.world.id(), &identity(liar), header, &items)
+}
+
+/// Hands some peers a parcel of the liar's, unasked. Its own peer gets it from another.
+pub fn hand_over(village: &mut Village, liar: usize, whom: &[usize], parcel: &Parcel) {
+    for &to in whom {
+        let from = if to == liar { usize::from(liar == 0) } else { liar };
+        if village.with(to, |peer, _| !peer.view().contains(&identity(from).id())) {
+            let flags = Flags { needs_you: true, ..Flags::default() };
+            tell(village, from, to, &Frame::Heartbeat(Heartbeat { flags, ..Heartbeat::default() }));
+        }
+        tell(village, from, to, &Frame::Ball(0, &parcel.bytes));
+    }
+}
