@@ -1,5 +1,6 @@
 //! Random scenarios on the shipped core. To look into one: `murmuration-lab fuzz --seed K --trace`.
 
+mod cases;
 mod known;
 
 use murmuration_lab::fuzz::{

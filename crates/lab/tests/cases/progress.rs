@@ -1,0 +1,55 @@
+//! Worlds in which every running peer must get its events in.
+
+use murmuration_lab::fuzz::{Outcome, scenario, trial};
+use murmuration_lab::scenario::{Scenario, Scope};
+use murmuration_lab::sim::{Options, Trace, simulate};
+use rayon::prelude::*;
+
+use super::file;
+
+fn assert_passes(name: &str) {
+    let failures = |seed| {
+        let run = simulate(&file(name, seed), &Options { threads: 1, ..Options::default() });
+        run.unwrap().report(&Scope::default()).failures
+    };
+    let failures: Vec<_> = (1..=4).into_par_iter().flat_map(failures).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+fn assert_recover(scenarios: Vec<Scenario>) {
+    let outcome = |it: &Scenario| (it.seed, trial(it, &Trace::default()));
+    let failed: Vec<_> =
+        scenarios.par_iter().map(outcome).filter(|it| it.1 != Outcome::Recovered).collect();
+    assert!(failed.is_empty(), "{} of {}: {failed:?}", failed.len(), scenarios.len());
+}
+
+#[test]
+fn a_publisher_that_offers_more_than_its_limit_gets_its_limit() {
+    assert_passes("void-for-ever");
+}
+
+#[test]
+fn a_player_far_from_all_the_others_can_publish() {
+    assert_passes("far-player");
+}
+
+/// Any change to the core may move this to another seed. `sync::tests` pins the cause.
+#[test]
+fn a_peer_gets_its_next_round_from_a_log_with_a_hole() {
+    assert_recover(vec![scenario(4_610_415)]);
+}
+
+#[test]
+fn a_slow_relay_does_not_stop_twelve_friends() {
+    assert_recover((0..6).map(|seed| file("slow-relay", seed)).collect());
+}
+
+#[test]
+fn two_lasting_contacts_that_were_away_together_come_back() {
+    assert_recover([0, 3, 6].map(|seed| file("two-lasting-contacts-behind", seed)).into());
+}
+
+#[test]
+fn five_seats_go_on_when_two_have_skipped_and_one_has_lost_its_log() {
+    assert_recover([0, 3, 6].map(|seed| file("two-skip-one-wiped", seed)).into());
+}
