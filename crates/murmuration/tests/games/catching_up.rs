@@ -1,0 +1,170 @@
+//! Real peers that come back to a world which has been recovered, or whose logs have holes.
+
+use std::fs;
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::*;
+
+/// The rounds between the checkpoints of a quiet world.
+const STRETCH: u64 = 4096;
+
+#[test]
+fn a_host_that_has_recovered_restarts_although_a_friend_played_longer_in_the_old_history() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+    run_to(&bob, 1500);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    publish(&ann, &["Ann's island"]);
+    ann.stop().wait();
+
+    let bob = game.start("bob", None);
+    bob.live().wait().unwrap();
+    let ann = game.start("ann", None);
+    assert_gets_on(&ann);
+}
+
+#[test]
+fn a_friend_steps_over_a_hole_in_which_somebody_joined() {
+    let game = Game { retention_bytes: 100_000, ..Game::new(5) };
+    let (ann, bob) = game.two();
+    bob.leave().wait().unwrap();
+    run_to(&ann, STRETCH + 100);
+    let cat = game.start("cat", Some(&ann));
+    until(|| cat.status().council.seated);
+    assert!(ann.status().round < Round(2 * STRETCH), "the machine is too slow for this story");
+    run_to(&ann, 2 * STRETCH + 200);
+    publish(&ann, &["good morning"]);
+    run_to(&ann, 2 * STRETCH + 3000);
+    assert_eq!(next(&mut ann.subscribe(Position(0))).unwrap(), "before", "no event was dropped");
+    assert_gets_on(&game.start("bob", Some(&ann)));
+}
+
+#[test]
+fn a_friend_steps_over_a_hole_that_an_event_follows_closely() {
+    let game = Game { retention_bytes: 100_000, ..Game::new(5) };
+    let (ann, bob) = game.two();
+    bob.leave().wait().unwrap();
+    run_to(&ann, 5 * STRETCH);
+    publish(&ann, &["good morning"]);
+    assert!(ann.status().round < Round(5 * STRETCH + 64), "the machine is too slow for this story");
+    run_to(&ann, 5 * STRETCH + 1000);
+    let LogStats { bytes_written, retained_bytes, .. } = ann.stats().log;
+    assert!(retained_bytes < bytes_written, "the log has a hole");
+    let bob = game.start("bob", Some(&ann));
+    assert_gets_on(&bob);
+    assert_eq!(next(&mut bob.subscribe(Position(1))).unwrap(), "good morning");
+}
+
+#[test]
+fn a_fresh_ticket_lets_a_friend_in_while_the_host_is_off() {
+    let game = Game { retention_bytes: 100_000, ..Game::new(5) };
+    let path = |name| game.dir.path().join(name);
+    let ann = game.run(Options::host(path("ann"), |world, _| world.round_ms = 5).unwrap());
+    let bob = game.run(Options::join(&ann.ticket(), path("bob")).unwrap());
+    until(|| bob.status().council.seated);
+    publish(&bob, &["first"]);
+    for node in [&ann, &bob] {
+        until(|| node.status().position == Position(1));
+        node.put_snapshot(Position(1), "a small world").wait().unwrap();
+    }
+    until(|| bob.status().sealed_snapshot.is_some());
+    ann.leave().wait().unwrap();
+    until(|| bob.stats().log.retained_after > Position(0));
+    assert_gets_on(&game.run(Options::join(&bob.ticket(), path("cat")).unwrap()));
+}
+
+#[test]
+fn roots_that_are_given_straight_after_the_start_are_taken() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    let gone = bob.status().contact;
+    bob.leave().wait().unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("cat"));
+    (options.listen, options.join) = ("127.0.0.1:0".parse().unwrap(), vec![gone.into()]);
+    let roots = NewRoots { join: Some(vec![ann.status().contact.into()]), ..NewRoots::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let cat = Node::spawn(options).await.unwrap();
+        for _ in 0..20 {
+            cat.set_roots(roots.clone());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let Status { phase, reason, .. } = cat.status();
+        assert!(phase == Phase::Live, "given a contact 20 times, it is {phase:?}: {reason}");
+    });
+}
+
+/// It runs twice. With the default retention, Cat replays and the world goes on.
+#[test]
+fn a_world_goes_on_after_one_seat_has_lost_its_log_and_another_has_missed_a_checkpoint() {
+    for retention_bytes in [1 << 30, 1000] {
+        let game = Game { retention_bytes, ..fast_world(100) };
+        let (ann, bob) = game.two();
+        let cat = game.start("cat", Some(&ann));
+        until(|| cat.status().council.seated);
+        // A checkpoint comes at a multiple of 64, which Cat's eviction cannot precede.
+        run_to(&ann, (ann.status().round.0 + 48).next_multiple_of(64) + 16);
+        cat.stop().wait();
+        pass_checkpoint(&ann);
+        publish(&ann, &["after the checkpoint"]);
+        bob.stop().wait();
+        assert_eq!(ann.status().council.seats, 3, "the machine is too slow for this story");
+        fs::remove_dir_all(game.dir.path().join("bob/log")).unwrap();
+
+        let mut world = game.world.clone();
+        world.lasting_contacts = vec![ann.status().contact.into()];
+        let start = |name| game.run(Options::new(world.clone(), game.dir.path().join(name)));
+        let _running = ["bob", "cat"].map(start);
+        println!("with a retention of {retention_bytes} bytes");
+        std::thread::sleep(Duration::from_secs(5));
+        assert_gets_on(&ann);
+        publish(&ann, &["the world goes on"]);
+    }
+}
+
+/// The service has `found` and a contact in its settings, and its world file from a read-only place.
+#[test]
+fn a_founder_that_comes_back_with_an_empty_disk_does_not_answer_from_a_second_history() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    let mut stream = ann.subscribe(Position(0));
+    assert_eq!(next(&mut stream).unwrap(), "before");
+    let saved = stream.bookmark();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+
+    fs::remove_dir_all(game.dir.path().join("ann")).unwrap();
+    let ann = game.start("ann", Some(&bob));
+    assert_gets_on(&ann);
+    publish(&ann, &["Ann's island", "Ann's ship"]);
+    let resumed = next(&mut ann.subscribe(saved));
+    assert_eq!(resumed.as_deref(), Ok("Bob's island"), "what follows {saved:?}");
+}
+
+#[test]
+fn one_contact_cannot_lead_a_newcomer_whose_file_names_the_founder_into_a_made_up_world() {
+    let game = Game::new(20);
+    let path = |name| game.dir.path().join(name);
+    game.world.save(&path("world")).unwrap();
+    let file = || WorldFile::load(&path("world")).unwrap();
+    let start = |world, name, contact: Option<&Node>| {
+        let mut options = Options::new(world, path(name));
+        options.found = contact.is_none();
+        options.join.extend(contact.map(|node| node.status().contact.into()));
+        game.run(options)
+    };
+    let ann = start(file(), "ann", None);
+    publish(&ann, &["true"]);
+    // Any player can strike the founder from a copy of the file.
+    let liar = start(game.world.clone(), "liar", None);
+    publish(&liar, &["all islands are mine"]);
+    let cat = start(file(), "cat", Some(&liar));
+    let got = cat.subscribe(Position(0)).next_timeout(Duration::from_secs(20));
+    assert!(!matches!(got, Ok(Some(Delivery::Event(_)))), "it reads {got:?}");
+}

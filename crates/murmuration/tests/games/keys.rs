@@ -1,0 +1,74 @@
+//! Retries and look-ups: what a game is told of a call with an idempotency key.
+
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::*;
+
+/// `PublishError::Stopped` says that the event "will never be delivered".
+#[test]
+fn a_retry_at_a_peer_that_has_stopped_is_not_told_never() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let bob = game.enter("bob", Some(&ann));
+    drop(bob.publish_with_key("buy ore", b"trade 7"));
+    until(|| ann.status().position == Position(1));
+    bob.stop().wait();
+    let retry = answer(bob.publish_with_key("buy ore", b"trade 7"));
+    assert!(matches!(retry, Ok(_) | Err(PublishError::Unknown)), "it was delivered: {retry:?}");
+}
+
+/// So does `PublishError::Refused`, which a full queue of calls gives.
+#[test]
+fn a_retry_at_a_peer_that_is_swamped_is_not_told_never() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
+    let retries = Vec::from_iter((0..200_000).map(|_| ann.publish_with_key("buy ore", b"trade 7")));
+    for retry in retries.into_iter().map(Pending::wait) {
+        assert!(matches!(retry, Ok(_) | Err(PublishError::Unknown)), "it was delivered: {retry:?}");
+    }
+}
+
+/// So does `PublishError::Skipped`. Here the world holds, and a batch has a new move before a retry.
+#[test]
+fn a_retry_behind_a_refusal_in_a_batch_is_not_told_never() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let bob = game.enter("bob", Some(&ann));
+    answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
+    bob.stop().wait();
+    until(|| ann.status().phase == Phase::Holding);
+    let batch = [("sell ore".into(), None), ("buy ore".into(), Some(b"trade 7".to_vec()))];
+    let retry = answer(ann.publish_all(batch).remove(1));
+    assert!(matches!(retry, Ok(_) | Err(PublishError::Unknown)), "it was delivered: {retry:?}");
+}
+
+/// "Delivered" means that "it is in the stream at this position". Ann's event is there.
+#[test]
+fn a_peer_that_knows_that_an_event_was_given_up_does_not_call_it_delivered() {
+    let game = Game::new(20);
+    let [_ann, bob] = game.overrule_bob();
+    let fate = answer(bob.look_up(b"trade 7", Position(0)));
+    let retry = answer(bob.publish_with_key("Bob buys ore", b"trade 7"));
+    assert!(!matches!(fate, Ok(KeyFate::Delivered(_))) && retry.is_err(), "{fate:?}\n{retry:?}");
+}
+
+/// `docs/embedding.md`: to publish again "within ten minutes makes no second event". The packages for C#,
+/// Python and Node.js put a key on every event.
+#[test]
+fn a_retry_within_ten_minutes_makes_no_second_event_at_a_busy_publisher() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let first = answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
+    let mut keys = (0u32..).map(u32::to_le_bytes);
+    while ann.status().position < Position(135_000) && ann.time() < Duration::from_secs(300) {
+        let calls =
+            Vec::from_iter(keys.by_ref().take(500).map(|it| ann.publish_with_new_key("", &it)));
+        calls.into_iter().for_each(|call| _ = call.wait());
+    }
+    if let Ok(retry) = answer(ann.publish_with_key("buy ore", b"trade 7")) {
+        assert_eq!(retry.position, first.position, "a second event, after {:?}", ann.time());
+    }
+}

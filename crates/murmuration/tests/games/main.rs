@@ -1,0 +1,10 @@
+//! What a game is told by real peers on loopback, through the public API.
+
+mod catching_up;
+mod keys;
+mod play;
+mod recoveries;
+mod showdowns;
+mod snapshots;
+mod streams;
+mod support;

@@ -1,0 +1,211 @@
+//! Real peers whose events the owner gives up: their games are told, and one call repairs them.
+
+use std::fs;
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::*;
+
+#[test]
+fn a_game_whose_events_were_given_up_is_told_however_it_resumes() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    let bob = game.start("bob", Some(&ann));
+    bob.live().wait().unwrap();
+    bob.publish("before").wait().unwrap();
+    until(|| ann.status().position == Position(1));
+    bob.put_snapshot(Position(1), "both").wait().unwrap();
+
+    // Each goes on without the other, and Ann's recovery is the later.
+    ann.stop().wait();
+    game.go_on_alone(&bob, &["Bob's island", "Bob's ship"]);
+    bob.put_snapshot(Position(3), "Bob's world").wait().unwrap();
+    let mut stream = bob.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "Bob's island");
+    let (saved, id) = (stream.bookmark(), bob.id());
+    bob.stop().wait();
+    assert_eq!(repair(&game.dir.path().join("bob")).unwrap(), None, "it has heard of nothing");
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island", "Ann's ship", "Ann's port", "Ann's fort"]);
+    assert_eq!(next(&mut ann.subscribe(Position(2))).unwrap(), "Ann's ship");
+
+    // A reader that is running is told, and so is one that has yet to reach the branch.
+    let bob = game.start("bob", Some(&ann));
+    let told = GivenUp { stands: Position(1), needs_repair: true };
+    assert_eq!(next(&mut bob.subscribe(Position(3))), Err(told));
+    let mut stream = bob.subscribe(Position(0));
+    assert_eq!([next(&mut stream), next(&mut stream)], [Ok("before".into()), Err(told)]);
+    assert!(matches!(repair(&game.dir.path().join("bob")), Err(StartError::DirectoryInUse(_))));
+    bob.stop().wait();
+
+    let repaired = repair(&game.dir.path().join("bob")).unwrap();
+    assert_eq!(repaired, Some(Repaired { stands: Position(1), dropped: 2, needs_contact: false }));
+    verify_log(&game.dir.path().join("bob")).unwrap();
+    let bob = game.start("bob", None);
+    bob.live().wait().unwrap();
+    assert_eq!((bob.id(), bob.snapshots().len()), (id, 1));
+    assert_eq!(bob.snapshot(Position(0)).wait().unwrap().unwrap().bytes, "both");
+    assert_eq!(bob.publish("back").wait().unwrap().position, Position(6));
+
+    // Its old places stay refused, even after another reader has passed them.
+    let told = Err(GivenUp { needs_repair: false, ..told });
+    let mut stream = bob.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+    assert_eq!(next(&mut bob.subscribe(saved)), told);
+    assert_eq!(next(&mut bob.subscribe(saved.position)), told);
+    assert_eq!(next(&mut bob.subscribe(stream.bookmark())).unwrap(), "Ann's ship");
+    assert_eq!(next(&mut bob.subscribe(Position(4))).unwrap(), "Ann's fort");
+    bob.put_snapshot(Position(3), "Ann's world").wait().unwrap();
+    let snapshot = bob.snapshot(Position(0)).wait().unwrap().unwrap();
+    assert_eq!(next(&mut bob.subscribe(snapshot.position)).unwrap(), "Ann's port");
+
+    // A new folder, or one whose log was thrown away, does not know where a bare position is from.
+    bob.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("bob/log")).unwrap();
+    for name in ["bob", "new"] {
+        let node = game.start(name, Some(&ann));
+        assert_eq!(next(&mut node.subscribe(Position(4))), told);
+        assert!(next(&mut node.subscribe(saved)).is_err());
+        assert_eq!(next(&mut node.subscribe(stream.bookmark())).unwrap(), "Ann's ship");
+        assert_eq!(next(&mut node.subscribe(Position(4))), told);
+        assert_eq!(next(&mut node.subscribe(Position(0))).unwrap(), "before");
+        node.stop().wait();
+        let node = game.start(name, Some(&ann));
+        assert_eq!(next(&mut node.subscribe(Position(4))).unwrap(), "Ann's fort");
+        node.stop().wait();
+    }
+}
+
+/// A game waits for this behind its loading screen, as the tutorial's does.
+#[test]
+fn the_wait_to_be_live_ends_if_the_peer_never_can_be() {
+    let game = Game::new(20);
+    let [_ann, bob] = game.overrule_bob();
+    let mut live = bob.live();
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(live.try_take().is_some(), "it has diverged for good, and the game still waits");
+}
+
+#[test]
+fn a_new_log_refuses_a_bare_position_past_the_branch_of_a_recovery_that_lost() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island", "Bob's ship", "Bob's port"]);
+    bob.stop().wait();
+
+    // Ann goes on without Bob, and her game reads up to position 3.
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    publish(&ann, &["Ann's island", "Ann's ship"]);
+    ann.stop().wait();
+
+    // Bob's guest crashes, and the owner recovers the world there.
+    let bob = game.start("bob", None);
+    let cat = game.start("cat", Some(&bob));
+    until(|| cat.status().council.seated);
+    cat.stop().wait();
+    game.recover(&bob);
+
+    // Ann is told, and joins again without her log.
+    let ann = game.start("ann", Some(&bob));
+    until(|| ann.status().stands_through == Some(Position(1)));
+    ann.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("ann/log")).unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    options.join.push(bob.status().contact.into());
+    let ann = game.run(options);
+    let resumed = next(&mut ann.subscribe(Position(3)));
+    assert!(resumed.is_err(), "after Ann's island and Ann's ship it reads {resumed:?}");
+}
+
+#[test]
+fn an_overruled_peer_gives_no_receipt_and_no_snapshot_of_what_was_given_up() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    until(|| bob.publish_with_key("Bob's island", b"key").wait().is_ok());
+    bob.put_snapshot(Position(2), "Bob's world").wait().unwrap();
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().stands_through == Some(Position(1)));
+    let receipt = bob.publish_with_key("Bob's island", b"key").wait().ok().map(|it| it.position);
+    let snapshot = bob.snapshot(Position(0)).wait().unwrap().map(|it| it.position);
+    assert_eq!((receipt, snapshot), (None, None), "position 1 is the last that stands");
+}
+
+#[test]
+fn a_slow_reader_gets_no_more_given_up_events_once_its_peer_has_heard() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island", "Bob's ship", "Bob's port"]);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    ann.stop().wait();
+
+    let bob = game.start("bob", None);
+    let mut stream = bob.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "Bob's island");
+    let _ann = game.start("ann", Some(&bob));
+    until(|| bob.status().stands_through == Some(Position(1)));
+    assert_eq!(next(&mut stream).ok(), None);
+}
+
+#[test]
+fn a_reader_is_told_if_the_world_knows_nothing_of_its_history() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    bob.stop().wait();
+    game.recover(&ann);
+    publish(&ann, &["Ann's island"]);
+    let mut stream = ann.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+    let saved = stream.bookmark();
+
+    // Her log is lost before anyone has heard of the recovery, and she goes back to Bob.
+    ann.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("ann/log")).unwrap();
+    let bob = game.start("bob", None);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    options.join.push(bob.status().contact.into());
+    let ann = game.run(options);
+    assert_gets_on(&ann);
+    publish(&bob, &["Bob's island", "Bob's ship"]);
+    until(|| ann.status().position == Position(3));
+    let got = ann.subscribe(saved).next_timeout(Duration::from_secs(60));
+    assert!(got.is_err(), "at a live peer with later events, a minute's wait brings {got:?}");
+}
+
+/// docs/operations.md advises this for a lone host, and says that the positions are used again.
+#[test]
+fn a_bookmark_from_after_a_backup_is_refused_once_that_is_restored_and_trusted() {
+    let game = Game::new(20);
+    let [folder, backup] = ["ann", "backup"].map(|name| game.dir.path().join(name));
+    let ann = game.start("ann", None);
+    publish(&ann, &["before"]);
+    ann.stop().wait();
+    fs::create_dir_all(backup.join("log")).unwrap();
+    for file in [&folder, &folder.join("log")].into_iter().flat_map(|it| it.read_dir().unwrap()) {
+        let path = file.unwrap().path();
+        if path.is_file() {
+            fs::copy(&path, backup.join(path.strip_prefix(&folder).unwrap())).unwrap();
+        }
+    }
+    let ann = game.start("ann", None);
+    publish(&ann, &["sold the island"]);
+    let mut stream = ann.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "sold the island");
+    ann.stop().wait();
+
+    let mut options = Options::new(game.world.clone(), backup);
+    options.trust_folder = true;
+    let ann = game.run(options);
+    publish(&ann, &["kept the island", "built on the island"]);
+    let resumed = next(&mut ann.subscribe(stream.bookmark()));
+    assert!(resumed.is_err(), "after \"sold the island\" it reads {resumed:?}");
+}

@@ -1,0 +1,88 @@
+//! Which snapshots a peer takes, and which it gives back.
+
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::*;
+
+/// The peer's thread gets the processor only now and then, as on a busy machine. The game reads from the log,
+/// as it does after each start, and saves straight after the event that it is given.
+#[test]
+fn a_snapshot_of_what_the_stream_has_given_is_taken() {
+    for _ in 0..10 {
+        let game = Game::new(20);
+        let mut options = Options::new(game.world.clone(), game.dir.path());
+        (options.listen, options.found) = ("127.0.0.1:0".parse().unwrap(), true);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let ann = runtime.block_on(Node::spawn(options)).unwrap();
+        runtime.block_on(ann.live()).unwrap();
+        drop(ann.publish("move"));
+        until(|| {
+            runtime.block_on(tokio::task::yield_now());
+            let mut stream = ann.subscribe(Position(0));
+            matches!(stream.next_timeout(Duration::from_millis(20)), Ok(Some(Delivery::Event(_))))
+        });
+        let saved = runtime.block_on(ann.put_snapshot(Position(1), "the state after the move"));
+        assert!(saved.is_ok(), "the stream has given position 1: {saved:?}");
+    }
+}
+
+#[test]
+fn a_repair_keeps_a_snapshot_of_a_position_that_stands() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    run_to(&bob, bob.status().round.0 + 100);
+    bob.put_snapshot(Position(1), "saved as Bob quit").wait().unwrap();
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().stands_through == Some(Position(1)));
+    bob.stop().wait();
+    assert_eq!(repair(&game.dir.path().join("bob")).unwrap().unwrap().dropped, 0);
+    let bob = game.start("bob", Some(&ann));
+    let kept = bob.snapshot(Position(0)).wait().unwrap();
+    assert_eq!(kept.map(|it| it.position), Some(Position(1)));
+}
+
+/// Only the rates differ from the defaults, to save time.
+#[test]
+fn a_newcomer_gets_the_hosts_snapshot_although_a_server_with_no_game_has_a_seat() {
+    let game = fast_world(20);
+    let ann = game.start("ann", None);
+    let server = game.start("server", Some(&ann));
+    until(|| server.status().council.seated);
+    (0..5).for_each(|_| pass_checkpoint(&ann));
+    ann.put_snapshot(ann.status().position, "the world").wait().unwrap();
+    let cat = game.start("cat", Some(&ann));
+    let first = cat.subscribe(Position(0)).next_timeout(PATIENCE).unwrap();
+    let Some(Delivery::Gap(Gap::Lost { through, .. })) = first else { panic!("{first:?}") };
+    let got = (0..60).find_map(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        cat.snapshot(through).wait().unwrap()
+    });
+    assert!(got.is_some(), "a minute after its lost gap, its peer is {:?}", cat.status().phase);
+}
+
+#[test]
+fn a_snapshot_that_was_found_wrong_is_never_given_back() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    let cat = game.start("cat", Some(&ann));
+    until(|| cat.status().council.seated);
+    _ = ann.put_snapshot(Position(1), "wrong").wait();
+    for position in (1..=17).map(Position) {
+        for node in [&bob, &cat] {
+            until(|| node.status().position == position);
+            node.put_snapshot(position, "true").wait().unwrap();
+        }
+        until(|| ann.status().sealed_snapshot.is_some_and(|it| it.position == position));
+        // Ann's game is told, and quits. Her peer runs on.
+        assert!(position > Position(1) || ann.status().desync.is_some());
+        publish(&bob, &["a move"]);
+    }
+    let loaded = ann.snapshot(Position(0)).wait().unwrap().map(|it| it.bytes);
+    assert_eq!(loaded, Some("true".into()));
+}

@@ -1,0 +1,62 @@
+//! A stream gives every item, and the same time, however the game reads it.
+
+use std::time::{Duration, Instant};
+
+use murmuration::*;
+
+use crate::support::*;
+
+/// A move names a deadline that has passed already, and the game is saved straight after that move.
+#[test]
+fn a_stream_that_resumes_has_the_same_time_as_one_that_ran_on() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    until(|| ann.time() > Duration::from_secs(1));
+    let receipt = answer(ann.publish("close the auction at 1 ms")).unwrap();
+    let mut ran_on = ann.subscribe(Position(0));
+    next_item(&mut ran_on).unwrap();
+    let times = [&mut ran_on, &mut ann.subscribe(receipt.position)].map(|stream| {
+        stream.wake_at(Duration::from_millis(1));
+        assert_eq!(next_item(stream).unwrap(), Delivery::Time(Duration::from_millis(1)));
+        stream.time()
+    });
+    assert_eq!(times[0], times[1], "two copies of the game have different times at one wake-up");
+}
+
+/// The README's `#[tokio::main]`, which then enters the frame loop of `docs/embedding.md`.
+#[tokio::test]
+async fn a_frame_loop_under_an_async_main_gets_every_event() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    ann.live().await.unwrap();
+    let mut stream = ann.subscribe(Position(0));
+    for position in (1..=300).map(Position) {
+        answer(ann.publish("move")).unwrap();
+        let start = Instant::now();
+        while stream.position() < position {
+            while stream.try_next().unwrap().is_some() {}
+            let waited = start.elapsed();
+            assert!(
+                waited.as_secs() < 10,
+                "the peer has {position}, and `try_next` never gives it"
+            );
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+/// The same for the calls that block. The peer has threads of its own, so nothing else needs this one.
+#[test]
+fn a_blocking_wait_under_an_async_main_ends() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let (player, (done, has_ended)) = (ann.clone(), std::sync::mpsc::channel());
+    let main = async move {
+        (0..300).for_each(|_| _ = player.publish("move").wait().unwrap());
+        done.send(())
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    std::thread::spawn(move || runtime.block_on(main));
+    let outcome = has_ended.recv_timeout(PATIENCE);
+    assert!(outcome.is_ok(), "`wait` hangs, with the peer at position {}", ann.status().position);
+}
