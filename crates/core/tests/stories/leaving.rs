@@ -1,12 +1,7 @@
-//! The table "Everyone votes" in `docs/friends.md`, on lines that lose datagrams.
+//! A leaver takes nothing with it that those who stay need.
 
-#[allow(dead_code, reason = "the stories use the rest")]
-#[path = "stories/village.rs"]
-mod village;
-
-use village::Village;
-
-const HOST: usize = 0;
+use crate::steps::HOST;
+use crate::village::Village;
 
 /// The host's last proofs are lost on the way, as any datagram may be. It must not go before the guest has them.
 #[test]

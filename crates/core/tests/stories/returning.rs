@@ -1,0 +1,268 @@
+//! Peers that join or come back while an honest majority is within reach, and must get on.
+
+use murmuration_core::wire::{Frame, Message, Object};
+use murmuration_core::{CheckpointId, Peer, Record, Round, Status};
+
+use crate::steps::{
+    BOB, HOST, STRETCH, assert_gets_on, lost_gaps, pass_checkpoint, recover, run_to, status,
+};
+use crate::village::Village;
+
+// One liar against a replay.
+
+const LIAR: usize = 1;
+const VICTIM: usize = 9;
+const FAR_AHEAD: Round = Round(1 << 30);
+
+/// Ten members, whose council has signed the empty rounds that follow a checkpoint.
+fn ten_past_a_checkpoint() -> Village {
+    let mut village = Village::of(10).listing(&[0, 2, 3]);
+    run_to(&mut village, HOST, STRETCH + 150);
+    village
+}
+
+/// The liar tells the victim that it is far ahead. Asked for a checkpoint, it names an old one under a
+/// later round and the victim's position, and shows the true proofs for it. It forges no signature.
+fn name_an_old_checkpoint(village: &mut Village) {
+    // The victim's heartbeats tell the liar its head, and so its position.
+    let Status { checkpoint, position, .. } = status(village, VICTIM);
+    let (old, proofs) = (checkpoint.unwrap(), |checkpoint: Round| Object::Sets(checkpoint + 96, 2));
+    village.forger = Some(Box::new(move |from, to, frame| match ((from, to), &mut *frame) {
+        ((LIAR, VICTIM), Frame::Heartbeat(it)) => it.head = FAR_AHEAD + 1000,
+        ((LIAR, VICTIM), Frame::Message(Message::Bootstrap(it))) => {
+            it.head = Some(FAR_AHEAD + 1000)
+        }
+        ((LIAR, VICTIM), Frame::Message(Message::Checkpoint(_, it))) => {
+            *it = CheckpointId { round: FAR_AHEAD, position, ..old }
+        }
+        ((LIAR, VICTIM), Frame::Message(Message::Chunk(it))) if it.object == proofs(old.round) => {
+            it.object = proofs(FAR_AHEAD)
+        }
+        ((LIAR, VICTIM), _) => *frame = Frame::ProbeAck(0, 0),
+        // What the victim says is changed only so that the liar's own code answers it.
+        ((VICTIM, LIAR), Frame::Heartbeat(it)) => it.flags.serving = false,
+        ((VICTIM, LIAR), Frame::Message(Message::AskCheckpoint(least, _))) => *least = Round(0),
+        ((VICTIM, LIAR), Frame::Message(Message::Fetch(it, ..))) if *it == proofs(FAR_AHEAD) => {
+            *it = proofs(old.round)
+        }
+        _ => {}
+    }));
+}
+
+/// Somebody publishes twice a second.
+fn play(village: &mut Village, seconds: u32) {
+    for _ in 0..2 * seconds {
+        _ = village.publish(HOST, "a move");
+        village.run(0.5);
+    }
+}
+
+#[test]
+fn one_liar_in_ten_cannot_keep_a_world_from_going_on_with_a_seat_that_must_replay() {
+    for is_lied_to in [false, true] {
+        let mut village = ten_past_a_checkpoint();
+        village.isolate(&[VICTIM]);
+        if is_lied_to {
+            name_an_old_checkpoint(&mut village);
+            village.cut.retain(|&(from, to)| from != LIAR && to != LIAR);
+        }
+        village.run(1.0);
+        play(&mut village, 5);
+        // The cut heals, three crash, and the liar casts no more votes. Six honest seats are a quorum.
+        village.cut.clear();
+        village.cut.extend((0..10).filter(|&to| to != VICTIM || !is_lied_to).map(|to| (LIAR, to)));
+        (6..9).for_each(|index| village.cut_power(index));
+        println!("with the lie: {is_lied_to}");
+        assert_gets_on(&mut village, VICTIM, HOST, 600.0);
+        assert!(village.accepts(HOST, "the world goes on"));
+    }
+}
+
+#[test]
+fn one_liar_in_ten_cannot_keep_a_restarted_member_out_for_minutes() {
+    let mut village = ten_past_a_checkpoint();
+    name_an_old_checkpoint(&mut village);
+    village.cut_power(VICTIM);
+    play(&mut village, 10);
+    village.start(VICTIM, HOST);
+    // The liar's answers come half a second before the others'.
+    village.cut.extend((0..VICTIM).filter(|&it| it != LIAR).map(|it| (it, VICTIM)));
+    village.run(0.5);
+    village.cut.clear();
+    assert_gets_on(&mut village, VICTIM, HOST, 180.0);
+}
+
+// Holes that retention leaves.
+
+/// Drops what `log/retention.rs` drops: every stretch between checkpoints that has no event.
+fn drop_stretches_without_events(village: &mut Village) {
+    for house in &mut village.houses {
+        let starts = Vec::from_iter(house.disk.iter().filter_map(|record| match record {
+            Record::Checkpoint(it) => Some((it.round() + 1, it.position())),
+            _ => None,
+        }));
+        let quiet = starts.windows(2).filter(|it| it[0].1 == it[1].1);
+        house.holes = quiet.map(|it| it[0].0..it[1].0).collect();
+    }
+}
+
+/// The host is alone from this round on.
+fn bob_quits_at(round: u64) -> Village {
+    let mut village = Village::of(2);
+    assert!(village.accepts(BOB, "good night"));
+    run_to(&mut village, HOST, round);
+    village.with(BOB, Peer::leave);
+    village.run(5.0);
+    village
+}
+
+#[track_caller]
+fn assert_bob_gets_every_event(mut village: Village) {
+    drop_stretches_without_events(&mut village);
+    village.start(BOB, HOST);
+    assert_gets_on(&mut village, BOB, HOST, 300.0);
+    assert_eq!(lost_gaps(&village, BOB), []);
+    assert_eq!(village.story(BOB), village.story(HOST));
+}
+
+#[test]
+fn a_hole_is_stepped_over_although_somebody_joined_in_it() {
+    let mut village = bob_quits_at(100);
+    run_to(&mut village, HOST, STRETCH + 500);
+    village.add(HOST);
+    run_to(&mut village, HOST, 2 * STRETCH + 500);
+    assert!(village.accepts(HOST, "good morning"));
+    assert_bob_gets_every_event(village);
+}
+
+#[test]
+fn a_hole_is_stepped_over_although_an_event_came_just_after_it() {
+    let mut village = bob_quits_at(100);
+    run_to(&mut village, HOST, 6 * STRETCH + 16);
+    assert!(village.accepts(HOST, "good morning"));
+    village.run(60.0);
+    assert_bob_gets_every_event(village);
+}
+
+#[test]
+fn a_hole_is_stepped_over_from_its_second_half() {
+    let mut village = bob_quits_at(STRETCH + 3000);
+    run_to(&mut village, HOST, 2 * STRETCH + 500);
+    assert!(village.accepts(HOST, "good morning"));
+    village.run(400.0);
+    assert_bob_gets_every_event(village);
+}
+
+/// A game passes its ticket at each start. That of a long history names a late checkpoint.
+#[test]
+fn a_ticket_does_not_make_a_member_lose_the_events_that_lie_behind_a_hole() {
+    for has_ticket in [false, true] {
+        let mut village = bob_quits_at(100);
+        run_to(&mut village, HOST, STRETCH + 500);
+        village.add(HOST);
+        run_to(&mut village, HOST, 2 * STRETCH + 500);
+        assert!(village.accepts(HOST, "do not miss this"));
+        (0..5).for_each(|_| _ = pass_checkpoint(&mut village, HOST));
+        let ticket = status(&mut village, HOST).checkpoint.filter(|_| has_ticket);
+        village.trusts.extend(ticket.map(|it| (BOB, it)));
+        village.lasting_contacts = vec![HOST];
+        println!("with the ticket: {has_ticket}");
+        assert_bob_gets_every_event(village);
+    }
+}
+
+/// Nobody joins here, and the world stays quiet for a whole stretch on both sides of its holes.
+#[test]
+fn a_ticket_does_not_make_a_member_lose_events_while_it_steps_over_a_hole() {
+    for has_ticket in [false, true] {
+        let mut village = bob_quits_at(100);
+        for night in 1..=3 {
+            run_to(&mut village, HOST, 5 * night * STRETCH + 16);
+            assert!(village.accepts(HOST, "do not miss this"));
+        }
+        (0..5).for_each(|_| _ = pass_checkpoint(&mut village, HOST));
+        let ticket = status(&mut village, HOST).checkpoint.filter(|_| has_ticket);
+        village.trusts.extend(ticket.map(|it| (BOB, it)));
+        village.lasting_contacts = vec![HOST];
+        println!("with the ticket: {has_ticket}");
+        assert_bob_gets_every_event(village);
+    }
+}
+
+// Tickets and witnesses.
+
+#[test]
+fn the_lasting_contact_lets_in_a_newcomer_whose_ticket_is_of_a_history_that_was_given_up() {
+    let mut village = Village::of(3).listing(&[HOST]);
+    village.isolate(&[HOST]);
+    assert!(village.accepts(BOB, "given up"));
+    run_to(&mut village, BOB, STRETCH + 10);
+    // A history of over 4 MiB would put this in a ticket.
+    let ticket = status(&mut village, BOB).checkpoint.unwrap();
+    (1..3).for_each(|index| village.cut_power(index));
+    village.cut.clear();
+    recover(&mut village, HOST);
+    assert!(village.accepts(HOST, "true"));
+    run_to(&mut village, HOST, 2 * STRETCH + 10);
+    village.trusts.insert(3, ticket);
+    let newcomer = village.add(HOST);
+    assert_gets_on(&mut village, newcomer, HOST, 300.0);
+}
+
+#[test]
+fn an_old_ticket_works_although_the_lasting_contacts_are_reached_only_through_others() {
+    let mut village = Village::of(6).listing(&[0, 1, 2]);
+    let ticket = pass_checkpoint(&mut village, 5);
+    let kept = pass_checkpoint(&mut village, 5);
+    village.houses.iter_mut().for_each(|house| house.retains_from = kept.round + 1);
+    village.cut.extend([(6, 0), (0, 6), (6, 1), (1, 6)]);
+    village.trusts.insert(6, ticket);
+    let newcomer = village.add(5);
+    assert_gets_on(&mut village, newcomer, HOST, 300.0);
+}
+
+/// Nothing is dropped here. The one member that is left has skipped, as newcomers do.
+#[test]
+fn a_host_returns_to_a_guest_who_joined_later_and_skipped() {
+    let mut village = Village::of(2).listing(&[HOST]);
+    village.with(HOST, Peer::leave);
+    village.run(10.0);
+    let ticket = (0..5).map(|_| pass_checkpoint(&mut village, BOB)).last().unwrap();
+    village.trusts.insert(2, ticket);
+    let cat = village.add(BOB);
+    village.settle();
+    village.with(BOB, Peer::leave);
+    village.run(10.0);
+    village.start(HOST, cat);
+    assert_gets_on(&mut village, HOST, cat, 300.0);
+}
+
+#[test]
+fn a_member_that_was_away_past_retention_gets_in_where_a_newcomer_does() {
+    for keeps_log in [false, true] {
+        let mut village = Village::of(4);
+        village.cut_power(3);
+        let kept = pass_checkpoint(&mut village, HOST);
+        village.houses.iter_mut().for_each(|house| house.retains_from = kept.round + 1);
+        if !keeps_log {
+            village.swap_disk(3, Vec::new());
+        }
+        village.start(3, HOST);
+        println!("with its log: {keeps_log}");
+        assert_gets_on(&mut village, 3, HOST, 300.0);
+    }
+}
+
+#[test]
+fn a_status_names_the_council_of_its_own_round_while_the_peer_catches_up() {
+    let mut village = Village::of(4);
+    let checkpoint = pass_checkpoint(&mut village, HOST);
+    village.trusts.insert(4, checkpoint);
+    let newcomer = village.add(HOST);
+    for _ in 0..5000 {
+        village.run(0.001);
+        // The founder sat alone for the first two terms.
+        let Status { round, council, .. } = status(&mut village, newcomer);
+        assert!(round >= Round(32) || council.seats <= 1, "round {round}, {} seats", council.seats);
+    }
+}
