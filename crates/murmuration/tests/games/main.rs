@@ -1,6 +1,7 @@
 //! What a game is told by real peers on loopback, through the public API.
 
 mod catching_up;
+mod folders;
 mod keys;
 mod play;
 mod recoveries;

@@ -1,33 +1,13 @@
-//! What a real peer tells its game after a recovery, a lost log or a crash must be true.
+//! Data directories that are repaired, damaged, mixed up or cut short by a crash.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use murmuration::seam::{Disk, Seams};
 use murmuration::*;
 use tempfile::TempDir;
 
-/// Only a broken peer takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
-
-fn until(mut done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !done() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
-fn next(stream: &mut Subscription) -> Result<String, GivenUp> {
-    loop {
-        match stream.next_timeout(PATIENCE).map(Option::unwrap) {
-            Ok(Delivery::Event(event)) => return Ok(String::from_utf8_lossy(&event.payload).into()),
-            Ok(Delivery::Gap(Gap::Late { .. })) => {}
-            Err(Stopped::GivenUp(given_up)) => return Err(given_up),
-            other => panic!("{other:?}"),
-        }
-    }
-}
+use crate::support::{PATIENCE, next, until};
 
 struct Game {
     world: WorldFile,
