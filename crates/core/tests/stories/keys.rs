@@ -218,3 +218,57 @@ fn a_restarted_peer_that_holds_refuses_a_new_key_but_not_one_that_may_be_in_flig
     village.settle();
     assert_eq!(village.story(CALLER), ["in flight"]);
 }
+
+impl Village {
+    fn world_time(&mut self) -> u64 {
+        self.with(CALLER, |peer, _| peer.world_time())
+    }
+
+    /// Makes a call under each number as its key, and waits for room where that comes soon. It returns
+    /// whether all were taken.
+    fn use_keys(&mut self, numbers: std::ops::Range<u32>) -> bool {
+        for key in numbers.map(u32::to_le_bytes) {
+            while let Err(why) =
+                self.with(CALLER, |it, now| it.broadcast(now, "".into(), Some(&key)))
+            {
+                if matches!(why, Refused::Busy { retry_after } if retry_after.as_secs() > 60) {
+                    return false;
+                }
+                self.run(0.01);
+            }
+        }
+        self.run(2.0);
+        true
+    }
+}
+
+#[test]
+fn the_rounds_that_clocks_jump_over_for_leavers_do_not_age_a_key() {
+    let mut village = Village::of(3);
+    let (called, first_round) = (village.world_time(), village.head());
+    let receipt = village.call("first");
+    assert!(village.use_keys(0..1100));
+    for _ in 0..3 {
+        village.with(1, |peer, now| peer.leave(now));
+        village.run(15.0);
+        village.cut_power(1);
+        village.start(1, 0);
+        village.settle();
+    }
+    while village.world_time() < called + 5980 {
+        village.run(1.0);
+    }
+    assert!(village.head().since(first_round) > 6050, "the clocks jumped");
+    assert_eq!(village.call("first"), receipt);
+}
+
+#[test]
+fn a_publisher_with_no_room_for_more_keys_refuses_new_ones_and_forgets_no_young_one() {
+    let mut village = Village::of(3);
+    let receipt = village.call("first");
+    let took_all = village.use_keys(0..140_000);
+    assert_eq!(village.call("first"), receipt);
+    assert!(!took_all && village.accepts(CALLER, "without a key"));
+    village.run(600.0);
+    assert_eq!(village.call("new"), Some(village.only("new")));
+}

@@ -1,7 +1,5 @@
 //! Retries and look-ups: what a game is told of a call with an idempotency key.
 
-use std::time::Duration;
-
 use murmuration::*;
 
 use crate::support::*;
@@ -53,22 +51,4 @@ fn a_peer_that_knows_that_an_event_was_given_up_does_not_call_it_delivered() {
     let fate = answer(bob.look_up(b"trade 7", Position(0)));
     let retry = answer(bob.publish_with_key("Bob buys ore", b"trade 7"));
     assert!(!matches!(fate, Ok(KeyFate::Delivered(_))) && retry.is_err(), "{fate:?}\n{retry:?}");
-}
-
-/// `docs/embedding.md`: to publish again "within ten minutes makes no second event". The packages for C#,
-/// Python and Node.js put a key on every event.
-#[test]
-fn a_retry_within_ten_minutes_makes_no_second_event_at_a_busy_publisher() {
-    let game = Game::new(20);
-    let ann = game.enter("ann", None);
-    let first = answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
-    let mut keys = (0u32..).map(u32::to_le_bytes);
-    while ann.status().position < Position(135_000) && ann.time() < Duration::from_secs(300) {
-        let calls =
-            Vec::from_iter(keys.by_ref().take(500).map(|it| ann.publish_with_new_key("", &it)));
-        calls.into_iter().for_each(|call| _ = call.wait());
-    }
-    if let Ok(retry) = answer(ann.publish_with_key("buy ore", b"trade 7")) {
-        assert_eq!(retry.position, first.position, "a second event, after {:?}", ann.time());
-    }
 }
