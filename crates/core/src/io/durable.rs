@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::chain::ledger::Ledger;
 use crate::io::output::Output;
 use crate::store::record::{Note, Record};
-use crate::types::{LogIndex, Position, Round};
+use crate::types::{Gap, LogIndex, Position, Round};
 
 /// A peer stops applying rounds while this many records wait for a slow disk.
 const MAX_UNSYNCED: u64 = 1024;
@@ -72,8 +72,14 @@ impl Log {
         assert!(through <= self.appended, "a driver syncs only what was appended");
         self.synced = self.synced.max(through);
         let (_, after_sync) = self.waiting.pop_front_if(|(index, _)| *index <= through)?;
-        if let AfterSync::Output(Output::Deliver(block)) = &after_sync {
-            self.delivered = (block.round(), block.through());
+        match &after_sync {
+            AfterSync::Output(Output::Deliver(block)) => {
+                self.delivered = (block.round(), block.through());
+            }
+            AfterSync::Output(Output::Gap(Gap::Lost { through, .. })) => {
+                self.delivered.1 = *through
+            }
+            _ => {}
         }
         Some(after_sync)
     }

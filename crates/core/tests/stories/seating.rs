@@ -160,3 +160,28 @@ fn two_of_three_quit_while_the_third_skips_to_a_checkpoint() {
         assert!(village.accepts(2, "alone"), "after {tenths} tenths of a second");
     }
 }
+
+#[test]
+fn every_status_of_one_round_names_one_council_and_one_count_of_members() {
+    let mut village = Village::of(4);
+    village.followers.insert(4);
+    let follower = village.add(0);
+    village.settle();
+    village.with(3, |peer, now| peer.leave(now));
+    let mut seen = std::collections::BTreeMap::new();
+    for step in 0..20_000 {
+        if step == 10_000 {
+            village.cut_power(follower);
+            village.swap_disk(follower, Vec::new());
+            village.start(follower, 0);
+        }
+        village.run(0.001);
+        for index in [0, follower] {
+            let status = village.with(index, |peer, now| peer.status(now));
+            let said = (status.council.seats, status.members);
+            if status.round.0 > 0 {
+                assert_eq!(*seen.entry(status.round).or_insert(said), said, "{}", status.round);
+            }
+        }
+    }
+}
