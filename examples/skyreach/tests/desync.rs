@@ -1,9 +1,9 @@
-//! Three players on real peers, one of whose games goes wrong.
+//! Games on real peers: one that goes wrong, and one in a world with presence.
 
 use std::time::Duration;
 
 use murmuration::{Node, Options, Position, WorldFile};
-use skyreach::{EVENTS_PER_SNAPSHOT, Game, Step};
+use skyreach::{Action, EVENTS_PER_SNAPSHOT, Game, Step};
 use tempfile::TempDir;
 
 async fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
@@ -50,4 +50,15 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
         assert_eq!(wrong.status().desync, None);
     };
     tokio::time::timeout(Duration::from_secs(60), story).await.expect("only a broken peer hangs");
+}
+
+/// Joins and leaves take positions there.
+#[tokio::test]
+async fn a_game_runs_in_a_world_with_presence() {
+    let (mut world, dir) = (WorldFile::generate().0, tempfile::tempdir().unwrap());
+    (world.world.round_ms, world.world.presence) = (20, true);
+    let mut game = Game::new(start(&world, &dir, None).await);
+    game.act(Action::Claim { island: 7 }).await.unwrap();
+    let step = tokio::time::timeout(Duration::from_secs(60), game.advance()).await;
+    assert!(matches!(step, Ok(Ok(Step::Applied { outcome: Ok(_), .. }))), "{step:?}");
 }

@@ -121,3 +121,15 @@ fn a_restored_snapshot_has_the_same_future() {
     assert_eq!(newcomer.hash(), replay(Economy::default(), &moves).hash());
     assert!(Economy::restore(&snapshot[..snapshot.len() - 1]).is_err());
 }
+
+/// On a 32-bit machine this number is no `usize`, so there the payload is `Malformed`, like any noise.
+#[test]
+fn a_move_has_the_same_effect_on_machines_of_either_word_size() {
+    let after = |payload: &'static str| {
+        let id = EventId { timestamp: Timestamp(1), broadcaster: PeerId([1; 32]), sequence: 0 };
+        let mut economy = Economy::default();
+        _ = economy.apply(&Event { position: economy.position() + 1, id, payload: payload.into() });
+        economy.tally()
+    };
+    assert_eq!(after(r#"{"do": "claim", "island": 4294967296}"#), after("noise"));
+}
