@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused};
+use murmuration::{Bookmark, Bytes, Node, OwnerKey, Position, PublishError, Refused};
 use serde::Serialize;
 use serde_json::json;
 
@@ -103,9 +103,9 @@ impl Bridge {
             Request::LookUp { key, after } => {
                 node?.look_up(key.as_bytes(), Position(after)).map(|it| ok(Fate::from(it?))).boxed()
             }
-            Request::Read { stream, after, history } => {
+            Request::Read { stream, after, history, checksum } => {
                 let node = node?;
-                let after = Bookmark { position: Position(after), history: history.map(HistoryId) };
+                let after = Bookmark { position: Position(after), history, checksum };
                 let open = || Arc::new(Reader::new(&node, after, true).into());
                 let reader = self.streams().entry(stream).or_insert_with(open).clone();
                 async move { ok(reader.lock().await.next_items().await?) }.boxed()
@@ -113,8 +113,9 @@ impl Bridge {
             Request::Forget { stream } => {
                 ready(ok(self.streams().remove(&stream).map(drop))).boxed()
             }
-            Request::PutSnapshot { position } => {
-                node?.put_snapshot(Position(position), data).map(|it| ok(it.map(drop)?)).boxed()
+            Request::PutSnapshot { position, history, checksum } => {
+                let place = Bookmark { position: Position(position), history, checksum };
+                node?.put_snapshot(place, data).map(|it| ok(it.map(drop)?)).boxed()
             }
             Request::Snapshot { at_least } => {
                 let call = node?.snapshot(Position(at_least));

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Cause, ErrorCode, NewRoots, Options, PeerId, Phase, World, WorldFile, parse_voters,
+    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, World, WorldFile, parse_voters,
 };
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -48,13 +48,16 @@ pub(crate) enum Request {
     Read {
         stream: u64,
         after: u64,
-        history: Option<u64>,
+        history: Option<HistoryId>,
+        checksum: Option<u32>,
     },
     Forget {
         stream: u64,
     },
     PutSnapshot {
         position: u64,
+        history: Option<HistoryId>,
+        checksum: Option<u32>,
     },
     Snapshot {
         at_least: u64,

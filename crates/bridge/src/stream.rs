@@ -37,6 +37,9 @@ pub enum Item {
         position: u64,
         /// The history to resume in after it.
         history: u64,
+        /// The checksum to resume with after it.
+        #[serde(default)]
+        checksum: u32,
         /// Its name and sort key.
         id: String,
         /// Its logical time.
@@ -54,6 +57,9 @@ pub enum Item {
         position: u64,
         /// The history to resume in after it.
         history: u64,
+        /// The checksum to resume with after it.
+        #[serde(default)]
+        checksum: u32,
         /// Its world time.
         time_ms: u64,
         /// The player.
@@ -123,24 +129,26 @@ pub enum GapItem {
 impl Item {
     /// The place to resume after, if this item moves it.
     pub fn resume_after(&self) -> Option<Bookmark> {
-        match *self {
-            Self::Event { position, history, .. }
-            | Self::Presence { position, history, .. }
-            | Self::Gap(GapItem::Lost { through: position, history, .. }) => {
-                Some(Bookmark::new(Position(position), HistoryId(history)))
-            }
-            _ => None,
-        }
+        let (position, history, checksum) = match *self {
+            Self::Event { position, history, checksum, .. }
+            | Self::Presence { position, history, checksum, .. } => (position, history, checksum),
+            Self::Gap(GapItem::Lost { through, history, .. }) => (through, history, 0),
+            _ => return None,
+        };
+        let checksum = Some(checksum).filter(|&it| it != 0);
+        Some(Bookmark { checksum, ..Bookmark::new(Position(position), HistoryId(history)) })
     }
 
     /// The delivery that `stream` has just handed out.
     pub fn new(delivery: Delivery, stream: &Subscription) -> Self {
-        let history = stream.bookmark().history.unwrap_or_default();
+        let Bookmark { history, checksum, .. } = stream.bookmark();
+        let (history, checksum) = (history.unwrap_or_default(), checksum.unwrap_or_default());
         let time_ms = stream.time().as_millis() as u64;
         match delivery {
             Delivery::Event(event) => Self::Event {
                 position: event.position.0,
                 history: history.0,
+                checksum,
                 id: event.id.to_string(),
                 timestamp: event.id.timestamp.0,
                 time_ms,
@@ -150,6 +158,7 @@ impl Item {
             Delivery::Presence(presence) => Self::Presence {
                 position: presence.position.0,
                 history: history.0,
+                checksum,
                 time_ms,
                 peer: presence.peer.to_string(),
                 joined: presence.joined,

@@ -62,12 +62,19 @@ pub struct Cursor {
     pub position: u64,
     /// The history of that position, unless the peer could not tell.
     pub history: Option<u64>,
+    /// The checksum of that position, if the consumer gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u32>,
 }
 
 impl Cursor {
     /// Its place in the stream.
     pub fn bookmark(&self) -> Bookmark {
-        Bookmark { position: Position(self.position), history: self.history.map(HistoryId) }
+        Bookmark {
+            position: Position(self.position),
+            history: self.history.map(HistoryId),
+            checksum: self.checksum,
+        }
     }
 }
 

@@ -76,7 +76,8 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         let given = required(options.cast_mut(), "options")?.as_ref();
         let options = settings::options(given)?;
         let history = given.has_history.then_some(HistoryId(given.history));
-        let after = Bookmark { position: Position(given.after), history };
+        let checksum = Some(given.checksum).filter(|&it| it != 0);
+        let after = Bookmark { position: Position(given.after), history, checksum };
         peer.write(Box::into_raw(Box::new(Peer::start(options, after)?)));
         Ok(Code::Ok)
     })
@@ -144,8 +145,9 @@ pub unsafe extern "C" fn murmuration_look_up(
 }
 
 /// Stores the game's state as it is after the event at `position`, for restarts and for newcomers.
-/// Every copy of the game must do so at the same positions, with the same bytes. The outcome comes
-/// later, as an item with your `tag`.
+/// Every copy of the game must do so at the same positions, with the same bytes. The state must be made
+/// from this peer's stream, whose history it is taken to be in. The outcome comes later, as an item with
+/// your `tag`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_put_snapshot(
     peer: *mut Peer,

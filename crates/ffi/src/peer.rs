@@ -1,5 +1,6 @@
 //! A peer, its stream and its open calls, merged into one queue of items for a frame loop.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -94,7 +95,13 @@ impl Peer {
     }
 
     pub(crate) fn put_snapshot(&self, position: Position, state: &[u8], tag: u64) {
-        let call = self.node.put_snapshot(position, Bytes::copy_from_slice(state));
+        let applied = self.inbox().applied;
+        let place = match position.cmp(&applied.position) {
+            Ordering::Less => Bookmark { position, checksum: None, ..applied },
+            Ordering::Equal => applied,
+            Ordering::Greater => position.into(),
+        };
+        let call = self.node.put_snapshot(place, Bytes::copy_from_slice(state));
         self.expect(call, tag, |it| {
             it.map_or_else(refused, |offer| at(Kind::Saved, offer.position))
         });
@@ -208,7 +215,14 @@ impl Inbox {
         let mut applied = |kind, timestamp: Timestamp, peer: PeerId| {
             self.applied = place;
             let (timestamp, broadcaster) = (timestamp.0, peer.0);
-            Item { history, time_ms, timestamp, broadcaster, ..at(kind, place.position).0 }
+            Item {
+                history,
+                checksum: place.checksum.unwrap_or(0),
+                time_ms,
+                timestamp,
+                broadcaster,
+                ..at(kind, place.position).0
+            }
         };
         let item = match delivery {
             Delivery::Event(Event { id, payload, .. }) => {

@@ -136,6 +136,9 @@ pub struct Options {
     pub after: u64,
     /// The `history` of the item that had that position, if `has_history` is set.
     pub history: u64,
+    /// The `checksum` of that item, or 0. With it the stream ends as given up if the peer has other events
+    /// up to there, as after a restored backup.
+    pub checksum: u32,
     /// Whether your saved game knows its history. If not, a data directory that is new, restored or
     /// repaired refuses any position that a recovery has made ambiguous.
     pub has_history: bool,
@@ -223,6 +226,8 @@ pub struct Item {
     pub position: u64,
     /// For an event or a lost gap, the history of that place. Save it with the position.
     pub history: u64,
+    /// For an event, a join or a leave, a checksum of all up to that place. Save it too.
+    pub checksum: u32,
     /// How many events a gap stands for.
     pub count: u64,
     /// What you passed to the call that this answers.
@@ -301,6 +306,7 @@ impl Item {
             cause,
             position,
             history,
+            checksum: 0,
             count,
             tag,
             time_ms,

@@ -102,6 +102,8 @@ pub enum ErrorCode {
     FollowsOnly,
     /// This needs a peer that has been a member.
     NoHistory,
+    /// A place in the stream is in a history of which the peer's world has not heard.
+    UnknownHistory,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -192,6 +194,8 @@ impl Coded for Stopped {
             Self::Barred(_) => ErrorCode::Barred,
             Self::Log(error) => error.code(),
             Self::GivenUp(_) => ErrorCode::GivenUp,
+            Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
+            Self::Diverged => ErrorCode::Diverged,
             Self::Panicked => ErrorCode::Bug,
         }
     }
@@ -262,6 +266,7 @@ impl Coded for SnapshotError {
             Self::Desync(_) => ErrorCode::Desync,
             Self::Disk(error) if error.code() == ErrorCode::DiskFull => ErrorCode::DiskFull,
             Self::Disk(_) => ErrorCode::Disk,
+            Self::Stopped(why @ (Stopped::GivenUp(_) | Stopped::UnknownHistory(_))) => why.code(),
             Self::Stopped(_) => ErrorCode::Stopped,
         }
     }

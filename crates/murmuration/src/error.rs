@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use murmuration_core::{Barred, Contact, PeerId, Position, RecoverError, Refused, Rejected};
+use murmuration_core::{
+    Barred, Contact, HistoryId, PeerId, Position, RecoverError, Refused, Rejected,
+};
 
 /// Trouble with a world file or a key file.
 #[derive(Debug, thiserror::Error)]
@@ -132,7 +134,7 @@ pub enum StartError {
     Thread(io::Error),
 }
 
-/// The owner has recovered the world from another history, so a stream cannot go on from its place.
+/// The world has other events than a reader has had, as after the owner's recovery or a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the owner's recovery gave up the events after position {stands}, and what was read of them does \
@@ -171,6 +173,17 @@ pub enum Stopped {
     /// Only a stream ends like this. The peer is still running.
     #[error(transparent)]
     GivenUp(#[from] GivenUp),
+    /// A place is in a history of which this peer's world has not heard. The peer is still running.
+    #[error(
+        "this peer's world has not heard of history {0}; read at a peer that is in it, or if there is \
+         none, go back to a snapshot and read on from there"
+    )]
+    UnknownHistory(HistoryId),
+    /// It has seen two proofs that conflict, so it will not be live again.
+    #[error(
+        "this peer's history is not the world's; keep its data directory, and join with an empty one"
+    )]
+    Diverged,
     /// It hit a bug.
     #[error("this peer stopped on an internal error; please report it, and start the peer again")]
     Panicked,

@@ -53,6 +53,7 @@ mod secret_file;
 mod showdown;
 mod snapshot_store;
 mod snapshots;
+mod source;
 mod stamp;
 mod states;
 mod subscription;

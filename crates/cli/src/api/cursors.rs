@@ -93,8 +93,8 @@ fn checked(name: Name) -> Result<String, ApiError> {
     check_name(&name).map(|()| name)
 }
 
-fn cursor(name: String, Bookmark { position, history }: Bookmark) -> Cursor {
-    Cursor { name, position: position.0, history: history.map(|history| history.0) }
+fn cursor(name: String, Bookmark { position, history, checksum }: Bookmark) -> Cursor {
+    Cursor { name, position: position.0, history: history.map(|history| history.0), checksum }
 }
 
 #[derive(Serialize)]
@@ -123,10 +123,12 @@ pub(super) async fn put(
     struct Commit {
         position: Position,
         history: Option<HistoryId>,
+        checksum: Option<u32>,
     }
     let name = checked(name)?;
-    let Commit { position, history } = request::json(body, 1024).await?;
-    let (place, node) = (api.node.check(Bookmark { position, history })?, api.node.clone());
+    let Commit { position, history, checksum } = request::json(body, 1024).await?;
+    let (place, node) =
+        (api.node.check(Bookmark { position, history, checksum })?, api.node.clone());
     let delivered = node.status().position;
     if position > delivered {
         let message =

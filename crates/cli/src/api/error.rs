@@ -61,7 +61,12 @@ impl From<GivenUp> for ApiError {
 
 impl From<Stopped> for ApiError {
     fn from(stopped: Stopped) -> Self {
-        PublishError::from(stopped).into()
+        match stopped {
+            Stopped::UnknownHistory(_) => {
+                Self { status: StatusCode::CONFLICT, problem: stopped.into() }
+            }
+            stopped => PublishError::from(stopped).into(),
+        }
     }
 }
 

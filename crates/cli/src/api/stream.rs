@@ -28,6 +28,7 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 pub(super) struct Start {
     after: Option<Position>,
     history: Option<HistoryId>,
+    checksum: Option<u32>,
     cursor: Option<String>,
     #[serde(default)]
     pub clock: bool,
@@ -35,7 +36,11 @@ pub(super) struct Start {
 
 impl Start {
     pub fn place(&self, api: &Api) -> Result<Option<Bookmark>, ApiError> {
-        let after = self.after.map(|position| Bookmark { position, history: self.history });
+        let after = self.after.map(|position| Bookmark {
+            position,
+            history: self.history,
+            checksum: self.checksum,
+        });
         let Some(name) = &self.cursor else { return Ok(after) };
         cursors::check_name(name)?;
         Ok(Some(api.cursors.get(name).or(after).unwrap_or_default()))
@@ -55,7 +60,13 @@ impl Reader {
     /// the item which says so thus gets an error when it connects again.
     pub fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
-        if let Some(stands) = api.node.status().stands_through.filter(|it| *it == after.position) {
+        let status = api.node.status();
+        if after.history > Some(status.history)
+            && let Err(unknown @ Stopped::UnknownHistory(_)) = api.node.subscribe(after).try_next()
+        {
+            return Err(unknown.into());
+        }
+        if let Some(stands) = status.stands_through.filter(|it| *it == after.position) {
             return Err(GivenUp { stands, needs_repair: true }.into());
         }
         api.monitor.streams.inc();
@@ -135,7 +146,7 @@ pub(super) async fn events(
 }
 
 /// An event's ID is `POSITION@HISTORY`, or just the position in a world's first history.
-fn event_id(Bookmark { position, history }: Bookmark) -> String {
+fn event_id(Bookmark { position, history, .. }: Bookmark) -> String {
     match history.unwrap_or_default() {
         HistoryId(0) => position.to_string(),
         history => format!("{position}@{history}"),

@@ -63,7 +63,8 @@ impl Args {
         let recent = status.position.saturating_sub(RECENT_EVENTS).max(status.retained_after);
         let recent = Bookmark::new(Position(recent), HistoryId(status.history));
         let history = self.history.map(HistoryId);
-        let after = self.after.map(|after| Bookmark { position: Position(after), history });
+        let after =
+            self.after.map(|after| Bookmark { position: Position(after), history, checksum: None });
         Ok(match &self.cursor {
             Some(name) => client.cursor(name).await?.or(after).unwrap_or_default(),
             None => after.unwrap_or(recent),

@@ -178,4 +178,24 @@ fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
     let event = b.items("cursor=game").find(|item| item["type"] == "event").unwrap();
     assert_eq!(payload(&event), b"a");
     assert_ne!(event["history"], history);
+
+    // A snapshot of the state that was given up comes late, after its position was served anew.
+    for query in [String::new(), format!("?history={history}")] {
+        b.call(&format!("PUT /v1/snapshots/2{query}"), &[], b"b").is_error(409, "given_up", "");
+    }
+    let query = format!("history={}&checksum={}", event["history"], event["checksum"]);
+    b.call(&format!("PUT /v1/snapshots/2?{query}"), &[], b"a").ok();
+
+    // A place in other events is refused, although no recovery tells of them.
+    let other = event["checksum"].as_u64().unwrap() ^ 2;
+    let query = format!("after=2&history={}&checksum={other}", event["history"]);
+    assert_eq!(b.items(&query).next().unwrap()["reason"], "given_up");
+}
+
+#[test]
+fn a_client_from_a_history_that_the_world_does_not_hear_of_gets_an_error_of_its_own() {
+    let world = World::new();
+    let peer = world.found("a");
+    assert_eq!(peer.items("after=1&history=7").count(), 0);
+    peer.get("/v1/events?after=1&history=7").is_error(409, "unknown_history", "history 7");
 }

@@ -38,7 +38,7 @@ pub enum KeyFate {
     Pending,
     /// It has no event, and will have none unless it is published again.
     Never,
-    /// Its event could be in history that the peer has forgotten, or has not been able to fetch.
+    /// Its event could be in history that the peer has forgotten, or has not been able to fetch, or has left.
     Unknown,
 }
 

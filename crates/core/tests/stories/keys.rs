@@ -266,7 +266,7 @@ fn the_rounds_that_clocks_jump_over_for_leavers_do_not_age_a_key() {
 fn a_publisher_with_no_room_for_more_keys_refuses_new_ones_and_forgets_no_young_one() {
     let mut village = Village::of(3);
     let receipt = village.call("first");
-    let took_all = village.use_keys(0..140_000);
+    let took_all = village.use_keys(0..200_000);
     assert_eq!(village.call("first"), receipt);
     assert!(!took_all && village.accepts(CALLER, "without a key"));
     village.run(600.0);

@@ -40,7 +40,7 @@ fn a_retry_behind_a_refusal_in_a_batch_is_not_told_never() {
     until(|| ann.status().phase == Phase::Holding);
     let batch = [("sell ore".into(), None), ("buy ore".into(), Some(b"trade 7".to_vec()))];
     let retry = answer(ann.publish_all(batch).remove(1));
-    assert!(matches!(retry, Ok(_) | Err(PublishError::Unknown)), "it was delivered: {retry:?}");
+    assert!(retry.is_ok(), "it was delivered: {retry:?}");
 }
 
 /// "Delivered" means that "it is in the stream at this position". Ann's event is there.
@@ -51,4 +51,21 @@ fn a_peer_that_knows_that_an_event_was_given_up_does_not_call_it_delivered() {
     let fate = answer(bob.look_up(b"trade 7", Position(0)));
     let retry = answer(bob.publish_with_key("Bob buys ore", b"trade 7"));
     assert!(!matches!(fate, Ok(KeyFate::Delivered(_))) && retry.is_err(), "{fate:?}\n{retry:?}");
+}
+
+#[test]
+fn a_retry_behind_a_full_queue_gets_its_receipt() {
+    let game = Game::new(20);
+    let mut options = Options::new(game.world.clone(), game.dir.path());
+    (options.listen, options.found) = ("127.0.0.1:0".parse().unwrap(), true);
+    // The peer runs only while this thread waits for it, so the calls pile up.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let ann = runtime.block_on(Node::spawn(options)).unwrap();
+    runtime.block_on(ann.live()).unwrap();
+    let receipt = runtime.block_on(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
+    let moves = std::iter::repeat_n((Bytes::new(), None), 10_000);
+    let keyed = [b"trade 8", b"trade 7"].map(|key| ("buy ore".into(), Some(key.to_vec())));
+    let mut calls = ann.publish_all(moves.chain(keyed));
+    assert_eq!(runtime.block_on(calls.pop().unwrap()).unwrap(), receipt);
+    assert!(matches!(runtime.block_on(calls.pop().unwrap()), Err(PublishError::Skipped)));
 }

@@ -63,6 +63,7 @@ fn a_game_whose_events_were_given_up_is_told_however_it_resumes() {
     // A new folder, or one whose log was thrown away, does not know where a bare position is from.
     bob.stop().wait();
     fs::remove_dir_all(game.dir.path().join("bob/log")).unwrap();
+    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
     for name in ["bob", "new"] {
         let node = game.start(name, Some(&ann));
         assert_eq!(next(&mut node.subscribe(Position(4))), told);
@@ -178,7 +179,7 @@ fn a_reader_is_told_if_the_world_knows_nothing_of_its_history() {
     publish(&bob, &["Bob's island", "Bob's ship"]);
     until(|| ann.status().position == Position(3));
     let got = ann.subscribe(saved).next_timeout(Duration::from_secs(60));
-    assert!(got.is_err(), "at a live peer with later events, a minute's wait brings {got:?}");
+    assert!(matches!(got, Err(Stopped::UnknownHistory(_))), "a minute's wait brings {got:?}");
 }
 
 /// docs/operations.md advises this for a lone host, and says that the positions are used again.
@@ -208,4 +209,24 @@ fn a_bookmark_from_after_a_backup_is_refused_once_that_is_restored_and_trusted()
     publish(&ann, &["kept the island", "built on the island"]);
     let resumed = next(&mut ann.subscribe(stream.bookmark()));
     assert!(resumed.is_err(), "after \"sold the island\" it reads {resumed:?}");
+}
+
+#[test]
+fn a_reader_of_the_new_history_waits_at_a_live_peer_that_has_yet_to_hear_of_it() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let mut stream = ann.subscribe(Position(1));
+    next(&mut stream).unwrap();
+    ann.stop().wait();
+
+    let bob = game.enter("bob", None);
+    let mut stream = bob.subscribe(stream.bookmark());
+    assert_eq!(stream.next_timeout(Duration::from_secs(1)).map_err(|it| it.to_string()), Ok(None));
+    let _ann = game.start("ann", Some(&bob));
+    assert_eq!(next(&mut stream), Err(GivenUp { stands: Position(1), needs_repair: true }));
 }

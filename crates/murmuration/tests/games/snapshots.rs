@@ -86,3 +86,35 @@ fn a_snapshot_that_was_found_wrong_is_never_given_back() {
     let loaded = ann.snapshot(Position(0)).wait().unwrap().map(|it| it.bytes);
     assert_eq!(loaded, Some("true".into()));
 }
+
+#[test]
+fn a_state_that_was_given_up_is_neither_given_back_nor_taken_again() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    answer(bob.put_snapshot(Position(1), "before")).unwrap();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+    let mut stream = bob.subscribe(Position(1));
+    next(&mut stream).unwrap();
+    let given_up = stream.bookmark();
+    answer(bob.put_snapshot(given_up, "Bob's world")).unwrap();
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "before");
+    bob.stop().wait();
+    repair(&game.dir.path().join("bob")).unwrap();
+
+    // The repaired peer serves position 2 anew, and then the old state comes late.
+    let bob = game.start("bob", Some(&ann));
+    let mut stream = bob.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+    for place in [Bookmark { checksum: None, ..given_up }, Bookmark { history: None, ..given_up }] {
+        let late = answer(bob.put_snapshot(place, "Bob's world"));
+        assert_eq!(late.map_err(|it| it.code()), Err(ErrorCode::GivenUp));
+    }
+    answer(bob.put_snapshot(stream.bookmark(), "Ann's world")).unwrap();
+}

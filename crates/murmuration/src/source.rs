@@ -1,0 +1,154 @@
+//! What readers read from, and the checks that a place and what follows it must pass.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use murmuration_core::Histories;
+use tokio::sync::watch;
+
+use crate::bookmark::Judge;
+use crate::clock::Clock;
+use crate::disk_thread::DiskHandle;
+use crate::feed::{Cursor, Deliveries, Feed};
+use crate::{Bookmark, GivenUp, Position, Stopped, lock};
+
+/// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
+/// one that can reach anybody in that history hears within a few heartbeats.
+const TIME_TO_HEAR: Duration = Duration::from_secs(15);
+
+/// Some deliveries, and the recoveries under which they stood when they were read.
+pub(crate) type Batch = (Deliveries, Histories);
+
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub feed: watch::Receiver<Feed>,
+    pub clock: watch::Receiver<Clock>,
+    pub disk: DiskHandle,
+    pub judge: Arc<Mutex<Judge>>,
+}
+
+impl Source {
+    /// Waits until the peer has heard of a place's history, and has shown that its events are the log's.
+    /// It passes a place that the log no longer retains.
+    pub async fn confirm(mut self, place: Bookmark) -> Result<(), Stopped> {
+        let mut live_since = None;
+        loop {
+            let (head, stopped) = {
+                let feed = self.feed.borrow_and_update();
+                (feed.head, feed.stopped.clone())
+            };
+            let now = self.clock.borrow_and_update().time();
+            let is_judged = self.judge_in_time(place, now, &mut live_since)?;
+            if is_judged && (place.checksum.is_none() || place.position <= head) {
+                return self.compare(place).await;
+            } else if let Some(stopped) = stopped {
+                return Err(stopped);
+            }
+            let changed = tokio::select! {
+                changed = self.feed.changed() => changed,
+                changed = self.clock.changed() => changed,
+            };
+            changed.map_err(|_| self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown))?;
+        }
+    }
+
+    /// Whether a place is known to stand. It fails if the peer has had the time to learn that, and has not.
+    fn judge_in_time(
+        &self,
+        place: Bookmark,
+        now: Duration,
+        live_since: &mut Option<Duration>,
+    ) -> Result<bool, Stopped> {
+        let mut judge = lock(&self.judge);
+        let is_judged = judge.check(place)?.is_some();
+        *live_since = judge.is_live.then(|| live_since.unwrap_or(now));
+        let is_late = live_since.is_some_and(|since| now >= since + TIME_TO_HEAR);
+        match place.history.filter(|&it| it > judge.histories.latest()) {
+            Some(history) if is_late || judge.unheard_of == Some(history) => {
+                judge.unheard_of = Some(history);
+                Err(Stopped::UnknownHistory(history))
+            }
+            _ => Ok(is_judged),
+        }
+    }
+
+    /// Compares a place's checksum with the log's, which must reach that far.
+    pub async fn compare(&self, place: Bookmark) -> Result<(), Stopped> {
+        let Some(checksum) = place.checksum.filter(|_| place.position > Position(0)) else {
+            return Ok(());
+        };
+        let mut cursor = Cursor { position: place.position - 1, late_reports: 0 };
+        while cursor.position < place.position {
+            let recent = self.feed.borrow().read(cursor);
+            let deliveries = self.or_from_log(recent, cursor).await;
+            if deliveries.is_empty() {
+                // Only a log that has closed gives nothing.
+                return Err(self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown));
+            }
+            for (delivery, _, own) in deliveries {
+                cursor.pass(&delivery);
+                if cursor.position == place.position && own.is_some_and(|own| own != checksum) {
+                    // Nothing shows where the two parted.
+                    return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn or_from_log(&self, recent: Option<Deliveries>, cursor: Cursor) -> Deliveries {
+        match recent {
+            Some(deliveries) => deliveries,
+            None => self.disk.deliveries(cursor).await,
+        }
+    }
+
+    /// Waits until something that stands follows `cursor`, which is at `place`, and returns a batch of it.
+    pub async fn fetch(mut self, cursor: Cursor, place: Bookmark) -> Result<Batch, Stopped> {
+        loop {
+            let (recent, head, stopped) = {
+                let feed = self.feed.borrow_and_update();
+                (feed.read(cursor), feed.head, feed.stopped.clone())
+            };
+            let mut deliveries = self.or_from_log(recent, cursor).await;
+            // The log is synced a moment before the peer announces that.
+            let mut passed = cursor;
+            deliveries.retain(|(delivery, ..)| {
+                passed.pass(delivery);
+                passed.position <= head
+            });
+            // They are judged after they are read, so the judge knows of every recovery among them.
+            if let Some(batch) = self.vet(place, deliveries)? {
+                return Ok(batch);
+            } else if let Some(stopped) = stopped {
+                return Err(stopped);
+            }
+            self.feed.changed().await.map_err(|_| Stopped::Shutdown)?;
+        }
+    }
+
+    /// Those of the deliveries after a place that stand, if there are any.
+    fn vet(&self, place: Bookmark, mut deliveries: Deliveries) -> Result<Option<Batch>, GivenUp> {
+        let mut judge = lock(&self.judge);
+        if judge.check(place)?.is_none() {
+            return Ok(None);
+        }
+        if let Some(stands) = judge.log_stands_through {
+            let mut cursor = Cursor { position: place.position, late_reports: 0 };
+            deliveries.retain(|(delivery, ..)| {
+                cursor.pass(delivery);
+                cursor.position <= stands
+            });
+            if deliveries.is_empty() {
+                return Err(GivenUp { stands, needs_repair: true });
+            }
+        }
+        let mut reached = Cursor::default();
+        deliveries.iter().for_each(|(delivery, ..)| reached.pass(delivery));
+        judge.served = judge.served.max(reached.position);
+        if place.history.is_none() && !deliveries.is_empty() {
+            judge.end_doubt(&self.disk);
+        }
+        Ok((!deliveries.is_empty()).then(|| (deliveries, judge.histories.clone())))
+    }
+}
