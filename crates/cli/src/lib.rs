@@ -12,6 +12,7 @@
 
 mod advice;
 mod api;
+mod arrivals;
 mod client;
 mod daemon;
 mod data_dir;

@@ -13,6 +13,7 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use super::publish::Source;
 use super::stream::{Reader, Start};
 use super::{Api, ApiError, Shared, publish, request};
 use crate::{MAX_BATCH_EVENTS, Outcome, Publication};
@@ -43,6 +44,7 @@ struct Reply {
 
 pub(super) async fn upgrade(
     State(api): Shared,
+    caller: Source,
     uri: Uri,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
@@ -57,7 +59,7 @@ pub(super) async fn upgrade(
     let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
         // An error means that the client has gone, and there is nobody to tell.
-        let _ = converse(socket, api, reader).await;
+        let _ = converse(socket, api, caller, reader).await;
         drop(slot);
     }))
 }
@@ -65,6 +67,7 @@ pub(super) async fn upgrade(
 async fn converse(
     mut socket: WebSocket,
     api: Arc<Api>,
+    caller: Source,
     mut reader: Option<Reader>,
 ) -> Result<(), axum::Error> {
     let mut replies = FuturesOrdered::new();
@@ -80,21 +83,28 @@ async fn converse(
             }
             Some(reply) = replies.next() => socket.send(text(&reply)).await?,
             // At the bound the socket is not read, and TCP slows the client down.
-            message = socket.recv(), if replies.len() < MAX_BATCH_EVENTS => match message.transpose()? {
-                Some(Message::Text(call)) => replies.push_back(answer(&api, call.as_bytes())),
-                Some(Message::Binary(call)) => replies.push_back(answer(&api, &call)),
-                Some(_) => {}
-                None => return Ok(()),
-            },
+            message = socket.recv(), if replies.len() < MAX_BATCH_EVENTS => {
+                caller.iter().for_each(|caller| caller.begin_call());
+                match message.transpose()? {
+                    Some(Message::Text(call)) => replies.push_back(answer(&api, &caller, call.as_bytes())),
+                    Some(Message::Binary(call)) => replies.push_back(answer(&api, &caller, &call)),
+                    Some(_) => {}
+                    None => return Ok(()),
+                }
+            }
         }
     }
 }
 
-fn answer<'a>(api: &'a Api, call: &[u8]) -> impl Future<Output = Reply> + use<'a> {
+fn answer<'a>(
+    api: &'a Api,
+    caller: &'a Source,
+    call: &[u8],
+) -> impl Future<Output = Reply> + use<'a> {
     let (r#ref, queued) = match serde_json::from_slice(call) {
         Ok(Call::Publish { r#ref, event }) => {
             let key = event.idempotency_key.as_ref().map(String::as_bytes);
-            (Some(r#ref), api.publish(event.payload.0, key, false))
+            (Some(r#ref), api.publish(caller, event.payload.0, key, false))
         }
         Err(error) => (None, Err(ApiError::bad_request(format!("not a publication: {error}")))),
     };

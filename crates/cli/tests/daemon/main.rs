@@ -14,6 +14,7 @@ mod disks;
 mod friends;
 mod games;
 mod harness;
+mod keys;
 mod openapi;
 mod operating;
 mod owner;

@@ -1,0 +1,201 @@
+//! When each call began to arrive, so that none is published after its key was denied.
+//!
+//! A client that has given up on a call asks about its key on another connection, and can overtake it.
+//! So before the API says that a key has no event, it *closes* the key: every call with that key of
+//! which a byte has reached this machine is then stale, and is never published. A call that is sent
+//! afterwards is new, on whichever connection it comes.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll, ready};
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+
+/// A call that is older than this many closed keys is stale whatever its key.
+const MAX_CLOSED: usize = 1 << 16;
+
+/// How many times keys have been closed. It stands in for a clock.
+pub(crate) type Epoch = u64;
+/// A key to close, and whom to tell once it is.
+pub(crate) type Closing = (Vec<u8>, oneshot::Sender<()>);
+
+#[derive(Default)]
+struct Book {
+    epoch: Epoch,
+    connections: Vec<Weak<Connection>>,
+    /// The last epoch whose calls are stale, by key, and the same in order.
+    closed: HashMap<Vec<u8>, Epoch>,
+    order: VecDeque<(Vec<u8>, Epoch)>,
+    /// The latest that it has forgotten.
+    forgotten: Option<Epoch>,
+}
+
+/// What a server's connections share.
+pub(crate) struct Arrivals {
+    book: Mutex<Book>,
+    closings: mpsc::UnboundedSender<Closing>,
+}
+
+impl Arrivals {
+    /// The server must [close](Self::close) the keys that it receives.
+    pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Closing>) {
+        let (closings, receiver) = mpsc::unbounded_channel();
+        (Arc::new(Self { book: Mutex::default(), closings }), receiver)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        lock(&self.book).epoch
+    }
+
+    /// Takes a new connection. One that has waited in the backlog may have had bytes `since` then.
+    pub fn watch(self: &Arc<Self>, stream: TcpStream, since: Option<Epoch>) -> Watched {
+        let mut book = lock(&self.book);
+        let times = Mutex::new(Times { unread: since, read: None, call: book.epoch });
+        let connection = Arc::new(Connection { stream, times, arrivals: self.clone() });
+        if book.connections.len() == book.connections.capacity() {
+            book.connections.retain(|it| it.strong_count() > 0);
+        }
+        book.connections.push(Arc::downgrade(&connection));
+        Watched(connection)
+    }
+
+    /// Makes every call with one of these keys stale that has begun to arrive on a watched connection.
+    pub fn close(&self, closings: Vec<Closing>) {
+        let book = &mut *lock(&self.book);
+        book.connections.retain(|it| it.strong_count() > 0);
+        for connection in book.connections.iter().filter_map(Weak::upgrade) {
+            // The runtime may not know of these bytes yet, so the kernel is asked.
+            if matches!(SockRef::from(&connection.stream).peek(&mut [MaybeUninit::uninit()]), Ok(1))
+            {
+                lock(&connection.times).unread.get_or_insert(book.epoch);
+            }
+        }
+        for (key, done) in closings {
+            book.closed.insert(key.clone(), book.epoch);
+            book.order.push_back((key, book.epoch));
+            let _ = done.send(());
+        }
+        for (key, epoch) in book.order.drain(..book.order.len().saturating_sub(MAX_CLOSED)) {
+            if book.closed.get(&key) == Some(&epoch) {
+                book.closed.remove(&key);
+                book.forgotten = Some(epoch);
+            }
+        }
+        book.epoch += 1;
+    }
+}
+
+/// Since when a connection has had bytes at each stage.
+struct Times {
+    /// In the kernel.
+    unread: Option<Epoch>,
+    /// Read since the last call.
+    read: Option<Epoch>,
+    /// Those of the last call. The next is as old if it came in the same read.
+    call: Epoch,
+}
+
+struct Connection {
+    stream: TcpStream,
+    times: Mutex<Times>,
+    arrivals: Arc<Arrivals>,
+}
+
+/// The connection that a request came by. Each request that a server has read has it as an extension.
+#[derive(Clone)]
+pub(crate) struct Caller(Arc<Connection>);
+
+impl Caller {
+    /// Says that the head of a request has been read, or a whole message of a WebSocket.
+    pub fn begin_call(&self) {
+        let mut times = lock(&self.0.times);
+        times.call = times.read.take().unwrap_or(times.call);
+    }
+
+    /// Says that a request is answered, so what was read meanwhile was its body.
+    pub fn end_call(&self) {
+        lock(&self.0.times).read = None;
+    }
+
+    /// Whether its key was closed after the present call began to arrive.
+    pub fn is_stale(&self, key: &[u8]) -> bool {
+        let book = lock(&self.0.arrivals.book);
+        book.closed.get(key).copied().max(book.forgotten) >= Some(lock(&self.0.times).call)
+    }
+
+    /// Closes a key. It fails once the server is stopping.
+    pub async fn close(&self, key: &[u8]) -> bool {
+        let (done, is_done) = oneshot::channel();
+        self.0.arrivals.closings.send((key.to_vec(), done)).is_ok() && is_done.await.is_ok()
+    }
+}
+
+/// A stream that notes when its bytes came.
+pub(crate) struct Watched(Arc<Connection>);
+
+impl Watched {
+    pub fn caller(&self) -> Caller {
+        Caller(self.0.clone())
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Connection { stream, times, arrivals } = &*self.0;
+        loop {
+            ready!(stream.poll_read_ready(cx))?;
+            // No key is closed while bytes are between the kernel and the notes.
+            let book = lock(&arrivals.book);
+            let (read, mut times) = (stream.try_read_buf(buffer), lock(times));
+            if read.as_ref().is_ok_and(|&count| count > 0) {
+                let since = times.unread.unwrap_or(book.epoch);
+                times.read.get_or_insert(since);
+                // A read that leaves room has emptied the kernel's buffer.
+                times.unread.take_if(|_| buffer.remaining() > 0);
+            }
+            match read {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => return Poll::Ready(read.map(drop)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.0.stream.poll_write_ready(cx))?;
+            match self.0.stream.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&self.0.stream).shutdown(Shutdown::Write))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds these notes")
+}

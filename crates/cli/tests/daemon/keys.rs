@@ -1,0 +1,130 @@
+//! A key is the same by every route, and no call outlives the answer that its key has no event.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+use tungstenite::Message;
+
+use crate::harness::{PATIENCE, Peer, World, eventually};
+use crate::owner::{accepted, story, wait_for};
+
+fn connect(peer: &Peer) -> TcpStream {
+    let stream = TcpStream::connect(&peer.api).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_nodelay(true).unwrap();
+    stream
+}
+
+fn request(peer: &Peer, line: &str, header: &[u8], body: &str) -> Vec<u8> {
+    let (Peer { api, token, .. }, length) = (peer, body.len());
+    let head = format!(
+        "{line} HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n"
+    );
+    [head.as_bytes(), header, b"\r\n", body.as_bytes()].concat()
+}
+
+/// The body of the next response.
+fn response(stream: &TcpStream) -> String {
+    let mut reader = BufReader::new(stream);
+    let head =
+        Vec::from_iter((&mut reader).lines().map(Result::unwrap).take_while(|it| !it.is_empty()));
+    let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    std::io::read_to_string(reader.take(length.unwrap())).unwrap()
+}
+
+fn fate(peer: &Peer, key: &str) -> Value {
+    peer.get(&format!("/v1/keys/{key}")).ok()["fate"].clone()
+}
+
+#[test]
+fn a_call_that_was_still_arriving_when_its_key_was_denied_is_never_published() {
+    let world = World::new();
+    let peer = world.found("a");
+    let batch =
+        json!({ "events": [{ "payload": "bGF0ZQ==", "idempotency_key": "k" }] }).to_string();
+    let one = request(&peer, "POST /v1/events", b"Idempotency-Key: k\r\n", "late");
+    let batch = request(&peer, "POST /v1/batch", b"", &batch);
+    let mut stream = connect(&peer);
+    for (call, sent) in [(&one, 1), (&one, one.len() - 1), (&batch, batch.len() - 1)] {
+        stream.write_all(&call[..sent]).unwrap();
+        assert_eq!(fate(&peer, "k"), "never");
+        stream.write_all(&call[sent..]).unwrap();
+        assert!(response(&stream).contains(r#""error":"unknown""#));
+    }
+
+    let url = format!("ws://{}/v1/socket?access_token={}", peer.api, peer.token);
+    let (mut socket, _) = tungstenite::client(url, connect(&peer)).unwrap();
+    let call = |key| {
+        json!({ "type": "publish", "ref": 1, "payload": "bGF0ZQ==", "idempotency_key": key })
+            .to_string()
+    };
+    // A text frame, with a mask of zeros.
+    let frame = [&[0x81, 0x80 | call("w").len() as u8, 0, 0, 0, 0], call("w").as_bytes()].concat();
+    socket.get_mut().write_all(&frame[..10]).unwrap();
+    assert_eq!(fate(&peer, "w"), "never");
+    socket.get_mut().write_all(&frame[10..]).unwrap();
+    assert!(socket.read().unwrap().to_text().unwrap().contains(r#""status":504"#));
+    accepted(&peer, b"first");
+
+    // The same keys may be published afterwards, on the same connections.
+    assert_eq!([fate(&peer, "k"), fate(&peer, "w")], ["never", "never"]);
+    stream.write_all(&one).unwrap();
+    assert!(response(&stream).contains(r#""position":2"#));
+    socket.send(Message::text(call("w"))).unwrap();
+    assert!(socket.read().unwrap().to_text().unwrap().contains(r#""position":3"#));
+}
+
+#[test]
+fn a_look_up_does_not_overtake_a_call_that_waits_in_the_kernel() {
+    let world = World::new();
+    let peer = world.found("a");
+    let mut asker = connect(&peer);
+    for turn in 0..4 {
+        let event = |index| json!({ "payload": "AAAA".repeat(1000), "idempotency_key": format!("{turn}-{index}") });
+        let batch = json!({ "events": Vec::from_iter((0..12).map(event)) }).to_string();
+        peer.process.signal("STOP");
+        let mut caller = connect(&peer);
+        caller.write_all(&request(&peer, "POST /v1/batch", b"", &batch)).unwrap();
+        asker.write_all(&request(&peer, &format!("GET /v1/keys/{turn}-0"), b"", "")).unwrap();
+        peer.process.signal("CONT");
+        let is_denied = response(&asker).contains("never");
+        response(&caller);
+        assert!(!is_denied || fate(&peer, &format!("{turn}-0")) == "never");
+    }
+}
+
+#[test]
+fn a_call_that_was_still_arriving_when_its_retry_was_refused_is_never_published() {
+    let world = World::with("--round-ms 20");
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    b.process.signal("STOP");
+    wait_for(&a, "state", "holding");
+    let call = request(&a, "POST /v1/events", b"Idempotency-Key: k\r\n", "late");
+    let (mut stream, sent) = (connect(&a), call.len() - 1);
+    stream.write_all(&call[..sent]).unwrap();
+    assert_eq!(a.call("POST /v1/events", &[("idempotency-key", "k")], b"late").status, 503);
+    b.process.signal("CONT");
+    accepted(&a, b"first");
+    stream.write_all(&call[sent..]).unwrap();
+    response(&stream);
+    accepted(&a, b"second");
+    assert_eq!(story(&a, 2), [&b"first"[..], b"second"]);
+}
+
+#[test]
+fn a_key_or_a_name_that_one_route_would_change_is_refused_on_all() {
+    let world = World::new();
+    let peer = world.found("a");
+    let mut stream = connect(&peer);
+    stream
+        .write_all(&request(&peer, "POST /v1/events", b"Idempotency-Key: Zo\xeb\r\n", ""))
+        .unwrap();
+    assert!(response(&stream).contains("UTF-8"));
+    peer.get("/v1/keys/trade%207%20").is_error(400, "bad_request", "no space");
+    let batch = json!({ "events": [{ "payload": "", "idempotency_key": " trade 7" }] }).to_string();
+    peer.call("POST /v1/batch", &[], batch.as_bytes()).is_error(400, "bad_request", "no space");
+    eventually("it is accepted", || (peer.publish(b"move").status == 200).then_some(()));
+    world.fails("tail --data a --cursor player#1 --after 0 -n 1", "a cursor's name");
+}
