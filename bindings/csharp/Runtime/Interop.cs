@@ -92,6 +92,7 @@ namespace Murmuration
                 RetryAfterMs = item->retry_after_ms,
                 Position = item->position,
                 History = item->history,
+                Checksum = item->checksum,
                 Count = item->count,
                 TimeMs = item->time_ms,
                 Timestamp = item->timestamp,

@@ -123,6 +123,8 @@ namespace Murmuration
         public ulong After { get; set; }
         /// <summary>The <see cref="Item.History"/> of the item that had that position, if your saved game knows it.</summary>
         public ulong? History { get; set; }
+        /// <summary>Its <see cref="Item.Checksum"/>, or 0. With it the stream is given up if the peer has other events up to there.</summary>
+        public uint Checksum { get; set; }
     }
 
     /// <summary>Something from the stream. Its <see cref="Kind"/> says which properties it fills.</summary>
@@ -137,6 +139,8 @@ namespace Murmuration
         public ulong Position { get; internal set; }
         /// <summary>For an event or a lost gap, the history of that place. Save it with the position.</summary>
         public ulong History { get; internal set; }
+        /// <summary>For an event, a join or a leave, a checksum of all up to that place. Save it too.</summary>
+        public uint Checksum { get; internal set; }
         /// <summary>How many events a gap stands for.</summary>
         public ulong Count { get; internal set; }
         /// <summary>World time: the length of the rounds so far.</summary>

@@ -24,7 +24,7 @@ async function follow(peer: Peer): Promise<number> {
       if (item.type !== "event") continue;
       if (item.payload.toString() === "add") total += 1;
       if (item.position % SNAPSHOT_EVERY === 0) {
-        await peer.putSnapshot(item.position, Buffer.from(`${total}`)).catch((error) => {
+        await peer.putSnapshot(item, Buffer.from(`${total}`)).catch((error) => {
           if (error.code !== "desync") throw error; // the stream tells of that too
         });
       }

@@ -194,11 +194,11 @@ export class Peer implements AsyncDisposable {
   }
 
   async *#items(place: Place, signal?: AbortSignal): AsyncGenerator<Item, void> {
-    const { position: after, history } = parsePlace(place);
+    const { position: after, history, checksum } = parsePlace(place);
     const stream = this.#streams++;
     try {
       while (!signal?.aborted) {
-        const { ok } = await this.#call({ call: "read", stream, after, history }, { signal });
+        const { ok } = await this.#call({ call: "read", stream, after, history, checksum }, { signal });
         for (const item of (ok as unknown[]).map(parseItem)) if (item && !signal?.aborted) yield item;
       }
     } catch (error) {
@@ -208,9 +208,10 @@ export class Peer implements AsyncDisposable {
     }
   }
 
-  /** Stores the game's state, and offers it to newcomers. All must pick the same positions. */
-  async putSnapshot(position: number, data: Uint8Array): Promise<void> {
-    await this.#call({ call: "put_snapshot", position }, { data });
+  /** Stores the game's state after an item, and offers it to newcomers. All must pick the same positions. */
+  async putSnapshot(place: Place, data: Uint8Array): Promise<void> {
+    const { position, history, checksum } = parsePlace(place);
+    await this.#call({ call: "put_snapshot", position, history, checksum }, { data });
   }
 
   /** This game's newest snapshot from `atLeast` on, or else one that the world has sealed. */

@@ -4,8 +4,9 @@
 export interface Event {
   type: "event";
   position: number;
-  /** Save it with the position, to resume. */
+  /** Save these two with the position, to resume. */
   history: number;
+  checksum: number;
   id: string;
   timestamp: number;
   /** World time: the length of the rounds before it. */
@@ -36,6 +37,7 @@ export interface Presence {
   type: "presence";
   position: number;
   history: number;
+  checksum: number;
   time_ms: number;
   peer: string;
   joined: boolean;
@@ -55,10 +57,17 @@ export interface Desync {
 
 export type Item = Event | Presence | Time | Desync | LateGap | LostGap;
 
-/** A place in the stream: a position with its history, as an `Event` has them, or a bare position. */
-export type Place = number | { position: number; history?: number };
+/** A place in the stream: a position with its history and checksum, as an `Event` has them, or a bare position. */
+export type Place = number | Bookmark;
 
-export function parsePlace(place: Place): { position: number; history?: number } {
+/** A position, with what tells it from any other of that number. */
+export interface Bookmark {
+  position: number;
+  history?: number;
+  checksum?: number;
+}
+
+export function parsePlace(place: Place): Bookmark {
   return typeof place === "number" ? { position: place } : place;
 }
 

@@ -27,14 +27,15 @@ async def follow(peer: Peer) -> int:
             if isinstance(item, Event):
                 total += item.payload == b"add"
                 if item.position % SNAPSHOT_EVERY == 0:
-                    await save(peer, item.position, total)
+                    await save(peer, item, total)
                 if total >= 10:
                     return total
 
 
-async def save(peer: Peer, position: int, total: int) -> None:
+async def save(peer: Peer, event: Event, total: int) -> None:
+    state = b"%d" % total
     try:
-        await asyncio.to_thread(peer.put_snapshot, position, b"%d" % total)
+        await asyncio.to_thread(peer.put_snapshot, event.position, state, event.history)
     except Refused as refusal:
         if refusal.code != "desync":  # the stream tells of that too
             raise

@@ -9,7 +9,7 @@ _T = TypeVar("_T")
 
 @dataclass(frozen=True)
 class Event:
-    """An event in its place. `position` is the same at every peer. Save `history` with it."""
+    """An event in its place. Save `history` and `checksum` with `position`, to resume."""
 
     position: int
     id: str
@@ -18,6 +18,7 @@ class Event:
     payload: bytes
     history: int = 0
     time_ms: int = 0
+    checksum: int = 0
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Presence:
     joined: bool
     history: int = 0
     time_ms: int = 0
+    checksum: int = 0
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import itertools
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from murmuration_peer import (
     Client,
     Desync,
     Event,
+    GivenUp,
     LateGap,
     Peer,
     Players,
@@ -81,3 +83,31 @@ def test_the_guides_auction_runs(tmp_path: Path) -> None:
     example = [sys.executable, "-Werror", "-c", guide.split("```python")[1].split("```")[0]]
     output = subprocess.check_output(example, cwd=tmp_path, text=True, timeout=120)
     assert output.startswith("[70] were bid, and the die shows ")
+
+
+def test_a_showdowns_callback_may_call_its_peer(tmp_path: Path) -> None:
+    peer = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE)
+    peer.wait_until_live(120)
+    now, began, answered = peer.status().time_ms, threading.Event(), threading.Event()
+    auction = peer.commit_reveal(Showdown("lot", 0, now + 1000, now + 2000), "70")
+    auction.add_done_callback(lambda _: (began.set(), peer.players()))
+    assert began.wait(60)
+    threading.Thread(target=lambda: (peer.stop(), answered.set()), daemon=True).start()
+    assert answered.wait(20), "the peer answers no call any more, not even `stop`"
+
+
+def test_a_place_or_a_state_of_other_events_is_refused(peers: list[Daemon]) -> None:
+    folder, client = peers[0].data.parent, peers[0].client
+    peer = Peer(folder / "world.toml", folder / "game", join=peers[0].contact, listen=HERE)
+    for _ in range(2):
+        client.publish("move").result()
+    reader: Peer | Client
+    for reader in (peer, client):
+        first = next(it for it in reader.events() if isinstance(it, Event))
+        resumed = reader.events(first.position, first.history, first.checksum)
+        assert next(it for it in resumed if isinstance(it, Event)).position == 2
+        with pytest.raises(GivenUp):
+            next(reader.events(first.position, first.history, first.checksum ^ 2))
+        with pytest.raises(GivenUp):
+            reader.put_snapshot(first.position, b"state", first.history, first.checksum ^ 2)
+    peer.stop()
