@@ -57,11 +57,11 @@ paths:
       operationId: publish
       summary: Publish one event
       description: |
-        Answers once the event has its place in the order. After 4xx or 503 this call's event will
-        never be delivered. After 504 or a broken connection nobody knows yet: repeat the call at
+        Answers once the event has its place in the order. After 429 or 503 neither this call nor an
+        earlier one with its key will ever be delivered, and after any other 4xx this call will not. After 504 or a broken connection nobody knows yet: repeat the call at
         the same peer with the same `Idempotency-Key`, and the event is delivered once. A peer
-        remembers a key for at least ten minutes of the world's time, or 131,072 keys, even if it loses
-        its log. Keys belong to its identity. After a restart, until it has seen what became of its
+        remembers a key for at least ten minutes of the world's time, even if it loses
+        its log; while it has 131,072 such keys it refuses new ones as `busy`. Keys belong to its identity. After a restart, until it has seen what became of its
         earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
         call says that the key is new.
       parameters:
@@ -117,8 +117,10 @@ paths:
         nothing is skipped. History past retention is one `lost` gap. If the peer has not reached
         `after` yet, the stream waits. A slow reader never slows the peer.
 
-        Pass that item's `history` too. If the owner's recovery has given up an event that the reader
-        has had, the stream ends with a `given_up` gap, and asking again gets 409.
+        Pass that item's `history` and `checksum` too. If the owner's recovery has given up an event that the reader
+        has had, the stream ends with a `given_up` gap, and asking again gets 409. It also ends with that gap if the
+        checksum is of other events. If the peer is live for 15 s without hearing of that history, the
+        stream ends, and asking again gets 409.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
         item's type, `data` its JSON and `id` the place to resume after: a position, followed by
@@ -126,6 +128,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
+        - $ref: "#/components/parameters/Checksum"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Clock"
         - name: Last-Event-ID
@@ -145,7 +148,9 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": &given_up
-          description: "`given_up`: the owner's recovery gave up the events after `stands`."
+          description: |
+            `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
+            peer's world has not heard of that history.
           content: *error
 
   /v1/batch:
@@ -155,7 +160,7 @@ paths:
       description: |
         Each event gets its own outcome; a batch is not atomic, and other publishers' events may
         come between. Once one is refused, those after it are refused as `skipped`, so that sending
-        the rest again keeps their order.
+        the rest again keeps their order. One whose key has an event already gets that event's answer.
       requestBody:
         required: true
         description: At most 4 MiB.
@@ -193,6 +198,8 @@ paths:
       description: |
         Ask the peer that the key was given to, or one with the same identity. The answer comes from
         sealed history, so it holds after a restart, a restored backup, a lost log or a `lost` gap.
+        After `never`, a call with that key which had begun to arrive, on any connection, gets 504 and
+        is not published. The same holds after a refusal.
       parameters:
         - name: key
           in: path
@@ -228,6 +235,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
+        - $ref: "#/components/parameters/Checksum"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Clock"
       security: [token: [], query_token: []]
@@ -298,6 +306,7 @@ paths:
               required: [position]
               properties:
                 history: { type: [integer, "null"], description: That of the item with this position. }
+                checksum: { type: [integer, "null"], description: The same. }
                 position: { $ref: "#/components/schemas/Position" }
       responses:
         "200": *cursor
@@ -332,6 +341,8 @@ paths:
           in: path
           required: true
           schema: { $ref: "#/components/schemas/Position" }
+        - $ref: "#/components/parameters/History"
+        - $ref: "#/components/parameters/Checksum"
       requestBody:
         description: The state, as opaque bytes. At most 256 MiB.
         content:
@@ -349,6 +360,7 @@ paths:
           description: |
             `not_delivered`: the peer has not reached that position. `desync`: it was stored, but the
             game's state has differed from the world's; get a snapshot and go on from there.
+            `given_up`, `unknown_history`: the state is not known to be of the history that stands.
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "503":
@@ -666,9 +678,14 @@ components:
       name: history
       in: query
       description: |
-        The `history` of the item that had position `after`. Without it, a peer whose data directory is
+        The `history` of the item that had the position. Without it, a peer whose data directory is
         new, restored or repaired refuses a position that a recovery has made ambiguous.
       schema: { $ref: "#/components/schemas/History" }
+    Checksum:
+      name: checksum
+      in: query
+      description: The `checksum` of that item. With it, a peer that has other events up to there says so.
+      schema: { $ref: "#/components/schemas/Checksum" }
     Clock:
       name: clock
       in: query
@@ -708,11 +725,20 @@ components:
       description: The length of the world's rounds so far. It stands still while the world holds.
     EventId: { type: string, pattern: "^[0-9]+-[0-9a-f]{64}-[0-9]+$" }
     Payload: { type: string, contentEncoding: base64, description: "Standard base64, padded." }
-    IdempotencyKey: { type: string, minLength: 1, maxLength: 128 }
+    IdempotencyKey:
+      type: string
+      minLength: 1
+      maxLength: 128
+      description: UTF-8, also in a header, with no space at either end.
+    Checksum:
+      type: integer
+      minimum: 1
+      maximum: 4294967295
+      description: Of all the events up to a place. It tells orders apart that no recovery does, as after a restored backup.
     History:
       type: integer
       minimum: 0
-      description: 0 until the owner recovers the world, and then the date of that in milliseconds.
+      description: 0 until the owner recovers the world, and then the date of that in milliseconds, or a greater number.
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
@@ -796,9 +822,10 @@ components:
 
     Event:
       type: object
-      required: [type, position, history, id, timestamp, time_ms, broadcaster, payload]
+      required: [type, position, history, checksum, id, timestamp, time_ms, broadcaster, payload]
       properties:
         type: { const: event }
+        checksum: { $ref: "#/components/schemas/Checksum" }
         history: { $ref: "#/components/schemas/History" }
         position: { $ref: "#/components/schemas/Position" }
         id: { $ref: "#/components/schemas/EventId" }
@@ -850,9 +877,10 @@ components:
     Presence:
       description: A player joined or left. Only a world made with `--presence` has these.
       type: object
-      required: [type, position, history, time_ms, peer, joined]
+      required: [type, position, history, checksum, time_ms, peer, joined]
       properties:
         type: { const: presence }
+        checksum: { $ref: "#/components/schemas/Checksum" }
         position: { $ref: "#/components/schemas/Position" }
         history: { $ref: "#/components/schemas/History" }
         time_ms: { $ref: "#/components/schemas/WorldTime" }
@@ -899,6 +927,7 @@ components:
         name: { $ref: "#/components/schemas/CursorName" }
         position: { $ref: "#/components/schemas/Position" }
         history: { type: [integer, "null"] }
+        checksum: { $ref: "#/components/schemas/Checksum" }
 
     Snapshot:
       type: object
