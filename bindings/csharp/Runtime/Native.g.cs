@@ -81,8 +81,9 @@ namespace Murmuration
 
         /// <summary>
         ///  Stores the game's state as it is after the event at `position`, for restarts and for newcomers.
-        ///  Every copy of the game must do so at the same positions, with the same bytes. The outcome comes
-        ///  later, as an item with your `tag`.
+        ///  Every copy of the game must do so at the same positions, with the same bytes. The state must be made
+        ///  from this peer's stream, whose history it is taken to be in. The outcome comes later, as an item with
+        ///  your `tag`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_put_snapshot", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_put_snapshot(void* peer, ulong position, byte* state, System.UIntPtr length, ulong tag);
@@ -356,6 +357,11 @@ namespace Murmuration
         /// </summary>
         public ulong history;
         /// <summary>
+        ///  The `checksum` of that item, or 0. With it the stream ends as given up if the peer has other events
+        ///  up to there, as after a restored backup.
+        /// </summary>
+        public uint checksum;
+        /// <summary>
         ///  Whether your saved game knows its history. If not, a data directory that is new, restored or
         ///  repaired refuses any position that a recovery has made ambiguous.
         /// </summary>
@@ -413,6 +419,10 @@ namespace Murmuration
         ///  For an event or a lost gap, the history of that place. Save it with the position.
         /// </summary>
         public ulong history;
+        /// <summary>
+        ///  For an event, a join or a leave, a checksum of all up to that place. Save it too.
+        /// </summary>
+        public uint checksum;
         /// <summary>
         ///  How many events a gap stands for.
         /// </summary>
@@ -792,6 +802,10 @@ namespace Murmuration
         ///  This needs a peer that has been a member.
         /// </summary>
         NoHistory,
+        /// <summary>
+        ///  A place in the stream is in a history of which the peer's world has not heard.
+        /// </summary>
+        UnknownHistory,
     }
 
     /// <summary>

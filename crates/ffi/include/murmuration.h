@@ -104,6 +104,8 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_FOLLOWS_ONLY,
   // This needs a peer that has been a member.
   MURMURATION_ERROR_CODE_NO_HISTORY,
+  // A place in the stream is in a history of which the peer's world has not heard.
+  MURMURATION_ERROR_CODE_UNKNOWN_HISTORY,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -431,6 +433,9 @@ typedef struct {
   uint64_t after;
   // The `history` of the item that had that position, if `has_history` is set.
   uint64_t history;
+  // The `checksum` of that item, or 0. With it the stream ends as given up if the peer has other events
+  // up to there, as after a restored backup.
+  uint32_t checksum;
   // Whether your saved game knows its history. If not, a data directory that is new, restored or
   // repaired refuses any position that a recovery has made ambiguous.
   bool has_history;
@@ -477,6 +482,8 @@ typedef struct {
   uint64_t position;
   // For an event or a lost gap, the history of that place. Save it with the position.
   uint64_t history;
+  // For an event, a join or a leave, a checksum of all up to that place. Save it too.
+  uint32_t checksum;
   // How many events a gap stands for.
   uint64_t count;
   // What you passed to the call that this answers.
@@ -574,8 +581,9 @@ MurmurationCode murmuration_look_up(MurmurationPeer *peer,
                                     uint64_t tag);
 
 // Stores the game's state as it is after the event at `position`, for restarts and for newcomers.
-// Every copy of the game must do so at the same positions, with the same bytes. The outcome comes
-// later, as an item with your `tag`.
+// Every copy of the game must do so at the same positions, with the same bytes. The state must be made
+// from this peer's stream, whose history it is taken to be in. The outcome comes later, as an item with
+// your `tag`.
 MurmurationCode murmuration_put_snapshot(MurmurationPeer *peer,
                                          uint64_t position,
                                          const uint8_t *state,
