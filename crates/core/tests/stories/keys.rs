@@ -227,7 +227,11 @@ impl Village {
     /// Makes a call under each number as its key, and waits for room where that comes soon. It returns
     /// whether all were taken.
     fn use_keys(&mut self, numbers: std::ops::Range<u32>) -> bool {
-        for key in numbers.map(u32::to_le_bytes) {
+        for number in numbers {
+            if number.is_multiple_of(500) {
+                self.run(0.1);
+            }
+            let key = number.to_le_bytes();
             while let Err(why) =
                 self.with(CALLER, |it, now| it.broadcast(now, "".into(), Some(&key)))
             {
@@ -266,7 +270,7 @@ fn the_rounds_that_clocks_jump_over_for_leavers_do_not_age_a_key() {
 fn a_publisher_with_no_room_for_more_keys_refuses_new_ones_and_forgets_no_young_one() {
     let mut village = Village::of(3);
     let receipt = village.call("first");
-    let took_all = village.use_keys(0..200_000);
+    let took_all = village.use_keys(0..140_000);
     assert_eq!(village.call("first"), receipt);
     assert!(!took_all && village.accepts(CALLER, "without a key"));
     village.run(600.0);
