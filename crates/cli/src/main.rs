@@ -140,10 +140,10 @@ fn fail(error: &anyhow::Error, json: bool) -> ExitCode {
     {
         return ExitCode::SUCCESS;
     }
-    if json {
-        eprintln!("{}", serde_json::json!(commands::problem(error)));
-    } else {
-        eprintln!("error: {}", commands::problem(error).message);
-    }
+    // `eprintln!` would panic if standard error cannot be written.
+    let _ = match commands::problem(error) {
+        problem if json => writeln!(io::stderr(), "{}", serde_json::json!(problem)),
+        problem => writeln!(io::stderr(), "error: {}", problem.message),
+    };
     ExitCode::FAILURE
 }

@@ -50,7 +50,7 @@ impl Host {
         })?;
         let node = Node::spawn(self.peer.apply(options)).await?;
         let (ticket, reach, data) = (node.ticket().to_string(), node.reach(), &self.peer.data);
-        output.print(
+        let printed = output.print(
             &json!({ "ticket": ticket, "reach": reach, "reach_reason": reach.to_string(), "data": data }),
             format_args!(
                 "Friends join with this. It lets anyone in, so share it as you would a password.\n\n  \
@@ -58,7 +58,8 @@ impl Host {
                 node.local_addr().port(),
                 next_steps(data)
             ),
-        )?;
+        );
+        go_on_regardless(printed);
         daemon.serve(node, Router::new()).await
     }
 }
@@ -80,8 +81,15 @@ impl Join {
         let options =
             ticket.map_or_else(|| Options::resume(data), |it| Options::join(&it, data))?;
         let node = Node::spawn(self.peer.apply(options)).await?;
-        output.print(&json!({ "data": data }), next_steps(data))?;
+        go_on_regardless(output.print(&json!({ "data": data }), next_steps(data)));
         daemon.serve(node, Router::new()).await
+    }
+}
+
+/// The world may need this peer's seat, and `status` can print the same later.
+fn go_on_regardless(printed: std::io::Result<()>) {
+    if let Err(error) = printed {
+        tracing::warn!(%error, "cannot write to standard output");
     }
 }
 
