@@ -30,4 +30,4 @@ pub use self::status::{
     Refused, Status, Ticket,
 };
 pub use self::units::{Branch, HistoryId, LogIndex, Position, Round, Time, Timestamp};
-pub use self::world::{CouncilSettings, World};
+pub use self::world::{CouncilSettings, Founding, World};

@@ -39,6 +39,10 @@ pub struct World {
     pub council: CouncilSettings,
 }
 
+/// Names a world's founding, and is drawn then. Two foundings with the same settings are two worlds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding(pub [u8; 16]);
+
 /// What a world's council is to bear. `murmuration plan` prints what each choice costs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
