@@ -6,6 +6,7 @@ use murmuration_core::Record;
 
 use crate::edit::{Blob, Edit, steps};
 
+const SECRET: [u8; 32] = [3; 32];
 const SALT: u32 = 7;
 
 #[derive(Arbitrary)]
@@ -46,6 +47,7 @@ pub fn segments(input: &[u8]) {
 
     let dir = tempfile::tempdir().unwrap();
     let world = lab::world_file(World::new(PeerId([1; 32])), [2; 32]);
+    lab::seed_identity(dir.path(), SECRET).unwrap();
     lab::seed_log(dir.path(), &world, &[]).unwrap();
     for (number, bytes) in (1..).zip(segments) {
         let path = dir.path().join(format!("log/{number:010}.seg"));
@@ -62,8 +64,10 @@ pub fn segments(input: &[u8]) {
 }
 
 fn header() -> Vec<u8> {
-    let fields = [&b"MRMRLOG\n"[..], &6u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
-    [&fields[..], &crc32fast::hash(&fields).to_le_bytes()].concat()
+    let fields = [&b"MRMRLOG\n"[..], &7u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
+    let checked = |bytes: Vec<u8>| [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat();
+    let writer = blake3::derive_key("murmuration log writer", &SECRET);
+    checked([&checked(fields), &writer[..8], &[0; 8]].concat())
 }
 
 fn frame(segment: &mut Vec<u8>, synced: u32, body: &[u8]) {
@@ -79,6 +83,7 @@ fn frame(segment: &mut Vec<u8>, synced: u32, body: &[u8]) {
 fn these_frames_are_in_the_logs_present_format() {
     let (dir, mut segment) = (tempfile::tempdir().unwrap(), header());
     frame(&mut segment, 0, &[]);
+    lab::seed_identity(dir.path(), SECRET).unwrap();
     lab::seed_log(dir.path(), &murmuration::WorldFile::generate().0, &[]).unwrap();
     std::fs::write(dir.path().join("log/0000000001.seg"), segment).unwrap();
     assert_eq!(verify_log(dir.path()).unwrap().torn_bytes, 0);

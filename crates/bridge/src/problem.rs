@@ -72,6 +72,7 @@ impl From<Stopped> for Problem {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
             Stopped::UnknownHistory(_) | Stopped::Diverged => Self::of(stopped),
+            Stopped::Unreadable(_) => Self::unavailable(ErrorCode::Disk, stopped),
             stopped => {
                 let cause = Some(stopped.code());
                 Self { cause, ..Self::unavailable(ErrorCode::Stopped, stopped) }

@@ -16,7 +16,7 @@ pub struct RunArgs {
     #[arg(long, value_name = "FILE", env = "MURMURATION_WORLD")]
     pub world: PathBuf,
 
-    /// Start a new world with this peer alone in it, once for each world; ignored on a restart
+    /// Start a new world with this peer alone in it, and mark the world's file as founded; ignored on a restart
     #[arg(long, env = "MURMURATION_FOUND", value_parser = BoolishValueParser::new())]
     #[arg(conflicts_with = "join")]
     pub found: bool,

@@ -154,7 +154,10 @@ impl Coded for LogError {
         match self {
             Self::Full => ErrorCode::DiskFull,
             Self::Io(error) => error.code(),
-            Self::Damaged { .. } => ErrorCode::LogDamaged,
+            Self::Damaged { .. } | Self::Shortened { .. } | Self::OtherPeer { .. } => {
+                ErrorCode::LogDamaged
+            }
+            Self::Stamp(error) => error.code(),
             Self::Version(_) => ErrorCode::LogVersion,
             Self::OutOfOrder => ErrorCode::Bug,
         }
@@ -172,6 +175,7 @@ impl Coded for StartError {
                 ErrorCode::NowhereToStart
             }
             Self::AlreadyFounded(_) => ErrorCode::AlreadyFounded,
+            Self::FoundingNotRecorded(error) => error.code(),
             Self::File(error) => error.code(),
             Self::Log(error) => error.code(),
             Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
@@ -196,6 +200,7 @@ impl Coded for Stopped {
             Self::GivenUp(_) => ErrorCode::GivenUp,
             Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
             Self::Diverged => ErrorCode::Diverged,
+            Self::Unreadable(_) => ErrorCode::Disk,
             Self::Panicked => ErrorCode::Bug,
         }
     }

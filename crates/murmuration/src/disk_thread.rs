@@ -14,7 +14,7 @@ use crate::bookmark::Doubts;
 use crate::data_dir::DataDir;
 use crate::feed::{Cursor, Deliveries};
 use crate::log::Log;
-use crate::{LogError, LogStats, Pending, lock};
+use crate::{LogError, LogStats, Pending, Stopped, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one
 /// batch at a time.
@@ -27,7 +27,7 @@ enum Job {
 
 enum Query {
     Core(Ticket, Read),
-    Reader(Cursor, oneshot::Sender<Deliveries>),
+    Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -46,10 +46,12 @@ pub(crate) struct DiskHandle {
 }
 
 impl DiskHandle {
-    /// Starts the thread. The newest snapshot that the log lists is at `snapshot`.
+    /// Starts the thread. The newest snapshot that the log lists is at `snapshot`. Of the core's records,
+    /// so many have been `synced` already.
     pub fn spawn(
         log: Log,
         snapshot: Option<Position>,
+        synced: LogIndex,
         mut dir: DataDir,
     ) -> io::Result<(Self, UnboundedReceiver<Done>)> {
         let (jobs, queue) = mpsc::channel();
@@ -57,7 +59,7 @@ impl DiskHandle {
         let handle = Self { jobs, stats: Arc::new(Mutex::new(log.stats())) };
         let stats = handle.stats.clone();
         std::thread::Builder::new().name("murmuration-disk".into()).spawn(move || {
-            let outcome = serve(log, &mut dir, snapshot, queue, &done, &stats);
+            let outcome = serve(log, &mut dir, snapshot, synced, queue, &done, &stats);
             drop(dir);
             if let Err(error) = outcome {
                 let _ = done.send(Done::Failed(error));
@@ -75,8 +77,8 @@ impl DiskHandle {
     }
 
     /// A batch of what follows `cursor`. Empty if nothing does, or if the log is closed.
-    pub fn deliveries(&self, cursor: Cursor) -> Pending<Deliveries> {
-        let (reply, batch) = Pending::new(VecDeque::new());
+    pub fn deliveries(&self, cursor: Cursor) -> Pending<Result<Deliveries, Stopped>> {
+        let (reply, batch) = Pending::new(Ok(VecDeque::new()));
         let _ = self.jobs.send(Job::Read(Query::Reader(cursor, reply)));
         batch
     }
@@ -103,11 +105,11 @@ fn serve(
     mut log: Log,
     dir: &mut DataDir,
     mut snapshot: Option<Position>,
+    mut synced: LogIndex,
     jobs: mpsc::Receiver<Job>,
     done: &UnboundedSender<Done>,
     stats: &Mutex<LogStats>,
 ) -> Result<(), LogError> {
-    let mut synced = LogIndex(0);
     let mut appends = Vec::new();
     let mut queries = VecDeque::new();
     let mut open = true;
@@ -124,7 +126,7 @@ fn serve(
         }
         if !appends.is_empty() {
             log.commit(&appends)?;
-            dir.note_progress(&log);
+            dir.note_progress(&log)?;
             synced = synced + appends.len() as u64;
             if let Some(listed) = appends.iter().rev().find_map(Record::snapshots) {
                 snapshot = listed.iter().map(|offer| offer.position).max();
@@ -136,8 +138,17 @@ fn serve(
         }
         // One read between commits: appends wait for little, and readers are never starved.
         match queries.pop_front() {
-            Some(Query::Core(ticket, read)) => drop(done.send(Done::Read(ticket, log.read(read)?))),
-            Some(Query::Reader(cursor, reply)) => drop(reply.send(log.deliveries(cursor)?)),
+            Some(Query::Core(ticket, read)) => {
+                // The peer that asked takes this for a refusal, and asks again or elsewhere.
+                let records = log.look(|log| log.read(read))?;
+                let records =
+                    records.inspect_err(|error| tracing::warn!(%error, "cannot serve history"));
+                drop(done.send(Done::Read(ticket, records.unwrap_or_default())))
+            }
+            Some(Query::Reader(cursor, reply)) => {
+                let batch = log.look(|log| log.deliveries(cursor))?;
+                drop(reply.send(batch.map_err(Stopped::unreadable)))
+            }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}
         }

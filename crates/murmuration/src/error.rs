@@ -9,6 +9,8 @@ use murmuration_core::{
     Barred, Contact, HistoryId, PeerId, Position, RecoverError, Refused, Rejected,
 };
 
+use crate::{Coded, ErrorCode};
+
 /// Trouble with a world file or a key file.
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -24,13 +26,21 @@ pub enum FileError {
         problem: String,
     },
     /// The operating system refused.
-    #[error("cannot use {path}: {error}; check the path and its permissions")]
+    #[error("cannot use {path}: {error}; {}", advice(.error))]
     Io {
         /// The file or directory.
         path: PathBuf,
         /// The refusal.
         error: io::Error,
     },
+}
+
+fn advice(error: &io::Error) -> &'static str {
+    match error.code() {
+        ErrorCode::DiskFull => "free some space or lower the retention, then try again",
+        ErrorCode::Disk => "check the disk, then try again",
+        _ => "check the path and its permissions",
+    }
 }
 
 impl FileError {
@@ -47,7 +57,7 @@ pub enum LogError {
     #[error("the disk is full; free some space or lower the retention, then start the peer again")]
     Full,
     /// The disk failed in another way.
-    #[error("cannot read or write the log: {0}; check the disk, then start the peer again")]
+    #[error("cannot read or write the log: {0}; check the disk, then try again")]
     Io(io::Error),
     /// Bytes that had been synced have changed since. The peer must keep its keys, because a small
     /// world may have no quorum without its seat.
@@ -63,6 +73,29 @@ pub enum LogError {
         /// What is wrong there.
         problem: &'static str,
     },
+    /// The log ends before the point to which its stamp says that it was synced.
+    #[error(
+        "the log is damaged or is an old copy: it ends in segment {segment} at byte {offset}, and more had been synced; \
+         start the peer, which then counts as a copy and fetches the rest from others"
+    )]
+    Shortened {
+        /// The number of its last segment.
+        segment: u64,
+        /// Where that has its last sound record.
+        offset: u64,
+    },
+    /// The log was written with another key, and holds that peer's votes and idempotency keys.
+    #[error(
+        "segment {segment} is of another peer's log; put back the `identity` that it was written with, \
+         or move the `log` folder out of the data directory and start the peer with a contact to join through"
+    )]
+    OtherPeer {
+        /// The segment's number, which is also its file name.
+        segment: u64,
+    },
+    /// The stamp or the counter file could not follow the log, so a backup would go unnoticed.
+    #[error(transparent)]
+    Stamp(FileError),
     /// Another version of the program wrote the log.
     #[error(
         "the log has format {0}, which this program does not read; \
@@ -117,6 +150,12 @@ pub enum StartError {
          join it instead, or make another world"
     )]
     AlreadyFounded(PeerId),
+    /// The peer was to found a world, and could not record that in the world's file.
+    #[error(
+        "cannot record the founding in the world's file ({0}), so a later start could begin a second history; \
+         found the world once with a file that can be written, and use that file from then on"
+    )]
+    FoundingNotRecorded(io::Error),
     /// The data directory or the key in it is unusable.
     #[error(transparent)]
     File(#[from] FileError),
@@ -184,9 +223,19 @@ pub enum Stopped {
         "this peer's history is not the world's; keep its data directory, and join with an empty one"
     )]
     Diverged,
+    /// Only a stream or a call ends like this: a file could not be read. The peer is still running, and
+    /// the same may work later.
+    #[error("{0}")]
+    Unreadable(Arc<str>),
     /// It hit a bug.
     #[error("this peer stopped on an internal error; please report it, and start the peer again")]
     Panicked,
+}
+
+impl Stopped {
+    pub(crate) fn unreadable(error: impl std::error::Error) -> Self {
+        Self::Unreadable(error.to_string().into())
+    }
 }
 
 /// Why a call to publish did not end in a receipt.

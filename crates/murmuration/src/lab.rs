@@ -3,18 +3,17 @@
 use std::path::Path;
 
 pub use murmuration_core::ClockJump;
-use murmuration_core::Record;
+use murmuration_core::{LogIndex, Record};
 
-use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir};
+use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir, plant_secret};
 use crate::disk_thread::{DiskHandle, Done};
 use crate::driver::Order;
-use crate::log::Log;
 use crate::net::Socket;
 #[doc(hidden)]
 pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
 use crate::seam::Transport;
 use crate::secret_file::write_key;
-use crate::stamp::Stamps;
+use crate::stamp::{Stamp, Stamps, Usage};
 use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
 
 impl Node {
@@ -32,9 +31,15 @@ impl Node {
 /// Appends records, such as those of `Peer::genesis`, to the log in `data_dir`.
 pub fn seed_log(data_dir: &Path, world: &WorldFile, records: &[Record]) -> Result<(), StartError> {
     let dir = DataDir::open(data_dir)?;
-    let (mut log, recovered) = Log::open(Box::new(dir.files()), u64::MAX)?;
+    let (mut log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
     dir.claim(&world.world, recovered.is_empty())?;
-    Ok(log.commit(records)?)
+    if !records.is_empty() {
+        log.commit(records)?;
+        let unused = Stamp::unused(dir.writer()?);
+        let stamp = Stamp { usage: Usage::Surely, progress: log.progress(), ..unused };
+        Stamps::renew(data_dir, None, stamp)?;
+    }
+    Ok(())
 }
 
 /// A world file with a chosen invite secret.
@@ -48,11 +53,10 @@ pub fn world_file(world: murmuration_core::World, invite: [u8; 32]) -> WorldFile
 /// lock, and could still hold it when the peer starts.
 pub fn seed_identity(data_dir: &Path, secret: [u8; 32]) -> Result<(), StartError> {
     create_private_dir(data_dir)?;
-    Stamps::unused(data_dir)?;
     let identity = murmuration_core::Identity::from_secret(secret);
     let vote_secret = identity.vote_secret().expect("it follows from the secret");
     write_key(&data_dir.join(VOTE_KEY), &vote_secret.0)?;
-    Ok(write_key(&data_dir.join("identity"), &secret)?)
+    Ok(plant_secret(data_dir, &secret)?)
 }
 
 /// The real transport alone, on the caller's runtime, and how to reach it.
@@ -76,8 +80,8 @@ impl LogThread {
     /// Opens the log in the options' directory.
     pub fn open(options: &Options) -> Result<Self, StartError> {
         let dir = DataDir::open(&options.data_dir)?;
-        let (log, _) = Log::open(Box::new(dir.files()), options.retention_bytes)?;
-        let spawned = DiskHandle::spawn(log, None, dir);
+        let (log, _) = dir.open_log(Box::new(dir.files()), options.retention_bytes)?;
+        let spawned = DiskHandle::spawn(log, None, LogIndex(0), dir);
         spawned.map(|(disk, results)| Self { disk, results }).map_err(StartError::Thread)
     }
 

@@ -37,6 +37,7 @@ mod disk_thread;
 mod driver;
 mod error;
 mod feed;
+mod founding;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
@@ -55,6 +56,7 @@ mod snapshot_store;
 mod snapshots;
 mod source;
 mod stamp;
+mod start;
 mod states;
 mod subscription;
 mod ticket;

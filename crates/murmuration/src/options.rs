@@ -40,8 +40,9 @@ pub struct Options {
     pub search_lan: bool,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
-    /// Start the world, as its first peer. Ignored on a restart. The world's file is marked with the
-    /// founder, and no other can then use it or a copy of it to start a second history.
+    /// Start the world, as its first peer. Ignored on a restart, and if `join` has a contact. The world's file
+    /// is marked with the founding, and the start fails if it has a mark already or cannot be given one.
+    /// Founding with a copy of the file from before that makes another world.
     pub found: bool,
     /// Members to join through. A restart needs none, and nor does a world with lasting contacts. In
     /// a world without those, a new peer believes a majority of these about where history stands.

@@ -147,9 +147,13 @@ impl OwnerTasks {
 /// The core's latest gate, which the transport checks its links against.
 pub(crate) type SharedGate = Arc<Mutex<Gate>>;
 
+/// The world's founding, once it is known. The transport shows it, and refuses links with any other.
+pub(crate) type SharedFounding = Arc<std::sync::OnceLock<murmuration_core::Founding>>;
+
 /// Whether the world still wants this peer.
 pub(crate) struct Standing {
     gate: SharedGate,
+    founding: SharedFounding,
     me: (PeerId, Option<Validity>),
     /// The keys whose word it takes on that: its player's contacts, in a world with certificates.
     believed: Vec<PeerId>,
@@ -162,16 +166,19 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    pub fn new(gate: SharedGate, me: PeerId, options: &Options) -> Self {
+    pub fn new(gate: SharedGate, founding: SharedFounding, me: PeerId, options: &Options) -> Self {
         let me = (me, options.certificate.map(|certificate| certificate.validity));
         let contacts = options.join.iter().filter(|_| options.world.world.certified);
         let believed = contacts.map(|contact| contact.id()).collect();
-        Self { gate, me, believed, has_warned: false, shunned_since: None, barred: None }
+        Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 
-    /// Passes the core's gate on to the transport. Returns whether it has just shut on this peer.
-    pub fn follow(&mut self, gate: Gate) -> bool {
-        let before = self.barred;
+    /// Passes the core's gate and founding on to the transport. Returns whether the gate has just shut on this peer.
+    pub fn follow(&mut self, peer: &Peer) -> bool {
+        if let Some(founding) = peer.founding() {
+            self.founding.get_or_init(|| founding);
+        }
+        let (gate, before) = (peer.gate(), self.barred);
         self.barred = before.or(gate.standing(self.me.0, self.me.1).err());
         *lock(&self.gate) = gate;
         self.barred != before

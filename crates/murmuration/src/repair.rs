@@ -10,7 +10,8 @@ use murmuration_core::{Branch, Histories, Position, Record, rewind};
 use serde::{Deserialize, Serialize};
 
 use crate::data_dir::DataDir;
-use crate::log::{self, Log};
+use crate::log;
+use crate::secret_file::{if_present, is_present};
 use crate::{FileError, StartError};
 
 const PLAN: &str = "repair";
@@ -40,8 +41,8 @@ struct Plan {
 /// It returns `None`, and changes nothing, unless the peer has heard that its history was given up.
 pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
     let dir = DataDir::existing(data_dir)?;
-    if !dir.path().join(PLAN).exists() {
-        let (log, recovered) = Log::open(Box::new(dir.files()), u64::MAX)?;
+    if !is_present(&dir.path().join(PLAN))? {
+        let (log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
         let Some((branch, notes)) = rewind(&recovered) else { return Ok(None) };
         dir.store(PLAN, &Plan { branch, head: log.head(), notes })?;
     }
@@ -50,6 +51,10 @@ pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
 
 /// Carries out the plan, if there is one. Each step can be repeated.
 pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
+    if is_present(&dir.path().join(PLAN))? {
+        // A log of another version or peer is refused before anything is changed.
+        dir.open_log(Box::new(dir.files()), u64::MAX)?;
+    }
     let Some(Plan { branch, head, notes }) = dir.load(PLAN)? else { return Ok(None) };
     let (stands, mut doubts) = (branch.position, dir.doubts()?);
     let (first, last) = doubts.dropped.unwrap_or((stands, head));
@@ -60,14 +65,16 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     doubts.begin(Histories::of(&notes).latest());
     dir.set_doubts(&doubts)?;
 
-    let snapshots = fs::read_dir(dir.path().join("snapshots")).into_iter().flatten().flatten();
-    for file in snapshots {
+    let folder = dir.path().join("snapshots");
+    let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    for file in if_present(snapshots).map_err(FileError::at(&folder))?.unwrap_or_default() {
         if file.file_name().to_str().and_then(|name| name.parse().ok()) > Some(stands.0) {
             fs::remove_file(file.path()).map_err(FileError::at(&file.path()))?;
         }
     }
     log::cut_after(&mut dir.files(), branch.round)?;
-    let (mut log, kept) = Log::open(Box::new(dir.files()), u64::MAX)?;
+    let (mut log, kept) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
+    log.branch()?;
     log.commit(&notes)?;
     dir.remove(PLAN)?;
     let needs_contact = !matches!(kept.first(), Some(Record::Checkpoint(_)));

@@ -121,8 +121,20 @@ pub trait Disk: Send {
     /// Durably shortens a segment. Called at the start only.
     fn truncate(&mut self, segment: u64, bytes: u64) -> io::Result<()>;
 
+    /// Durably writes bytes over the same ones in a segment, which a failed sync may have left only in a
+    /// cache. Called at the start only. The default suits a disk whose syncs cannot fail that way.
+    fn rewrite(&mut self, _segment: u64, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Durably deletes a segment.
     fn remove(&mut self, segment: u64) -> io::Result<()>;
+
+    /// Durably takes a segment out of the log, and keeps its bytes. By default that fails, and damage in
+    /// old history then stops the peer.
+    fn set_aside(&mut self, _segment: u64) -> io::Result<()> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "a damaged segment cannot be set aside"))
+    }
 }
 
 /// Maps the machine's monotonic clock to the protocol's time.

@@ -1,4 +1,8 @@
-//! Files that only their owner may read.
+//! Files that only their owner may read, and the rule for all files.
+//!
+//! An I/O error is no fact about a file. It fails the start or the call, and names the file. Nothing is
+//! deleted or noted because of it, and no check is left out. Only "not found" means that a file is absent,
+//! so `Path::exists`, which is false on any error, is never used.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -35,9 +39,8 @@ pub(crate) fn write_whole(
 /// Removes a secret, if it is there, and overwrites it as far as the file system and the disk allow.
 pub(crate) fn erase_secret(path: &Path) -> Result<(), FileError> {
     let erase = || {
-        let mut file = match File::options().write(true).open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            file => file?,
+        let Some(mut file) = if_present(File::options().write(true).open(path))? else {
+            return Ok(());
         };
         // The name goes first, so that no crash leaves a blank key to be read.
         fs::remove_file(path)?;
@@ -46,6 +49,32 @@ pub(crate) fn erase_secret(path: &Path) -> Result<(), FileError> {
         file.sync_all()
     };
     erase().map_err(FileError::at(path))
+}
+
+/// Whether a file is there.
+pub(crate) fn is_present(path: &Path) -> Result<bool, FileError> {
+    path.try_exists().map_err(FileError::at(path))
+}
+
+/// The outcome of using a file that may be absent.
+pub(crate) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The extension of a file that is no longer used, and that only a person may delete.
+pub(crate) const ASIDE: &str = "aside";
+
+/// Gives a file a name that is free and ends in [`ASIDE`].
+pub(crate) fn set_aside(path: &Path) -> io::Result<()> {
+    let (mut name, mut count) = (path.with_added_extension(ASIDE), 1);
+    while name.try_exists()? {
+        count += 1;
+        name = path.with_added_extension(format!("{count}.{ASIDE}"));
+    }
+    fs::rename(path, name)
 }
 
 /// Makes the names in a directory durable.

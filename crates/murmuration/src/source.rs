@@ -80,7 +80,7 @@ impl Source {
         let mut cursor = Cursor { position: place.position - 1, late_reports: 0 };
         while cursor.position < place.position {
             let recent = self.feed.borrow().read(cursor);
-            let deliveries = self.or_from_log(recent, cursor).await;
+            let deliveries = self.or_from_log(recent, cursor).await?;
             if deliveries.is_empty() {
                 // Only a log that has closed gives nothing.
                 return Err(self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown));
@@ -96,9 +96,13 @@ impl Source {
         Ok(())
     }
 
-    async fn or_from_log(&self, recent: Option<Deliveries>, cursor: Cursor) -> Deliveries {
+    async fn or_from_log(
+        &self,
+        recent: Option<Deliveries>,
+        cursor: Cursor,
+    ) -> Result<Deliveries, Stopped> {
         match recent {
-            Some(deliveries) => deliveries,
+            Some(deliveries) => Ok(deliveries),
             None => self.disk.deliveries(cursor).await,
         }
     }
@@ -110,7 +114,7 @@ impl Source {
                 let feed = self.feed.borrow_and_update();
                 (feed.read(cursor), feed.head, feed.stopped.clone())
             };
-            let mut deliveries = self.or_from_log(recent, cursor).await;
+            let mut deliveries = self.or_from_log(recent, cursor).await?;
             // The log is synced a moment before the peer announces that.
             let mut passed = cursor;
             deliveries.retain(|(delivery, ..)| {

@@ -110,7 +110,7 @@ impl Args {
                                still reading its log?";
                 return vec![Verdict::Problem.on("state", message)];
             }
-            Err(_) if !self.data.exists() => Verdict::Ok
+            Err(_) if matches!(self.data.try_exists(), Ok(false)) => Verdict::Ok
                 .on("log", "There is none yet, so the first start needs --found or --join."),
             Err(error) => Verdict::Problem.on("log", error),
             Ok(summary) => Verdict::Ok.on("log", log::describe(&summary)),

@@ -3,14 +3,14 @@
 use murmuration_core::Round;
 
 use super::frame::{FRAME_BYTES, HEADER_BYTES, Kind, Label, Place};
-use super::scan;
+use super::scan::Scan;
 use crate::LogError;
 use crate::seam::Disk;
 
 /// Drops the first block or checkpoint that is past `round`, and all after it. It works back from the
 /// end, so a crash leaves a sound log. Empty rounds that share a frame with that block go too.
 pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
-    let scan = scan(disk)?;
+    let scan = Scan::strict(disk)?;
     let is_past = |label: Label| {
         matches!(label.kind, Kind::Block | Kind::Checkpoint) && label.last_round() > round
     };
@@ -23,7 +23,8 @@ pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
     let mut bytes = vec![0; segment.bytes as usize];
     disk.read(segment.number, 0, &mut bytes)?;
     let mut kept = HEADER_BYTES;
-    while let Some(body) = (Place { salt: segment.salt, offset: kept as u64 }).body(&bytes[kept..])
+    while let Some(body) =
+        (Place { salt: segment.header.salt, offset: kept as u64 }).body(&bytes[kept..])
         && !Label::split(body).is_some_and(|(label, _)| is_past(label))
     {
         kept += FRAME_BYTES + body.len();

@@ -1,12 +1,14 @@
 //! The bytes of a segment: a header, then frames. All numbers are little-endian.
 //!
 //! ```text
-//! header  "MRMRLOG\n" | format u32 | salt u32 | checksum u32
+//! header  "MRMRLOG\n" | format u32 | salt u32 | checksum u32 | writer u64 | lineage u64 | checksum u32
 //! frame   body length u32 | body checksum u32 | synced u32 | checksum of those three u32 | body
 //! body    kind u8 | round u64 | after u64 | through u64 | the record
 //!    or   4 u8    | round u64 | after u64 | through u64 | note's start u32, end u32 | abridged block
 //!    or   6 u8    | repeats u8 | the body of a block with no parcels, or of a note
 //! ```
+//!
+//! Each checksum of the header covers all before it. The part up to the first is the same in every format.
 //!
 //! A block with no parcels has the kind 5, so that retention can tell it without decoding it.
 //!
@@ -30,7 +32,7 @@ use murmuration_core::{Gap, Note, Position, Record, Round};
 
 use crate::LogError;
 
-pub const HEADER_BYTES: usize = 20;
+pub const HEADER_BYTES: usize = 40;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
@@ -40,22 +42,54 @@ const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
 const RUN: u8 = 6;
 
-pub fn header(salt: u32) -> Vec<u8> {
-    let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &salt.to_le_bytes()].concat();
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    bytes
+/// Stands for the key of the peer whose log it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Writer(pub u64);
+
+impl Writer {
+    pub fn of(secret: &[u8; 32]) -> Self {
+        Self(long_word(&blake3::derive_key("murmuration log writer", secret), 0))
+    }
 }
 
-/// The salt of a segment that starts with an intact header.
-pub fn salt(segment: &[u8]) -> Result<Option<u32>, LogError> {
-    let Some(header) = segment.get(..HEADER_BYTES) else { return Ok(None) };
-    if !header.starts_with(MAGIC) || crc32fast::hash(&header[..16]) != word(header, 16) {
-        return Ok(None);
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub salt: u32,
+    pub writer: Writer,
+    /// Drawn anew when a log begins, is cut or is found to be a copy. Of two logs that share it, one
+    /// thus continues the other.
+    pub lineage: u64,
+}
+
+impl Header {
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &self.salt.to_le_bytes()].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.extend([self.writer.0, self.lineage].map(u64::to_le_bytes).as_flattened());
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
     }
-    match word(header, 8) {
-        FORMAT => Ok(Some(word(header, 12))),
-        other => Err(LogError::Version(other)),
+
+    /// The header that a segment starts with, if it is intact.
+    pub fn decode(segment: &[u8]) -> Result<Option<Self>, LogError> {
+        let is_intact = |end| {
+            segment.len() >= end + 4 && crc32fast::hash(&segment[..end]) == word(segment, end)
+        };
+        if !segment.starts_with(MAGIC) || !is_intact(16) {
+            return Ok(None);
+        } else if word(segment, 8) != FORMAT {
+            return Err(LogError::Version(word(segment, 8)));
+        }
+        Ok(is_intact(HEADER_BYTES - 4).then(|| Self {
+            salt: word(segment, 12),
+            writer: Writer(long_word(segment, 20)),
+            lineage: long_word(segment, 28),
+        }))
     }
+}
+
+fn long_word(bytes: &[u8], at: usize) -> u64 {
+    u64::from(word(bytes, at)) | u64::from(word(bytes, at + 4)) << 32
 }
 
 fn word(bytes: &[u8], at: usize) -> u32 {
@@ -128,8 +162,7 @@ impl Label {
         let kinds =
             [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block, Kind::Block];
         let kind = *kinds.get(usize::from(label[0]))?;
-        let [round, after, through] =
-            [1, 9, 17].map(|at| u64::from(word(label, at)) | u64::from(word(label, at + 4)) << 32);
+        let [round, after, through] = [1, 9, 17].map(|at| long_word(label, at));
         let (round, after, through) = (Round(round), Position(after), Position(through));
         let contents = if label[0] == ABRIDGED {
             let (note, block) = record.split_first_chunk::<8>()?;

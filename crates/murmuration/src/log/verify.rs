@@ -3,7 +3,9 @@
 use murmuration_core::{EventId, Gap, Position, Record};
 use serde::Serialize;
 
+use super::scan::Scan;
 use super::segment::damage;
+use super::{Progress, Writer};
 use crate::LogError;
 use crate::seam::Disk;
 
@@ -68,8 +70,19 @@ impl Audit {
     }
 }
 
-pub(crate) fn verify(disk: &mut dyn Disk) -> Result<LogSummary, LogError> {
-    let scan = super::scan(disk)?;
+/// Checks the log of `writer`, whose stamp says that it was `synced` so far.
+pub(crate) fn verify(
+    disk: &mut dyn Disk,
+    writer: Option<Writer>,
+    synced: Option<Progress>,
+) -> Result<LogSummary, LogError> {
+    let scan = Scan::strict(disk)?;
+    writer.map_or(Ok(()), |writer| scan.check_writer(writer))?;
+    if let Some(end) = scan.segments.back().map(Progress::of)
+        && synced.is_some_and(|synced| synced.lineage == end.lineage && !end.includes(synced))
+    {
+        return Err(LogError::Shortened { segment: end.segment, offset: end.bytes });
+    }
     let mut audit = Audit::default();
     for (segment, span) in super::spans_from(&scan.segments, |_| false) {
         for record in segment.read(disk, span.bytes.clone(), &mut |_, _| true)? {

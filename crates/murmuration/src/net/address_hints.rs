@@ -3,11 +3,13 @@
 //! A new contact reaches the roster through the order, which takes a world that can seal. If most
 //! of a world restarts at once it cannot, so a peer goes back to its port and its relay if it can.
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+
+use crate::FileError;
+use crate::secret_file::{if_present, write_whole};
 
 /// How a peer behind NAT is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,13 +34,12 @@ pub struct AddressHints {
 
 impl AddressHints {
     /// It is only a hint, so a file that is missing or damaged is none.
-    pub fn load(path: &Path) -> Option<Self> {
-        toml::from_str(&std::fs::read_to_string(path).ok()?).ok()
+    pub fn load(path: &Path) -> Result<Option<Self>, FileError> {
+        let bytes = if_present(std::fs::read(path)).map_err(FileError::at(path))?;
+        Ok(bytes.and_then(|bytes| toml::from_str(&String::from_utf8_lossy(&bytes)).ok()))
     }
 
-    pub fn save(&self, path: &Path) -> io::Result<()> {
-        let mut file = std::fs::File::create(path)?;
-        file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
-        file.sync_data()
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        write_whole(path, toml::to_string(self).expect("they are plain values").as_bytes(), true)
     }
 }

@@ -13,11 +13,13 @@ use murmuration_core::{Identity, PeerId, Signature};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureAlgorithm,
     SignatureScheme,
 };
+
+use crate::owner::SharedFounding;
 
 /// The name and version of all that is sent on a link. It is part of every code, so that another
 /// version is refused as promptly as another world.
@@ -68,11 +70,15 @@ impl Invite {
     }
 
     /// The TLS settings for dialling and for answering.
-    pub fn tls(self, identity: Identity) -> (rustls::ClientConfig, rustls::ServerConfig) {
+    pub fn tls(
+        self,
+        identity: Identity,
+        founding: SharedFounding,
+    ) -> (rustls::ClientConfig, rustls::ServerConfig) {
         let mut shown = vec![self.badge(identity.id())];
         shown.extend(identity.certificate().map(|certificate| certificate.encode().into()));
         let own = CertifiedKey::new(shown, Arc::new(OwnKey(identity)));
-        let own = Arc::new(SingleCertAndKey::from(own));
+        let own = Arc::new(Shown { own, founding });
         #[allow(deprecated, reason = "post-quantum key shares would double a handshake's packets")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let versions = [&rustls::version::TLS13];
@@ -95,6 +101,37 @@ impl Invite {
         server.alpn_protocols = vec![PROTOCOL.to_vec()];
         server.send_tls13_tickets = 0;
         (client, server)
+    }
+}
+
+/// What this peer shows in a handshake. A newcomer may learn its world's founding while it runs.
+#[derive(Debug)]
+struct Shown {
+    own: CertifiedKey,
+    founding: SharedFounding,
+}
+
+impl Shown {
+    fn now(&self) -> Option<Arc<CertifiedKey>> {
+        let mut own = self.own.clone();
+        own.cert.extend(self.founding.get().map(|founding| founding.0.to_vec().into()));
+        Some(Arc::new(own))
+    }
+}
+
+impl rustls::client::ResolvesClientCert for Shown {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.now()
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl rustls::server::ResolvesServerCert for Shown {
+    fn resolve(&self, _: rustls::server::ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.now()
     }
 }
 

@@ -17,6 +17,7 @@ use ring::hmac;
 use super::Path;
 use super::credentials::{Invite, Purpose};
 use super::knock::Pass;
+use crate::owner::SharedFounding;
 
 /// Between peers, the size that every path carries.
 const PEER_PACKET_BYTES: u16 = 1200;
@@ -49,8 +50,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(invite: Invite, identity: Identity) -> Self {
-        let (client, server) = invite.tls(identity);
+    pub fn new(invite: Invite, identity: Identity, founding: SharedFounding) -> Self {
+        let (client, server) = invite.tls(identity, founding);
         let client = Arc::new(client.try_into().expect("ring has QUIC's ciphers"));
         let server = Arc::new(server.try_into().expect("ring has QUIC's ciphers"));
         Self { invite, client, server }

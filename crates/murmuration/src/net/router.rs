@@ -15,7 +15,7 @@ use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
 use super::scope::Scope;
 use super::{Far, Packet, Path, Tag};
-use crate::owner::SharedGate;
+use crate::owner::{SharedFounding, SharedGate};
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
 use crate::{NewRoots, Options, WireStats, random};
 
@@ -115,6 +115,11 @@ impl Router {
     /// Whom the links let in.
     pub fn gate(&self) -> SharedGate {
         self.links.certificate_check.gate.clone()
+    }
+
+    /// Where to tell it of the world's founding.
+    pub fn founding(&self) -> SharedFounding {
+        self.links.certificate_check.founding.clone()
     }
 
     /// The totals that need no socket.

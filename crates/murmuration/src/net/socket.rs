@@ -19,7 +19,7 @@ use super::port_mapping::PortMapping;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
 use super::scope::Scope;
-use crate::owner::SharedGate;
+use crate::owner::{SharedFounding, SharedGate};
 use crate::seam::{Incoming, Transport};
 use crate::{Options, StartError, WireStats};
 
@@ -74,14 +74,19 @@ impl Socket {
         secret: [u8; 32],
         memory: Option<PathBuf>,
     ) -> Result<Self, StartError> {
-        Self::open(options, secret, memory).map_err(|error| match error.kind() {
+        let remembered = memory.as_deref().map(AddressHints::load).transpose()?.flatten();
+        Self::open(options, secret, memory, remembered).map_err(|error| match error.kind() {
             io::ErrorKind::AddrInUse => StartError::AddressInUse(options.listen),
             _ => StartError::Network(options.listen, error),
         })
     }
 
-    fn open(options: &Options, secret: [u8; 32], memory: Option<PathBuf>) -> io::Result<Self> {
-        let remembered = memory.as_deref().and_then(AddressHints::load);
+    fn open(
+        options: &Options,
+        secret: [u8; 32],
+        memory: Option<PathBuf>,
+        remembered: Option<AddressHints>,
+    ) -> io::Result<Self> {
         let old_port =
             remembered.as_ref().filter(|_| options.listen.port() == 0).map(|last| last.port);
         let choices = old_port.map(|port| (options.listen.ip(), port).into()).into_iter();
@@ -130,6 +135,10 @@ impl Socket {
     /// Where to put what links are checked against.
     pub fn gate(&self) -> SharedGate {
         self.router.gate()
+    }
+
+    pub fn founding(&self) -> SharedFounding {
+        self.router.founding()
     }
 
     pub fn local_addr(&self) -> SocketAddr {

@@ -1,5 +1,6 @@
 //! Data directories that are repaired, damaged, mixed up or cut short by a crash.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -98,7 +99,6 @@ fn a_snapshot_of_given_up_events_that_comes_after_the_repair_is_not_given_back()
     assert_eq!(state.join(", "), "before, Ann's island, Ann's ship");
 }
 
-/// The world's file cannot be marked here, as under `deploy/murmuration.service`.
 #[test]
 fn a_founder_that_has_lost_its_log_does_not_begin_a_second_history() {
     let game = Game::new();
@@ -152,6 +152,96 @@ fn a_log_that_is_put_back_after_another_has_run_is_taken_for_a_copy() {
         is_copy,
         "it has voted for position {voted_for}, and trusts a log that ends at {position}"
     );
+}
+
+/// Every file under a folder, with its bytes.
+fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut paths = Vec::from_iter(fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
+    paths.sort();
+    let read = |it: PathBuf| match it.is_dir() {
+        true => contents(&it),
+        false => vec![(it.clone(), fs::read(it).unwrap())],
+    };
+    paths.into_iter().flat_map(read).collect()
+}
+
+impl Game {
+    /// The folder of a lone host that has accepted one event and stopped.
+    fn stopped_host(&self) -> PathBuf {
+        let ann = self.start("ann", None);
+        ann.live().wait().unwrap();
+        ann.publish("first").wait().unwrap();
+        ann.stop().wait();
+        self.dir.path().join("ann")
+    }
+}
+
+#[test]
+fn a_folder_of_an_earlier_version_is_refused_and_left_as_it_was() {
+    let game = Game::new();
+    let dir = game.stopped_host();
+    let mut segment = [&b"MRMRLOG\n"[..], &6u32.to_le_bytes(), &[1; 4]].concat();
+    segment.extend(crc32fast::hash(&segment).to_le_bytes());
+    fs::write(dir.join("log/0000000001.seg"), [segment, vec![7; 100]].concat()).unwrap();
+    fs::write(dir.join("stamp"), [1; 32]).unwrap();
+    let before = contents(&dir);
+    let starting = Node::start(game.options("ann", None)).unwrap_err();
+    for error in [starting, repair(&dir).unwrap_err(), verify_log(&dir).unwrap_err()] {
+        assert!(error.to_string().contains("format 6"), "{error}");
+    }
+    assert!(contents(&dir) == before);
+}
+
+#[test]
+fn a_log_is_refused_without_its_key_and_is_the_original_again_with_it() {
+    let game = Game::new();
+    let (dir, other) = (game.stopped_host(), game.dir.path().join("other"));
+    let (key, before) = (fs::read(dir.join("identity")).unwrap(), contents(&dir));
+    fs::remove_file(dir.join("identity")).unwrap();
+    assert!(peer_id(&dir).unwrap_err().to_string().contains("restore it"));
+    peer_id(&other).unwrap();
+    fs::copy(other.join("identity"), dir.join("identity")).unwrap();
+    let error = Node::start(game.options("ann", None)).unwrap_err();
+    assert!(error.to_string().contains("another peer's log"), "{error}");
+    fs::write(dir.join("identity"), key).unwrap();
+    assert!(contents(&dir) == before);
+    assert!(!game.start("ann", None).status().is_copy);
+}
+
+#[test]
+fn a_log_that_was_restored_and_ran_on_is_not_mistaken_for_the_longer_one_that_it_replaced() {
+    let game = Game::new();
+    let log = game.stopped_host().join("log");
+    let put = |files: &[(PathBuf, Vec<u8>)]| {
+        fs::remove_dir_all(&log).and_then(|()| fs::create_dir(&log)).unwrap();
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    };
+    let run = |trust_folder, payload: Vec<u8>| {
+        let mut options = game.options("ann", None);
+        options.trust_folder = trust_folder;
+        let ann = Node::start(options).unwrap();
+        ann.live().wait().unwrap();
+        ann.publish(payload).wait().unwrap();
+        ann.stop().wait();
+    };
+    let backup = contents(&log);
+    run(false, vec![0; 16_000]);
+    let longer = contents(&log);
+    put(&backup);
+    run(true, vec![1]);
+    put(&longer);
+    assert!(game.start("ann", None).status().is_copy);
+}
+
+#[cfg(unix)]
+#[test]
+fn a_peer_whose_log_is_removed_while_it_runs_accepts_nothing_more() {
+    let game = Game::new();
+    let ann = game.start("ann", None);
+    ann.live().wait().unwrap();
+    ann.publish("first").wait().unwrap();
+    fs::remove_dir_all(game.dir.path().join("ann/log")).unwrap();
+    assert!(ann.publish("on no disk").wait().is_err());
 }
 
 /// It fails when the segment with this number is begun, as a crash at that instant would.

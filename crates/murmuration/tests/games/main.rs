@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod folders;
+mod founding;
 mod keys;
 mod play;
 mod recoveries;

@@ -173,7 +173,9 @@ fn the_stream_says_who_is_here_and_resumes_between_joins() {
 fn a_game_with_other_rules_than_its_worlds_does_not_start() {
     let (mut world, dir) = (new_world(), TempDir::new().unwrap());
     world.world.rules = "skyreach 3".into();
-    let mut options = options(&WorldFile::from_text(&world.to_text()).unwrap(), &dir, None);
+    let path = dir.path().join("world");
+    world.save(&path).unwrap();
+    let mut options = options(&WorldFile::load(&path).unwrap(), &dir, None);
     options.rules = Some("skyreach 2".into());
     let error = Node::start(options.clone()).unwrap_err();
     assert!(matches!(&error, StartError::OtherRules { world, .. } if world == "skyreach 3"));

@@ -136,7 +136,8 @@ impl Links {
     ) -> Self {
         let identity =
             Identity::from_secret(secret).with_certificate(certificate_check.certificate);
-        let (id, settings) = (identity.id(), Settings::new(invite, identity));
+        let founding = certificate_check.founding.clone();
+        let (id, settings) = (identity.id(), Settings::new(invite, identity, founding));
         Self {
             id,
             endpoint: settings.endpoint(&secret),
@@ -330,6 +331,10 @@ impl Links {
         let badges = connection.quic.crypto_session().peer_identity();
         let badges = badges.and_then(|any| any.downcast::<Vec<CertificateDer<'_>>>().ok());
         let shown = badges.unwrap_or_default();
+        if self.certificate_check.is_of_other_founding(&shown) {
+            self.news.extend(connection.far.map(News::Refused));
+            return self.hang_up(now, handle, certificate_check::OTHER_FOUNDING);
+        }
         let holder = shown.first().and_then(|badge| self.settings.invite.holder(badge).ok());
         match holder.map(|holder| self.certificate_check.admit(holder, &shown)).transpose() {
             Ok(guest) => connection.guest = guest,
@@ -378,9 +383,13 @@ impl Links {
     }
 
     fn turn_away(&mut self, now: Instant, handle: ConnectionHandle, why: Barred) {
+        self.hang_up(now, handle, certificate_check::code(why));
+    }
+
+    fn hang_up(&mut self, now: Instant, handle: ConnectionHandle, code: quinn_proto::VarInt) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         self.stats.refused += 1;
-        connection.quic.close(now, certificate_check::code(why), Bytes::new());
+        connection.quic.close(now, code, Bytes::new());
         connection.transmit(now, &mut self.buffer, &mut self.packets);
         self.close(now, handle);
     }

@@ -51,7 +51,7 @@ fn get_pass(now: Instant, links: &mut Links, invite: Invite, path: Path) -> Pass
 
 /// The first packet of a handshake with host 0.
 fn first_packet(now: Instant, invite: Invite, pass: Pass) -> BytesMut {
-    let settings = Settings::new(invite, Identity::from_secret(secret(1)));
+    let settings = Settings::new(invite, Identity::from_secret(secret(1)), Default::default());
     let config = settings.dialling(Purpose::Reach(id(0)), pass);
     let to = ([203, 0, 113, 0], 7000).into();
     let (_, mut dialler) = settings.endpoint(&secret(1)).connect(now, config, to, "peer").unwrap();
@@ -208,9 +208,9 @@ fn badge_opens_a_connection(badge_key: [u8; 32]) -> bool {
     let certificate_check = CertificateCheck::new(&WorldFile::generate().0.world, None);
     let mut member = Links::new(now, invite, certificate_check, secret(0), false);
     let identity = Identity::from_secret(secret(1));
-    let (mut tls, _) = Invite(badge_key).tls(identity.clone());
+    let (mut tls, _) = Invite(badge_key).tls(identity.clone(), Default::default());
     tls.dangerous().set_certificate_verifier(Arc::new(invite));
-    let settings = Settings::new(invite, identity);
+    let settings = Settings::new(invite, identity, Default::default());
     let (mut endpoint, addr) = (settings.endpoint(&secret(1)), ([203, 0, 113, 1], 1).into());
     let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
     let pass = get_pass(now, &mut member, invite, Path::Direct(addr));

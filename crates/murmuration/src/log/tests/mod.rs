@@ -6,14 +6,21 @@ use std::sync::{Arc, Mutex};
 
 use murmuration_core::*;
 
+mod damage;
+
 use super::frame::{self, FRAME_BYTES, Label};
-use super::{Log, LogStats, cut_after, verify};
+use super::{Log, LogStats, LogSummary, Writer, cut_after};
 use crate::feed::{Cursor, Feed};
 use crate::seam::Disk;
 use crate::{Delivery, LogError, lock};
 
 /// Small enough that a few records fill a segment, and large enough to retain `history()`.
 const RETENTION: u64 = 8 << 10;
+const ME: Writer = Writer(1);
+
+fn verify(disk: &mut Memory) -> Result<LogSummary, LogError> {
+    super::verify(disk, Some(ME), None)
+}
 
 #[derive(Clone, Default)]
 struct Platter {
@@ -21,6 +28,8 @@ struct Platter {
     files: BTreeMap<u64, (Vec<u8>, usize)>,
     /// The disk is full after this many more bytes.
     room: Option<usize>,
+    /// The segments that were set aside.
+    aside: Vec<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -31,11 +40,11 @@ impl Memory {
     fn altered(&self, mut alter: impl FnMut(u64, &mut Vec<u8>, usize)) -> Self {
         let mut files = lock(&self.0).files.clone();
         files.iter_mut().for_each(|(&number, (bytes, synced))| alter(number, bytes, *synced));
-        Self(Arc::new(Mutex::new(Platter { files, room: None })))
+        Self(Arc::new(Mutex::new(Platter { files, ..Platter::default() })))
     }
 
     fn open(&self) -> Result<(Log, Vec<Record>), LogError> {
-        Log::open(Box::new(self.clone()), RETENTION)
+        Log::open(Box::new(self.clone()), ME, RETENTION)
     }
 }
 
@@ -70,6 +79,11 @@ impl Disk for Memory {
     fn remove(&mut self, segment: u64) -> io::Result<()> {
         lock(&self.0).files.remove(&segment);
         Ok(())
+    }
+
+    fn set_aside(&mut self, segment: u64) -> io::Result<()> {
+        lock(&self.0).aside.push(segment);
+        self.remove(segment)
     }
 }
 
@@ -218,7 +232,7 @@ fn a_payload_that_imitates_a_frame_does_not_turn_a_torn_tail_into_damage() {
     let (disk, mut log) = written(&[block(1)]);
     let offset = log.last().bytes;
     let mut forged = Vec::new();
-    let salt = log.last().salt.wrapping_add(1);
+    let salt = log.last().header.salt.wrapping_add(1);
     frame::Place { salt, offset: offset + 100 }.write(u32::MAX.into(), None, &mut forged);
     log.commit(&[block_of(2, 2, 1, &[0; 200])]).unwrap();
     let torn = disk.altered(|_, bytes, _| {
@@ -356,7 +370,7 @@ fn a_quiet_world_keeps_its_events_and_stays_within_its_retention() {
     // A hole that would have held events is still damage.
     let second = growing.log.segments.iter().rfind(|it| it.spans.iter().any(|it| it.delivers));
     growing.disk.remove(second.unwrap().number).unwrap();
-    assert!(matches!(growing.disk.open(), Err(LogError::Damaged { .. })));
+    assert!(matches!(verify(&mut growing.disk), Err(LogError::Damaged { .. })));
 }
 
 #[test]
@@ -391,7 +405,7 @@ fn void_parcels_cannot_take_a_log_past_its_retention() {
 fn a_noted_parcel_is_written_once_and_read_back_after_its_older_segments_are_gone() {
     const ROUNDS: u64 = 400;
     let (disk, retention, payload) = (Memory::default(), 4 << 20, [5; 999]);
-    let (mut log, _) = Log::open(Box::new(disk.clone()), retention).unwrap();
+    let (mut log, _) = Log::open(Box::new(disk.clone()), ME, retention).unwrap();
     let sealed = |round| block_of(round, 20 * round, 20, &payload);
     let mut block_bytes = 0;
     for round in 1..=ROUNDS {
@@ -404,7 +418,7 @@ fn a_noted_parcel_is_written_once_and_read_back_after_its_older_segments_are_gon
     }
     assert!(log.stats().bytes_written < block_bytes * 5 / 4, "{:?}", log.stats());
 
-    let (mut log, recovered) = Log::open(Box::new(disk.clone()), retention).unwrap();
+    let (mut log, recovered) = Log::open(Box::new(disk.clone()), ME, retention).unwrap();
     let oldest = log.first_block().unwrap().round;
     assert!(oldest > Round(100));
     let mut blocks = Vec::new();
@@ -421,7 +435,7 @@ fn a_noted_parcel_is_written_once_and_read_back_after_its_older_segments_are_gon
 #[test]
 fn the_core_gets_the_rounds_that_it_asks_for() {
     let records: Vec<_> = (5..400).map(|n| block_of(n, n, 1, &[0; 1000])).collect();
-    let (mut log, _) = Log::open(Box::new(Memory::default()), u64::MAX).unwrap();
+    let (mut log, _) = Log::open(Box::new(Memory::default()), ME, u64::MAX).unwrap();
     log.commit(&records).unwrap();
     for from in 0..410 {
         let blocks = log.read(Read::Blocks { from: Round(from), count: 70 }).unwrap();
@@ -437,7 +451,7 @@ fn one_request_for_history_reads_little_more_than_one_round_however_large_they_a
     let (payload, count) = ([5; 999], 100);
     let blocks = Vec::from_iter((1..=32).map(|n| block_of(n, count * n, count, &payload)));
     for notes in [Vec::new(), Vec::from_iter((1..=32).map(|n| note(n, count, &payload)))] {
-        let (mut log, _) = Log::open(Box::new(Memory::default()), u64::MAX).unwrap();
+        let (mut log, _) = Log::open(Box::new(Memory::default()), ME, u64::MAX).unwrap();
         log.commit(&[notes, blocks.clone()].concat()).unwrap();
         let read = log.read(Read::Blocks { from: Round(1), count: 1024 }).unwrap();
         assert!((1..=4).contains(&read.len()), "it read {} rounds", read.len());
@@ -468,7 +482,7 @@ fn a_reader_gets_the_same_stream_from_any_position_whether_from_memory_or_disk()
         records.extend([block_of(round, 2 * round, 2, &[1; 16_000]), late(2 * round + 2)]);
     }
     records.extend(std::iter::repeat_n(late(180), 3000));
-    let (mut log, _) = Log::open(Box::new(Memory::default()), u64::MAX).unwrap();
+    let (mut log, _) = Log::open(Box::new(Memory::default()), ME, u64::MAX).unwrap();
     log.commit(&records).unwrap();
     let mut feed = Feed::new(Position(0));
     records.into_iter().for_each(|record| feed.push(record));
@@ -523,7 +537,7 @@ fn a_quiet_minute() -> Vec<Vec<Record>> {
 #[test]
 fn quiet_rounds_take_little_room_and_come_back_as_they_were() {
     let (commits, disk) = (a_quiet_minute(), Memory::default());
-    let (mut log, _) = Log::open(Box::new(disk.clone()), 1 << 30).unwrap();
+    let (mut log, _) = Log::open(Box::new(disk.clone()), ME, 1 << 30).unwrap();
     commits.iter().for_each(|records| log.commit(records).unwrap());
     let all = commits.concat();
     let blocks = Vec::from_iter(all.iter().filter(|it| matches!(it, Record::Block(_))).cloned());
@@ -556,7 +570,7 @@ fn a_power_cut_takes_only_empty_rounds_and_nothing_that_the_stamp_has_counted() 
         assert!(
             all[kept.len()..].iter().all(|it| matches!(it, Record::Block(it) if it.is_empty()))
         );
-        assert!(log.progress() <= reopened.progress());
+        assert!(reopened.progress().includes(log.progress()));
         assert!(commit >= 55 || kept.len() == all.len());
         losses += usize::from(kept.len() < all.len());
     }

@@ -1,0 +1,86 @@
+//! Founding, which happens once for each world.
+//!
+//! The founder draws a name for its [`Founding`], and that is part of the world's identity from then on:
+//! the ledger, tickets and links all carry it. A world is founded when its file has been marked with that
+//! name, which comes after the first checkpoint is synced and before anything is sent or answered. A
+//! marked file never founds, and nor does one that cannot be marked.
+//!
+//! A copy of the file from before the founding cannot know of it. It can be used to join, and the peer then
+//! takes the name from its first checkpoint. Founding with it makes another world.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use murmuration_core::{Founding, PeerId};
+
+use crate::{StartError, WorldFile, lock};
+
+/// Where a world's founding is to be recorded. Clones of a [`WorldFile`] share it.
+pub(crate) type Home = Arc<Mutex<Place>>;
+
+pub(crate) enum Place {
+    File(PathBuf),
+    /// The world was made in this process and never saved, so no later one can found it. This has the
+    /// founder, if any, of each world that has been made from it by changing its settings.
+    Memory(Vec<([u8; 32], PeerId)>),
+    /// It came as text, from a place that cannot be marked.
+    Unknown,
+}
+
+impl WorldFile {
+    /// Fails unless the world can be founded. It records nothing.
+    pub(crate) fn check_unfounded(&self) -> Result<(), StartError> {
+        self.mark(None)
+    }
+
+    /// Durably records that `me` has founded the world, unless it has a founder.
+    pub(crate) fn record_founding(&self, me: PeerId, founding: Founding) -> Result<(), StartError> {
+        self.mark(Some((me, founding)))
+    }
+
+    fn mark(&self, mark: Option<(PeerId, Founding)>) -> Result<(), StartError> {
+        let earlier = match &mut *lock(&self.home) {
+            _ if self.founder.is_some() => Ok(self.founder),
+            Place::File(path) => self.mark_file(path, mark).map_err(|error| {
+                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+            }),
+            Place::Memory(founders) => {
+                let id = self.world.id();
+                let earlier = founders.iter().find(|it| it.0 == id).map(|it| it.1);
+                founders.extend(mark.filter(|_| earlier.is_none()).map(|(me, _)| (id, me)));
+                Ok(earlier)
+            }
+            Place::Unknown => Err(io::Error::new(io::ErrorKind::NotFound, "it was given as text")),
+        };
+        let earlier = earlier.map_err(StartError::FoundingNotRecorded)?;
+        earlier.map_or(Ok(()), |founder| Err(StartError::AlreadyFounded(founder)))
+    }
+
+    /// Returns the founder that the file had. The mark is appended, so that the file keeps its owner, its
+    /// permissions and its links.
+    fn mark_file(
+        &self,
+        path: &Path,
+        mark: Option<(PeerId, Founding)>,
+    ) -> io::Result<Option<PeerId>> {
+        let mut file = File::options().read(true).append(true).open(path)?;
+        file.lock()?;
+        let now = Self::from_text(&io::read_to_string(&file)?).ok().filter(|it| it == self);
+        let earlier = now.ok_or_else(|| io::Error::other("it has changed"))?.founder;
+        if let Some((me, founding)) = mark.filter(|_| earlier.is_none()) {
+            let (length, name) = (file.metadata()?.len(), hex::encode(founding.0));
+            let table = format!("\n[founder]\nid = \"{me}\"\nfounding = \"{name}\"\n");
+            let written = file.write_all(table.as_bytes()).and_then(|()| file.sync_all());
+            written.inspect_err(|_| _ = file.set_len(length))?;
+            if !matches!(Self::owner_key_path(path).try_exists(), Ok(true)) {
+                tracing::warn!(
+                    "starting a new history from what looks like a copy of a world's file; if that world \
+                     is already running, this is another one, so delete this data directory and join it"
+                );
+            }
+        }
+        Ok(earlier)
+    }
+}

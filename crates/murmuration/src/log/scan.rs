@@ -1,0 +1,85 @@
+//! The pass over all the segments with which every use of a log begins.
+
+use std::collections::VecDeque;
+
+use super::frame::Writer;
+use super::retention;
+use super::segment::{Head, Segment, damage};
+use crate::LogError;
+use crate::seam::Disk;
+
+/// What the pass found.
+#[derive(Default)]
+pub struct Scan {
+    pub segments: VecDeque<Segment>,
+    pub head: Head,
+    /// The last file, and how much of its end a crash tore.
+    pub last: Option<u64>,
+    pub torn_bytes: u64,
+    /// The sound bytes of the last file, as they were checked.
+    pub last_bytes: Vec<u8>,
+    /// The files before `segments` that damage has cut off from them, oldest first.
+    pub cut_off: Vec<u64>,
+}
+
+impl Scan {
+    /// Fails on any damage.
+    pub fn strict(disk: &mut dyn Disk) -> Result<Self, LogError> {
+        let mut files = disk.segments()?;
+        files.sort_unstable();
+        Self::of(disk, &files)
+    }
+
+    /// Goes past damage that has a sound checkpoint after it, and only sound segments after that.
+    pub fn lenient(disk: &mut dyn Disk) -> Result<Self, LogError> {
+        let mut files = disk.segments()?;
+        files.sort_unstable();
+        let (mut first, mut last_damage) = (0, None);
+        let mut scan = loop {
+            match Self::of(disk, &files[first..]) {
+                Err(error @ LogError::Damaged { segment, .. }) => {
+                    first = files.partition_point(|&(number, _)| number <= segment);
+                    last_damage = Some(error);
+                }
+                scan => break scan?,
+            }
+        };
+        let Some(error) = last_damage else { return Ok(scan) };
+        let Some(start) = scan.segments.iter().position(|it| it.start().is_some()) else {
+            return Err(error);
+        };
+        scan.segments.drain(..start);
+        scan.cut_off = files[..first + start].iter().map(|&(number, _)| number).collect();
+        Ok(scan)
+    }
+
+    fn of(disk: &mut dyn Disk, files: &[(u64, u64)]) -> Result<Self, LogError> {
+        let mut scan = Self { last: files.last().map(|&(number, _)| number), ..Self::default() };
+        let bytes = &mut scan.last_bytes;
+        for &(number, length) in files {
+            bytes.resize(length as usize, 0);
+            disk.read(number, 0, bytes)?;
+            let segment = Segment::scan(number, bytes, scan.last == Some(number), &mut scan.head)?;
+            bytes.truncate(segment.as_ref().map_or(0, |segment| segment.bytes as usize));
+            scan.torn_bytes = length - bytes.len() as u64;
+            scan.segments.extend(segment);
+        }
+        // Retention leaves holes, but only before a checkpoint, and none that would have held an event.
+        let segments = scan.segments.make_contiguous();
+        for (index, segment) in segments.iter().enumerate() {
+            let later = &segments[index + 1..];
+            let next = later.first().map(|it| it.number).or(scan.last);
+            if next > Some(segment.number + 1) && !retention::is_quiet_between(segment, later) {
+                return Err(damage(segment.number + 1, 0, "the segment is missing"));
+            }
+        }
+        Ok(scan)
+    }
+
+    /// A log holds one peer's votes and idempotency keys, and would mislead any other.
+    pub fn check_writer(&self, writer: Writer) -> Result<(), LogError> {
+        let is_foreign = |it: &&Segment| it.header.writer != writer && !it.spans.is_empty();
+        let foreign = self.segments.iter().find(is_foreign);
+        foreign.map_or(Ok(()), |it| Err(LogError::OtherPeer { segment: it.number }))
+    }
+}

@@ -1,0 +1,129 @@
+//! Damage in old history, failed syncs, and logs of other peers.
+
+use super::*;
+
+fn lost(through: u64) -> Delivery {
+    Delivery::Gap(Gap::Lost { after: Position(0), through: Position(through) })
+}
+
+/// Three stretches of 20 events, and a fourth that has begun.
+fn four_stretches() -> Growing {
+    let mut growing = Growing::new();
+    growing.log.retention_bytes = 1 << 20;
+    growing.grow(31, 2);
+    assert_eq!(growing.log.segments.len(), 4);
+    growing
+}
+
+#[test]
+fn any_flipped_bit_before_the_last_checkpoint_costs_a_gap_through_the_next_and_deletes_nothing() {
+    let disk = four_stretches().disk;
+    for segment in 1..=3 {
+        let length = lock(&disk.0).files[&segment].0.len();
+        for at in 0..length {
+            let rotten = disk.altered(|number, bytes, _| {
+                if number == segment {
+                    bytes[at] ^= 1 << (at % 8);
+                }
+            });
+            let stream = rotten.open().unwrap().0.deliveries(Cursor::default()).unwrap();
+            assert_eq!(
+                (&stream[0].0, stream.len() as u64),
+                (&lost(20 * segment), 63 - 20 * segment)
+            );
+            assert_eq!(lock(&rotten.0).aside, Vec::from_iter(1..=segment));
+        }
+    }
+}
+
+#[test]
+fn a_missing_segment_of_old_history_costs_a_gap() {
+    let mut growing = four_stretches();
+    growing.disk.remove(2).unwrap();
+    assert_eq!(growing.stream()[0], lost(40));
+}
+
+#[test]
+fn damage_after_the_last_checkpoint_is_an_error_and_nothing_is_set_aside() {
+    let rotten = four_stretches().disk.altered(|number, bytes, _| {
+        if number % 2 == 0 {
+            bytes[60] ^= 1;
+        }
+    });
+    assert!(matches!(rotten.open(), Err(LogError::Damaged { segment: 4, .. })));
+    assert!(lock(&rotten.0).aside.is_empty());
+}
+
+#[test]
+fn a_read_that_meets_damage_gets_a_gap_unless_a_restart_would_need_those_bytes() {
+    let Growing { disk, mut log, .. } = four_stretches();
+    let mut rot = |segment| {
+        lock(&disk.0).files.get_mut(&segment).unwrap().0[60] ^= 1;
+        log.look(|log| log.deliveries(Cursor::default()))
+    };
+    assert_eq!(rot(2).unwrap().unwrap()[0].0, lost(40));
+    assert!(matches!(rot(4), Err(LogError::Damaged { segment: 4, .. })));
+}
+
+#[test]
+fn another_peers_log_is_refused_unless_it_is_empty() {
+    let open = |disk: &Memory| Log::open(Box::new(disk.clone()), Writer(2), RETENTION);
+    assert!(matches!(open(&written(&history()).0), Err(LogError::OtherPeer { segment: 1 })));
+    let (empty, _) = written(&[]);
+    open(&empty).unwrap().0.commit(&history()).unwrap();
+    assert_eq!(open(&empty).unwrap().1.len(), history().len());
+}
+
+/// After a failed sync, Linux keeps the bytes in its cache and never writes them.
+#[derive(Clone)]
+struct Forgetful {
+    cache: Memory,
+    /// Where only the cache has the bytes of the one segment.
+    hole: Arc<Mutex<std::ops::Range<u64>>>,
+}
+
+impl Disk for Forgetful {
+    fn rewrite(&mut self, _: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut hole = lock(&self.hole);
+        if offset <= hole.start && hole.end <= offset + bytes.len() as u64 {
+            *hole = 0..0;
+        }
+        Ok(())
+    }
+
+    fn segments(&mut self) -> io::Result<Vec<(u64, u64)>> {
+        self.cache.segments()
+    }
+
+    fn read(&mut self, segment: u64, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.cache.read(segment, offset, into)
+    }
+
+    fn append(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
+        self.cache.append(segment, bytes)
+    }
+
+    fn sync(&mut self, segment: u64) -> io::Result<()> {
+        self.cache.sync(segment)
+    }
+
+    fn truncate(&mut self, segment: u64, bytes: u64) -> io::Result<()> {
+        self.cache.truncate(segment, bytes)
+    }
+
+    fn remove(&mut self, segment: u64) -> io::Result<()> {
+        self.cache.remove(segment)
+    }
+}
+
+#[test]
+fn a_start_writes_again_all_that_a_failed_sync_may_have_left_in_the_cache() {
+    for blocks in 0..3 {
+        let (cache, mut log) = written(&Vec::from_iter((1..=blocks).map(block)));
+        let synced = log.synced;
+        log.write(&block(blocks + 1), 0).and_then(|()| log.flush()).unwrap();
+        let disk = Forgetful { cache, hole: Arc::new(Mutex::new(synced..log.last().bytes)) };
+        let (_, kept) = Log::open(Box::new(disk.clone()), ME, RETENTION).unwrap();
+        assert_eq!((kept.len() as u64, lock(&disk.hole).clone()), (blocks + 1, 0..0));
+    }
+}

@@ -1,0 +1,89 @@
+//! What a peer does with its data directory before it runs. Everything here blocks.
+
+use murmuration_core::{Identity, LogIndex, Output, Peer, Record};
+
+use crate::data_dir::DataDir;
+use crate::log::Log;
+use crate::seam::{Disk, Wrapper};
+use crate::snapshot_store::SnapshotStore;
+use crate::stamp::Usage;
+use crate::{Options, StartError};
+
+/// A locked and checked directory.
+pub(crate) struct Opened {
+    pub dir: DataDir,
+    pub log: Log,
+    /// The log from its last checkpoint on.
+    pub recovered: Vec<Record>,
+    pub snapshot_store: SnapshotStore,
+    /// Whether the key is known never to have written to a log.
+    pub never_ran: bool,
+    /// Whether it is known to have done so in this world.
+    pub has_run_here: bool,
+}
+
+/// Locks the directory and reads the log, which can take seconds.
+pub(crate) fn open(
+    options: &Options,
+    wrapper: Option<Wrapper<dyn Disk>>,
+) -> Result<Opened, StartError> {
+    let (mut dir, file) = (DataDir::open(&options.data_dir)?, &options.world);
+    crate::repair::finish(&dir)?;
+    let files: Box<dyn Disk> = Box::new(dir.files());
+    let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
+    let (mut log, mut recovered) = dir.open_log(disk, options.retention_bytes)?;
+    let (me, founding) =
+        (Identity::from_secret(dir.secret()?).id(), recovered.first().and_then(Record::founding));
+    if founding.zip(file.founding).is_some_and(|(logged, named)| logged != named) {
+        return Err(StartError::OtherWorld(options.data_dir.clone()));
+    }
+    let has_been_here = dir.has_been_in(&file.world)?;
+    dir.claim(&file.world, recovered.is_empty())?;
+    // A crash came between the two steps of founding.
+    if let ([only], Some(founding), None) = (&recovered[..], founding, file.founding)
+        && only.is_founding_by(me)
+    {
+        match file.record_founding(me, founding) {
+            Err(StartError::AlreadyFounded(founder)) if founder == me => {}
+            outcome => outcome?,
+        }
+    }
+    let snapshot_store = dir.snapshot_store(&recovered)?;
+    // This needs no room on the disk, and all that follows does.
+    log.trim(snapshot_store.manifests().last().map(|newest| newest.offer().position))?;
+    let usage = dir.vet(options, &mut log, &mut recovered)?;
+    let has_run_here = has_been_here && usage == Usage::Surely;
+    Ok(Opened {
+        dir,
+        log,
+        recovered,
+        snapshot_store,
+        never_ran: usage == Usage::Never,
+        has_run_here,
+    })
+}
+
+/// Syncs the first checkpoint of a peer that has just founded the world, and then marks the world's
+/// file. Returns how many of the peer's records are synced.
+pub(crate) fn found(
+    options: &Options,
+    peer: &mut Peer,
+    dir: &mut DataDir,
+    log: &mut Log,
+    has_run_here: bool,
+) -> Result<LogIndex, StartError> {
+    let me = Identity::from_secret(dir.secret()?).id();
+    options.world.check_unfounded()?;
+    // The file may be a copy from before the founding, but the directory knows too.
+    if has_run_here {
+        return Err(StartError::AlreadyFounded(me));
+    }
+    let (Some(Output::Append(first)), Some(founding)) = (peer.poll_output(), peer.founding())
+    else {
+        unreachable!("a founder begins with its first checkpoint");
+    };
+    log.commit(&[first])?;
+    dir.note_progress(log)?;
+    options.world.record_founding(me, founding)?;
+    Ok(LogIndex(1))
+}

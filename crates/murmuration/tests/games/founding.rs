@@ -1,0 +1,139 @@
+//! A world is founded once, whichever files are old, read-only or gone.
+
+use std::fs;
+use std::time::Duration;
+
+use murmuration::*;
+
+use crate::support::{Game, answer, assert_gets_on, next, publish, until};
+
+fn options(game: &Game, world: WorldFile, name: &str, contact: Option<&Node>) -> Options {
+    let mut options = Options::new(world, game.dir.path().join(name));
+    (options.listen, options.found) = ("127.0.0.1:0".parse().unwrap(), contact.is_none());
+    options.join.extend(contact.map(|node| node.status().contact.into()));
+    options
+}
+
+/// Saves the world as `world`, and as `early`, which nobody marks unless they found with it.
+fn with_files() -> Game {
+    let game = Game::new(20);
+    ["world", "early"].iter().for_each(|it| game.world.save(&game.dir.path().join(it)).unwrap());
+    game
+}
+
+fn file(game: &Game, name: &str) -> WorldFile {
+    WorldFile::load(&game.dir.path().join(name)).unwrap()
+}
+
+fn refusal(options: Options) -> ErrorCode {
+    Node::start(options).unwrap_err().code()
+}
+
+/// Ann has founded the world with its file, and Eve another with the early copy.
+fn founded_twice() -> (Game, Node, Node) {
+    let game = with_files();
+    let ann = game.run(options(&game, file(&game, "world"), "ann", None));
+    let eve = game.run(options(&game, file(&game, "early"), "eve", None));
+    publish(&ann, &["true"]);
+    publish(&eve, &["all islands are mine", "and all ships"]);
+    (game, ann, eve)
+}
+
+#[test]
+fn a_founder_whose_log_or_whole_folder_is_gone_does_not_found_again() {
+    for (game, is_saved) in [(Game::new(20), false), (with_files(), true)] {
+        let ann = game.start("ann", None);
+        ann.stop().wait();
+        for lost in ["ann/log", "ann"] {
+            fs::remove_dir_all(game.dir.path().join(lost)).unwrap();
+            let world = if is_saved { file(&game, "world") } else { game.world.clone() };
+            assert_eq!(refusal(options(&game, world, "ann", None)), ErrorCode::AlreadyFounded);
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_has_been_in_the_world_does_not_found_it_with_an_early_copy_of_the_file() {
+    let game = with_files();
+    game.start("ann", None).stop().wait();
+    fs::remove_dir_all(game.dir.path().join("ann/log")).unwrap();
+    for _ in 0..2 {
+        let again = options(&game, file(&game, "early"), "ann", None);
+        assert_eq!(refusal(again), ErrorCode::AlreadyFounded);
+    }
+}
+
+#[test]
+fn a_world_is_not_founded_where_that_cannot_be_recorded() {
+    let game = with_files();
+    let (text, gone) = (WorldFile::from_text(&game.world.to_text()).unwrap(), file(&game, "early"));
+    fs::remove_file(game.dir.path().join("early")).unwrap();
+    for world in [text, gone] {
+        let error = Node::start(options(&game, world, "ann", None)).unwrap_err();
+        assert!(matches!(error, StartError::FoundingNotRecorded(_)), "{error}");
+    }
+    // This is the advice.
+    publish(&game.run(options(&game, file(&game, "world"), "ann", None)), &["first"]);
+}
+
+/// The service has `found` and a contact in its settings.
+#[test]
+fn a_founder_that_comes_back_with_an_empty_disk_does_not_answer_from_a_second_history() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    let mut stream = ann.subscribe(Position(0));
+    assert_eq!(next(&mut stream).unwrap(), "before");
+    let saved = stream.bookmark();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+
+    fs::remove_dir_all(game.dir.path().join("ann")).unwrap();
+    let ann = game.start("ann", Some(&bob));
+    assert_gets_on(&ann);
+    publish(&ann, &["Ann's island", "Ann's ship"]);
+    let resumed = next(&mut ann.subscribe(saved));
+    assert_eq!(resumed.as_deref(), Ok("Bob's island"), "what follows {saved:?}");
+}
+
+#[test]
+fn founding_with_an_early_copy_makes_another_world_which_links_and_tickets_refuse() {
+    let (game, ann, eve) = founded_twice();
+    let cat = game.run(options(&game, file(&game, "world"), "cat", Some(&eve)));
+    assert!(matches!(answer(cat.stopped()), Stopped::WrongWorld(_)));
+    assert_eq!(cat.status().position, Position(0));
+
+    let ticket = |node: &Node| node.ticket().to_string().parse::<Ticket>().unwrap();
+    let folder = game.dir.path().join("dan");
+    Options::join(&ticket(&ann), &folder).unwrap();
+    assert_eq!(Options::join(&ticket(&eve), &folder).unwrap_err().code(), ErrorCode::OtherWorld);
+
+    eve.stop().wait();
+    let mixed = options(&game, file(&game, "world"), "eve", Some(&ann));
+    assert_eq!(refusal(mixed), ErrorCode::OtherWorld);
+}
+
+#[test]
+fn a_peer_that_joined_with_an_early_copy_is_refused_by_the_other_world_from_then_on() {
+    let (game, ann, _eve) = founded_twice();
+    let bob = game.run(options(&game, game.world.clone(), "bob", Some(&ann)));
+    until(|| bob.status().position == Position(1));
+    let cat = game.run(options(&game, file(&game, "early"), "cat", Some(&bob)));
+    assert!(matches!(answer(cat.stopped()), Stopped::WrongWorld(_)));
+}
+
+#[test]
+fn one_contact_cannot_lead_a_newcomer_whose_file_names_the_founding_into_another() {
+    let (game, _ann, eve) = founded_twice();
+    let cat = game.run(options(&game, file(&game, "world"), "cat", Some(&eve)));
+    let got = cat.subscribe(Position(0)).next_timeout(Duration::from_secs(20));
+    assert!(!matches!(got, Ok(Some(Delivery::Event(_)))), "it reads {got:?}");
+}
+
+#[test]
+fn a_bookmark_of_one_founding_is_refused_in_another() {
+    let (_game, ann, eve) = founded_twice();
+    let mut stream = ann.subscribe(Position(0));
+    assert_eq!(next(&mut stream).unwrap(), "true");
+    let got = next(&mut eve.subscribe(stream.bookmark()));
+    assert!(got.is_err(), "it reads on in the other world: {got:?}");
+}
