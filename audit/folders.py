@@ -12,6 +12,9 @@ def back_up(peer):
     shutil.rmtree(backup, ignore_errors=True)
     peer.signal(signal.SIGSTOP)
     shutil.copytree(peer.data, backup)
+    # The peer makes its stamp anew every few seconds, and a file system's snapshot brings back the old file.
+    backup.with_suffix(".stamp").unlink(missing_ok=True)
+    backup.with_suffix(".stamp").hardlink_to(peer.data / "stamp")
     peer.signal(signal.SIGCONT)
     return backup
 
@@ -24,10 +27,12 @@ def restore(peer, backup):
 
 
 def roll_back(peer, backup):
-    """Writes a backup of the latest run into the existing files, which only a counter can show."""
+    """Goes back as a file system does to a snapshot, which only a counter can show."""
     for file in list(peer.data.rglob("*")):
         if file.is_file() and not (backup / file.relative_to(peer.data)).exists():
             file.unlink()
+    (peer.data / "stamp").unlink()
+    backup.with_suffix(".stamp").rename(peer.data / "stamp")
     shutil.copytree(backup, peer.data, dirs_exist_ok=True)
     peer.disk += 1
 

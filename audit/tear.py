@@ -2,7 +2,7 @@
 
 import struct
 
-HEADER = 20
+HEADER = 40
 FRAME = struct.Struct("<4I")
 SECTOR = 512
 
