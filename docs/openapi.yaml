@@ -398,7 +398,7 @@ paths:
           description: "`no_snapshot`: none is sealed, or no peer within reach holds it. Ask again."
           content: *error
         "503":
-          description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `stopped`."
+          description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `disk`: its file could not be read just now. `stopped`."
           headers: *retry_after
           content: *error
 
