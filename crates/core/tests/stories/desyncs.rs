@@ -87,3 +87,18 @@ fn a_desync_lasts_however_many_hashes_are_sealed_while_the_game_is_closed() {
     hold(&mut village, HOST, &snapshot(20, "true"));
     assert_eq!(status(&mut village, HOST).desync, None);
 }
+
+#[test]
+fn a_desync_that_was_mended_does_not_come_back_although_the_wrong_snapshot_is_still_held() {
+    let mut village = Village::of(3);
+    let both = [snapshot(1, "wrong"), snapshot(2, "true")];
+    for position in 1..=20 {
+        assert!(village.accepts(HOST, "a move"));
+        (1..3).for_each(|index| hold(&mut village, index, &snapshot(position, "true")));
+        let held = both.iter().take(position as usize).map(|it| Manifest::of(it).unwrap());
+        village.with(HOST, |peer, _| peer.offer_snapshots(held.collect()));
+        village.run(15.0);
+        let is_told = status(&mut village, HOST).desync.is_some();
+        assert_eq!(is_told, position == 1, "after {position} seals");
+    }
+}
