@@ -57,7 +57,7 @@ impl Arrivals {
     /// Takes a new connection. One that has waited in the backlog may have had bytes `since` then.
     pub fn watch(self: &Arc<Self>, stream: TcpStream, since: Option<Epoch>) -> Watched {
         let mut book = lock(&self.book);
-        let times = Mutex::new(Times { unread: since, read: None, call: book.epoch });
+        let times = Mutex::new(Times { unread: since, ..Times::default() });
         let connection = Arc::new(Connection { stream, times, arrivals: self.clone() });
         if book.connections.len() == book.connections.capacity() {
             book.connections.retain(|it| it.strong_count() > 0);
@@ -71,9 +71,7 @@ impl Arrivals {
         let book = &mut *lock(&self.book);
         book.connections.retain(|it| it.strong_count() > 0);
         for connection in book.connections.iter().filter_map(Weak::upgrade) {
-            // The runtime may not know of these bytes yet, so the kernel is asked.
-            if matches!(SockRef::from(&connection.stream).peek(&mut [MaybeUninit::uninit()]), Ok(1))
-            {
+            if connection.has_unread() {
                 lock(&connection.times).unread.get_or_insert(book.epoch);
             }
         }
@@ -93,6 +91,7 @@ impl Arrivals {
 }
 
 /// Since when a connection has had bytes at each stage.
+#[derive(Default)]
 struct Times {
     /// In the kernel.
     unread: Option<Epoch>,
@@ -100,6 +99,9 @@ struct Times {
     read: Option<Epoch>,
     /// Those of the last call. The next is as old if it came in the same read.
     call: Epoch,
+    last_read: Epoch,
+    /// How many have been read that no message of a WebSocket accounts for.
+    bytes: usize,
 }
 
 struct Connection {
@@ -108,12 +110,19 @@ struct Connection {
     arrivals: Arc<Arrivals>,
 }
 
+impl Connection {
+    /// The runtime may not know of such bytes yet, so the kernel is asked.
+    fn has_unread(&self) -> bool {
+        matches!(SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]), Ok(1))
+    }
+}
+
 /// The connection that a request came by. Each request that a server has read has it as an extension.
 #[derive(Clone)]
 pub(crate) struct Caller(Arc<Connection>);
 
 impl Caller {
-    /// Says that the head of a request has been read, or a whole message of a WebSocket.
+    /// Says that the head of a request has been read.
     pub fn begin_call(&self) {
         let mut times = lock(&self.0.times);
         times.call = times.read.take().unwrap_or(times.call);
@@ -121,7 +130,22 @@ impl Caller {
 
     /// Says that a request is answered, so what was read meanwhile was its body.
     pub fn end_call(&self) {
-        lock(&self.0.times).read = None;
+        let mut times = lock(&self.0.times);
+        (times.read, times.bytes) = (None, 0);
+    }
+
+    /// Says that a WebSocket's message of this length has been read.
+    pub fn begin_message(&self, length: usize) {
+        self.begin_call();
+        // The shortest header of a client's frame (RFC 6455, 5.2). A longer one errs on the safe side.
+        let header = match length {
+            0..126 => 6,
+            126..65_536 => 8,
+            _ => 14,
+        };
+        let mut times = lock(&self.0.times);
+        times.bytes = times.bytes.saturating_sub(header + length);
+        times.read = (times.bytes > 0).then_some(times.last_read);
     }
 
     /// Whether its key was closed after the present call began to arrive.
@@ -158,11 +182,12 @@ impl AsyncRead for Watched {
             // No key is closed while bytes are between the kernel and the notes.
             let book = lock(&arrivals.book);
             let (read, mut times) = (stream.try_read_buf(buffer), lock(times));
-            if read.as_ref().is_ok_and(|&count| count > 0) {
+            if let Ok(count @ 1..) = read {
                 let since = times.unread.unwrap_or(book.epoch);
                 times.read.get_or_insert(since);
-                // A read that leaves room has emptied the kernel's buffer.
-                times.unread.take_if(|_| buffer.remaining() > 0);
+                (times.last_read, times.bytes) = (since, times.bytes.saturating_add(count));
+                // What the sender had no room for comes in as room is made, and is as old.
+                times.unread.take_if(|_| !self.0.has_unread());
             }
             match read {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

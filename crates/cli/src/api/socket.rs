@@ -84,12 +84,12 @@ async fn converse(
             Some(reply) = replies.next() => socket.send(text(&reply)).await?,
             // At the bound the socket is not read, and TCP slows the client down.
             message = socket.recv(), if replies.len() < MAX_BATCH_EVENTS => {
-                caller.iter().for_each(|caller| caller.begin_call());
-                match message.transpose()? {
-                    Some(Message::Text(call)) => replies.push_back(answer(&api, &caller, call.as_bytes())),
-                    Some(Message::Binary(call)) => replies.push_back(answer(&api, &caller, &call)),
-                    Some(_) => {}
-                    None => return Ok(()),
+                let Some(message) = message.transpose()? else { return Ok(()) };
+                let is_call = matches!(message, Message::Text(_) | Message::Binary(_));
+                let data = message.into_data();
+                caller.iter().for_each(|caller| caller.begin_message(data.len()));
+                if is_call {
+                    replies.push_back(answer(&api, &caller, &data));
                 }
             }
         }

@@ -65,6 +65,12 @@ fn a_call_that_was_still_arriving_when_its_key_was_denied_is_never_published() {
     assert_eq!(fate(&peer, "w"), "never");
     socket.get_mut().write_all(&frame[10..]).unwrap();
     assert!(socket.read().unwrap().to_text().unwrap().contains(r#""status":504"#));
+    // This one begins in the same read as the message before it.
+    socket.get_mut().write_all(&[&[0x81, 0x80, 0, 0, 0, 0], &frame[..10]].concat()).unwrap();
+    assert!(socket.read().unwrap().to_text().unwrap().contains(r#""status":400"#));
+    assert_eq!(fate(&peer, "w"), "never");
+    socket.get_mut().write_all(&frame[10..]).unwrap();
+    assert!(socket.read().unwrap().to_text().unwrap().contains(r#""status":504"#));
     accepted(&peer, b"first");
 
     // The same keys may be published afterwards, on the same connections.
