@@ -176,8 +176,13 @@ pub enum StartError {
 /// The world has other events than a reader has had, as after the owner's recovery or a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the owner's recovery gave up the events after position {stands}, and what was read of them does \
-     not count; {}go back to a state from no later than that position, and read on from there",
+    "{}, and what was read of them does not count; {}go back to a state from no later than that \
+     position, and read on from there",
+    match (.stands, .needs_repair) {
+        (Position(0), false) => "after a recovery or a restored backup, this peer cannot vouch for the \
+                                 reader's events after position 0".into(),
+        (stands, _) => format!("the owner's recovery gave up the events after position {stands}"),
+    },
     if *.needs_repair { "stop the peer, repair its data directory, start it again, " } else { "" }
 )]
 pub struct GivenUp {

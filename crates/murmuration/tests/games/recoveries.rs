@@ -182,9 +182,20 @@ fn a_reader_is_told_if_the_world_knows_nothing_of_its_history() {
     assert!(matches!(got, Err(Stopped::UnknownHistory(_))), "a minute's wait brings {got:?}");
 }
 
-/// docs/operations.md advises this for a lone host, and says that the positions are used again.
 #[test]
 fn a_bookmark_from_after_a_backup_is_refused_once_that_is_restored_and_trusted() {
+    resume_in_a_restored_backup(|bookmark| bookmark);
+}
+
+/// Such a place says nothing by which the peer could tell it from one that it has just served.
+#[test]
+#[should_panic(expected = "it reads Ok(\"built on the island\")")]
+fn known_issue_a_place_without_its_checksum_resumes_in_a_restored_backups_other_events() {
+    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark });
+}
+
+/// docs/operations.md advises this for a lone host, and says that the positions are used again.
+fn resume_in_a_restored_backup(save: fn(Bookmark) -> Bookmark) {
     let game = Game::new(20);
     let [folder, backup] = ["ann", "backup"].map(|name| game.dir.path().join(name));
     let ann = game.start("ann", None);
@@ -207,7 +218,7 @@ fn a_bookmark_from_after_a_backup_is_refused_once_that_is_restored_and_trusted()
     options.trust_folder = true;
     let ann = game.run(options);
     publish(&ann, &["kept the island", "built on the island"]);
-    let resumed = next(&mut ann.subscribe(stream.bookmark()));
+    let resumed = next(&mut ann.subscribe(save(stream.bookmark())));
     assert!(resumed.is_err(), "after \"sold the island\" it reads {resumed:?}");
 }
 

@@ -61,3 +61,20 @@ fn a_cheater_cannot_reveal_a_value_that_is_over_the_limit() {
     let longest = result.values.values().map(Bytes::len).max().unwrap_or(0);
     assert!(longest <= MAX_SHOWDOWN_VALUE_BYTES, "the game was given {longest} bytes");
 }
+
+#[test]
+fn a_peer_with_no_room_for_more_keys_honours_its_first_and_still_takes_part() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let first = answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap();
+    let (mut keys, mut is_full) = ((0u32..).map(u32::to_le_bytes), false);
+    while ann.status().position < Position(135_000) && !is_full {
+        let calls =
+            Vec::from_iter(keys.by_ref().take(500).map(|it| ann.publish_with_new_key("", &it)));
+        let waits = calls.into_iter().filter_map(|call| call.wait().err()?.retry_after());
+        is_full = waits.max() > Some(Duration::from_secs(60));
+    }
+    assert_eq!(answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap(), first);
+    let terms = showdown(&ann, ann.status().position, 4);
+    assert_eq!(answer(ann.commit_reveal(&terms, Some(b"70"))).unwrap().values.len(), 1);
+}
