@@ -118,3 +118,21 @@ fn a_state_that_was_given_up_is_neither_given_back_nor_taken_again() {
     }
     answer(bob.put_snapshot(stream.bookmark(), "Ann's world")).unwrap();
 }
+
+#[test]
+fn a_snapshot_that_stands_is_kept_although_four_later_ones_were_given_up() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    for _ in 0..4 {
+        publish(&bob, &["Bob's island"]);
+        answer(bob.put_snapshot(bob.status().position, "Bob's world")).unwrap();
+    }
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.recover(&ann);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    answer(bob.put_snapshot(Position(1), "before")).unwrap();
+    assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "before");
+}
