@@ -3,7 +3,6 @@
 import itertools
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 import pytest
@@ -88,12 +87,11 @@ def test_the_guides_auction_runs(tmp_path: Path) -> None:
 def test_a_showdowns_callback_may_call_its_peer(tmp_path: Path) -> None:
     peer = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE)
     peer.wait_until_live(120)
-    now, began, answered = peer.status().time_ms, threading.Event(), threading.Event()
+    now, seen = peer.status().time_ms, []
     auction = peer.commit_reveal(Showdown("lot", 0, now + 1000, now + 2000), "70")
-    auction.add_done_callback(lambda _: (began.set(), peer.players()))
-    assert began.wait(60)
-    threading.Thread(target=lambda: (peer.stop(), answered.set()), daemon=True).start()
-    assert answered.wait(20), "the peer answers no call any more, not even `stop`"
+    auction.add_done_callback(lambda _: seen.append(peer.players()))
+    wait_until(lambda: seen)
+    peer.stop()
 
 
 def test_a_place_or_a_state_of_other_events_is_refused(peers: list[Daemon]) -> None:
