@@ -68,9 +68,9 @@ fn a_roll_call_ends_although_a_peer_that_was_overruled_is_far_ahead() {
     assert!(village.with(HOST, |peer, _| peer.roll().is_some()), "no answer in ten minutes");
 }
 
-/// The host is the lasting contact, as in every ticket. While it is off, Cat joins and Bob quits.
-fn only_a_later_guest_is_left() -> (Village, usize) {
-    let mut village = Village::of(2).listing(&[HOST]);
+/// While the host is off, Cat joins and Bob quits. In every ticket the host is the lasting contact.
+fn only_a_later_guest_is_left(lasting_contacts: &[usize]) -> (Village, usize) {
+    let mut village = Village::of(2).listing(lasting_contacts);
     village.with(HOST, Peer::leave);
     village.run(10.0);
     let ticket = status(&mut village, BOB).checkpoint.unwrap();
@@ -84,14 +84,23 @@ fn only_a_later_guest_is_left() -> (Village, usize) {
 
 #[test]
 fn a_lasting_contact_that_returns_is_found_by_the_guest_who_lists_it() {
-    let (mut village, cat) = only_a_later_guest_is_left();
+    let (mut village, cat) = only_a_later_guest_is_left(&[HOST]);
     village.start(HOST, HOST);
     assert_gets_on(&mut village, HOST, cat, 600.0);
 }
 
 #[test]
 fn a_guest_hears_of_a_recovery_that_its_lasting_contact_has_made() {
-    let (mut village, cat) = only_a_later_guest_is_left();
+    a_guest_hears_of_the_hosts_recovery(&[HOST]);
+}
+
+#[test]
+fn a_guest_hears_of_a_recovery_that_a_former_member_has_made() {
+    a_guest_hears_of_the_hosts_recovery(&[]);
+}
+
+fn a_guest_hears_of_the_hosts_recovery(lasting_contacts: &[usize]) {
+    let (mut village, cat) = only_a_later_guest_is_left(lasting_contacts);
     village.isolate(&[HOST]);
     village.start(HOST, HOST);
     recover(&mut village, HOST);
