@@ -631,6 +631,10 @@ namespace Murmuration
         ///  it has left the world, or was stopped
         /// </summary>
         Stopped,
+        /// <summary>
+        ///  its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
+        /// </summary>
+        DiskStalled,
     }
 
     /// <summary>

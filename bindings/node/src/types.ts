@@ -111,6 +111,7 @@ export type Cause =
   | "resuming"
   | "folder_is_copy"
   | "folder_is_behind"
+  | "disk_stalled"
   | "recoveries_unknown"
   | "given_checkpoint_gone"
   | "checkpoint_not_served"

@@ -143,6 +143,7 @@ Cause = Literal[
     "resuming",
     "folder_is_copy",
     "folder_is_behind",
+    "disk_stalled",
     "recoveries_unknown",
     "given_checkpoint_gone",
     "checkpoint_not_served",

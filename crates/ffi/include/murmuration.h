@@ -322,6 +322,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_GIVEN_UP,
   // it has left the world, or was stopped
   MURMURATION_CAUSE_STOPPED,
+  // its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
+  MURMURATION_CAUSE_DISK_STALLED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::chain::ledger::Ledger;
 use crate::io::output::Output;
 use crate::store::record::{Note, Record};
-use crate::types::{Gap, LogIndex, Position, Round};
+use crate::types::{Gap, LogIndex, Position, Round, Time};
 
 /// A peer stops applying rounds while this many records wait for a slow disk.
 const MAX_UNSYNCED: u64 = 1024;
@@ -25,6 +26,8 @@ pub(crate) struct Log {
     waiting: VecDeque<(LogIndex, AfterSync)>,
     /// The round and position that the game has been given.
     delivered: (Round, Position),
+    /// A record whose sync is being timed, and a time by which it had been appended.
+    timed: (LogIndex, Time),
 }
 
 impl Log {
@@ -61,6 +64,18 @@ impl Log {
 
     pub fn is_synced(&self) -> bool {
         self.synced == self.appended
+    }
+
+    /// Times the latest record, once the last one that was timed is synced. Call this once a round.
+    pub fn review(&mut self, now: Time) {
+        if self.timed.0 <= self.synced {
+            self.timed = (self.appended, now);
+        }
+    }
+
+    /// How long some record has been waiting for the disk, at least.
+    pub fn wait(&self, now: Time) -> Duration {
+        if self.timed.0 > self.synced { now.since(self.timed.1) } else { Duration::ZERO }
     }
 
     pub fn is_backed_up(&self) -> bool {

@@ -63,4 +63,6 @@ pub enum Cause {
     GivenUp,
     /// it has left the world, or was stopped
     Stopped,
+    /// its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
+    DiskStalled,
 }

@@ -24,6 +24,23 @@ fn one_of_three_friends_restores_a_backup_and_no_accepted_event_is_lost() {
 }
 
 #[test]
+fn a_peer_whose_disk_stands_still_is_not_live_and_catches_up_afterwards() {
+    let mut village = Village::of(5);
+    village.houses[4].is_frozen = true;
+    assert!(village.accepts(0, "meanwhile"));
+    village.run(3.5);
+    let status = village.with(4, |peer, now| peer.status(now));
+    assert_eq!(status.phase, Phase::Holding, "before the 40 rounds are over");
+    assert!(status.reason.contains("disk") && status.rounds_behind >= 30, "{status:?}");
+    assert!(village.publish(4, "refused").is_err() && village.story(4).is_empty());
+    village.run(30.0);
+    village.houses[4].is_frozen = false;
+    village.settle();
+    assert!(village.accepts(4, "afterwards"));
+    assert_eq!(village.story(4), ["meanwhile", "afterwards"]);
+}
+
+#[test]
 fn an_empty_disk_takes_no_fence_from_the_old_history_that_it_is_replaying() {
     let mut village = Village::of(1);
     assert!(village.accepts(0, "first"));

@@ -24,6 +24,8 @@ pub struct House {
     unsynced: Vec<Record>,
     appended: u64,
     sync_at: Option<Time>,
+    /// Its syncs hang.
+    pub is_frozen: bool,
     /// Blocks before this round are not served, as if retention had dropped them.
     pub retains_from: Round,
     /// Nor are those of these rounds, as if retention had dropped them for having no events.
@@ -342,7 +344,7 @@ impl Village {
 
     fn wake(&mut self, index: usize) {
         let house = &mut self.houses[index];
-        if house.sync_at.take_if(|at| *at <= self.now).is_some() {
+        if house.sync_at.take_if(|at| *at <= self.now && !house.is_frozen).is_some() {
             house.disk.append(&mut house.unsynced);
             let through = LogIndex(house.appended);
             self.with(index, |peer, now| peer.handle_synced(now, through));
