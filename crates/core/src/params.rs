@@ -96,15 +96,16 @@ pub fn wave_rounds(round_trip: f64) -> f64 {
 }
 
 /// The rounds between two heartbeats on a link that carries no parcels or names. A straggler finds
-/// holders by them, so they are slow only where short round trips leave time for that.
-pub fn heartbeat_rounds(members: usize, round_trip: f64) -> u32 {
-    if members > FULL_MESH && round_trip <= 3.25 { SLOW_HEARTBEAT_ROUNDS } else { 1 }
+/// holders by them, so they are slow only where short round trips and little loss leave time for that.
+pub fn heartbeat_rounds(members: usize, loss: f64, round_trip: f64) -> u32 {
+    let has_time = round_trip <= 3.25 && loss <= 0.06;
+    if members > FULL_MESH && has_time { SLOW_HEARTBEAT_ROUNDS } else { 1 }
 }
 
 /// How long a peer that no push reaches takes to get a proof from its neighbours, with no loss: it
 /// waits for a heartbeat, for its own review, and for one more round, and then asks.
-pub fn proof_rounds(members: usize, round_trip: f64) -> f64 {
-    f64::from(heartbeat_rounds(members, round_trip)) + 2.0 + 1.5 * round_trip
+pub fn proof_rounds(members: usize, loss: f64, round_trip: f64) -> f64 {
+    f64::from(heartbeat_rounds(members, loss, round_trip)) + 2.0 + 1.5 * round_trip
 }
 
 /// The chance that asking one holder does not bring a proof. It takes two packets.
@@ -131,7 +132,7 @@ pub fn hedge_width(members: usize, loss: f64, round_trip: f64) -> usize {
     let holders = (chances / MISS_TARGET).ln() / hedge_failure(loss).ln().abs();
     let left = f64::from(DEADLINE_ROUNDS)
         - wave_rounds(round_trip)
-        - proof_rounds(members, round_trip)
+        - proof_rounds(members, loss, round_trip)
         - SPARE_ROUNDS;
     ((holders / hedges(left, round_trip)).ceil() as usize).clamp(1, WIDEST_HEDGE)
 }

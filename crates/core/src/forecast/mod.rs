@@ -112,7 +112,7 @@ impl Conditions {
     pub fn repair_failure(&self, rounds: f64, parcels: f64) -> f64 {
         let (trip, width) = (self.trip_rounds(), self.hedge_width());
         let (neighbours, holds) = self.holders();
-        let period = params::heartbeat_rounds(self.peers, trip) as i32;
+        let period = params::heartbeat_rounds(self.peers, self.loss, trip) as i32;
         let unheard = |tries: i32| {
             let heartbeats = (tries + period - 1) / period;
             let heard = holds * (1.0 - self.loss.powi(heartbeats));
@@ -122,7 +122,8 @@ impl Conditions {
         let unfetched = |hedges| {
             (parcels * params::hedge_failure(self.loss).powi(width as i32 * hedges)).min(1.0)
         };
-        let spare = params::hedges(rounds - params::proof_rounds(self.peers, trip), trip) as i32;
+        let spare =
+            params::hedges(rounds - params::proof_rounds(self.peers, self.loss, trip), trip) as i32;
         outlasts(spare, unheard, |spare| outlasts(spare, unproved, unfetched))
     }
 
@@ -205,7 +206,7 @@ impl Conditions {
         let swap = collectors * collectors * vote;
         let step =
             if collectors < seats { seats * (vote + certificate) + 2.0 * swap } else { swap };
-        let period = params::heartbeat_rounds(self.peers, self.trip_rounds());
+        let period = params::heartbeat_rounds(self.peers, self.loss, self.trip_rounds());
         let heartbeats = (self.neighbours() as f64 / f64::from(period) + 2.0 * sources as f64)
             .min(self.neighbours() as f64);
         let each_round = heartbeats * (packet + 20.0)
@@ -272,6 +273,14 @@ mod tests {
             assert!(chance <= params::MISS_TARGET, "{peers} peers: {chance:e}");
         }
         assert!(world(10_000, 0.05, 0.1).miss_chance(40.0) <= params::MISS_TARGET);
+    }
+
+    #[test]
+    fn the_target_is_met_at_any_loss_up_to_an_eighth() {
+        for percent in 0..=12 {
+            let chance = world(10_000, f64::from(percent) / 100.0, 0.1).miss_chance(40.0);
+            assert!(chance <= params::MISS_TARGET, "{percent}%: {chance:e}");
+        }
     }
 
     #[test]
