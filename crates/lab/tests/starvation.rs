@@ -16,9 +16,11 @@ use murmuration_core::{
 use murmuration_lab::check::judge;
 use murmuration_lab::history::History;
 use murmuration_lab::report::Figures;
-use murmuration_lab::scenario::{Scenario, Scope};
+use murmuration_lab::scenario::{Scenario, Scope, Target};
 use murmuration_lab::schedule::Schedule;
-use murmuration_lab::sim::{Boot, Node, Options, Protocol, Shipped, Simulation, recorder};
+use murmuration_lab::sim::{
+    Boot, Node, Options, Protocol, Shipped, Simulation, recorder, rehearse,
+};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -36,8 +38,11 @@ const REST_US: u64 = 8000;
 /// In seconds since a peer started, which is 6 s before the load.
 const FAMINE_S: Range<u64> = 11..41;
 
-/// Every peer has this share of a core during the famine.
-struct Famine(f64);
+struct Famine {
+    /// The share of a core that each starved peer has.
+    share: f64,
+    starved: Vec<u32>,
+}
 
 impl Protocol for Famine {
     fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
@@ -45,11 +50,14 @@ impl Protocol for Famine {
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {
+        if !self.starved.contains(&boot.peer) {
+            return Shipped.start(boot);
+        }
         let [from, to] = [FAMINE_S.start, FAMINE_S.end].map(|s| boot.now + Duration::from_secs(s));
         let (rng, now) = (Xoshiro256PlusPlus::from_seed(boot.seed), boot.now);
         Ok(Box::new(Starved {
             node: Shipped.start(boot)?,
-            share: self.0,
+            share: self.share,
             famine: from..to,
             turns: now..now,
             socket: VecDeque::new(),
@@ -152,10 +160,15 @@ impl Node for Starved {
 /// Forty peers that need about 7% of a core each. The famine is from second 5 to second 35.
 fn simulate(share: f64) -> History {
     let text = "peers = 40\nseconds = 50\nload.rate = 1000\nchurn.per_minute = 0";
-    let schedule = Schedule::new(&Scenario::parse(text).unwrap());
-    let (famine, mut recorder) = (Famine(share), recorder(&schedule));
-    let options = Options { threads: 2, ..Options::default() };
-    let mut simulation = Simulation::new(&schedule, &options, &famine);
+    let famine = Famine { share, starved: (0..40).collect() };
+    run(&Scenario::parse(text).unwrap(), &famine, 2)
+}
+
+fn run(scenario: &Scenario, famine: &Famine, threads: usize) -> History {
+    let schedule = Schedule::new(scenario);
+    let mut recorder = recorder(&schedule);
+    let options = Options { threads, ..Options::default() };
+    let mut simulation = Simulation::new(&schedule, &options, famine);
     while !simulation.finished() {
         simulation.advance().into_iter().for_each(|it| recorder.record(it));
     }
@@ -185,4 +198,38 @@ fn with_a_third_of_the_time_that_it_needs_a_world_is_slower_but_takes_nearly_all
 #[test]
 fn with_a_sixth_it_refuses_some_and_stays_within_the_time_that_callers_wait() {
     slows_down_and_recovers(0.012, 0.3, 7000);
+}
+
+/// The calls that hang at the other peers of 130, while the chosen ones have this share of a core each.
+fn hung_calls_beside(on: &str, share: f64) -> u64 {
+    // The fault does no harm. It only names the group.
+    let text = format!(
+        "peers = 130\nseconds = 30\nload.rate = 1000\nchurn.per_minute = 0\n\
+        [[fault]]\nname = 'starved'\nat_s = 0\n{on}\ndo.jump_wall_clock_s = 1"
+    );
+    let options = Options { threads: 4, ..Options::default() };
+    let scenario = rehearse(Scenario::parse(&text).unwrap(), &options).unwrap();
+    let Target::Peers(starved) = scenario.faults[0].on.clone() else { unreachable!() };
+    let history = run(&scenario, &Famine { share, starved }, options.threads);
+    let scope = Scope { group: Some("not starved".into()), ..Scope::default() };
+    let figures = judge(&history, &scope).figures;
+    assert!(figures.owed_pairs > 0 && figures.misses == 0 && figures.violations == 0);
+    figures.hung_calls
+}
+
+#[test]
+fn a_starved_fifth_does_not_hold_up_the_rest() {
+    let fifth = format!("on.peers = {:?}", Vec::from_iter((0..130).step_by(5)));
+    assert_eq!(hung_calls_beside(&fifth, 0.1), 0);
+}
+
+#[test]
+fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
+    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1), 0);
+}
+
+#[test]
+#[should_panic(expected = "calls hang")]
+fn known_issue_hubs_with_a_fortieth_of_a_core_hold_up_the_rest() {
+    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025), 0, "calls hang");
 }

@@ -1,0 +1,14 @@
+# 383. A publisher gave every parcel to the same three liars
+
+**How it showed.** Simulated: with lying hubs, the busiest publisher said `live` and had almost nothing accepted. In `known/hubs-lie-in-a-drawn-council`, 237 calls hung later than 10 s after the lying began.
+
+**Cause.** It gossiped because the hubs had failed it. With a backlog each parcel got three copies, which always went to the first three relays, and liars rank first by claiming good lines.
+One lost parcel voids all that follow, so it stamped everything again, and the backlog stayed.
+
+**Fix.** A publisher scatters its own parcels over all its relays. Letting listeners ask without waiting for their parents was tried, and did not help.
+
+**Cost.** Some first pushes go to far links.
+
+**Still open.** Calls hang in the first seconds after all hubs begin to lie, until the standbys have sealed the rounds that were open.
+
+**Tests.** `the_busiest_publisher_gets_past_three_near_links_that_relay_nothing` and `known_issue_calls_hang_in_the_first_seconds_after_all_hubs_begin_to_lie`, in the lab's `deadline.rs`.
