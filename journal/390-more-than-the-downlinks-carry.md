@@ -1,0 +1,11 @@
+# 390. The world accepts more than its weakest downlinks carry
+
+**Open.**
+
+**How it shows.** Simulated: a burst of four times the reference rate is accepted, and peers on 10 Mbit/s deliver about 100,000 of its events later than 40 rounds. They skip nothing.
+
+**Cause.** Admission goes by the uplinks and by the world's capacity, which is 10.5 Mbit/s by default.
+
+**Not tried.** Admission could heed downlinks, by a measure that a tenth of liars cannot move. The weakest line must not set the pace, or any cheater could. [381](381-a-swamped-downlink.md) halved the misses, and did not end them.
+
+**Test.** `known_issue_a_burst_that_is_accepted_reaches_the_weakest_downlinks_late`, in the lab's `deadline.rs`.
