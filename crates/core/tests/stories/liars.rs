@@ -1,7 +1,7 @@
 //! History is believed on proof, never on a contact's word.
 
 use murmuration_core::wire::{Chunk, Frame, Message, Object};
-use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round};
+use murmuration_core::{Founding, Gap, MAX_PAYLOAD_BYTES, Phase, Record, Round};
 
 use crate::village::Village;
 
@@ -74,6 +74,32 @@ fn a_newcomer_that_was_given_a_checkpoint_believes_no_other_start() {
     village.start(newcomer, 1);
     village.run(10.0);
     assert_eq!(village.story(newcomer), ["the true world"]);
+}
+
+/// What a newcomer delivers whose only contact is the liar, and whose world file names `founding`, or
+/// else the true one. The made-up history bears the true founding's name.
+fn story_from_the_liar_alone(founding: Option<Founding>) -> Vec<String> {
+    let mut village = Village::of(SIZE);
+    let founding = founding.or(village.with(1, |peer, _| peer.founding())).unwrap();
+    village.swap_disk(LIAR, counterfeit_disk());
+    village.start(LIAR, LIAR);
+    let newcomer = village.add(LIAR);
+    village.with(newcomer, |peer, _| peer.expect_founding(founding));
+    village.cut.extend((1..SIZE).map(|from| (from, newcomer)));
+    village.run(20.0);
+    village.story(newcomer)
+}
+
+#[test]
+fn a_newcomer_starts_from_no_checkpoint_of_another_founding() {
+    assert!(story_from_the_liar_alone(Some(Founding([7; 16]))).is_empty());
+}
+
+/// Nothing leads from the founding to a checkpoint once the proofs between them are dropped.
+#[test]
+#[should_panic(expected = "it delivers a made-up history")]
+fn known_issue_a_newcomers_only_contact_can_give_it_a_made_up_history() {
+    assert!(story_from_the_liar_alone(None).is_empty(), "it delivers a made-up history");
 }
 
 #[test]
