@@ -174,7 +174,7 @@ impl Coded for StartError {
             Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
                 ErrorCode::NowhereToStart
             }
-            Self::AlreadyFounded(_) => ErrorCode::AlreadyFounded,
+            Self::AlreadyFounded(_) | Self::AlreadyRunning(_) => ErrorCode::AlreadyFounded,
             Self::FoundingNotRecorded(error) => error.code(),
             Self::File(error) => error.code(),
             Self::Log(error) => error.code(),

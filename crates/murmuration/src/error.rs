@@ -150,6 +150,12 @@ pub enum StartError {
          join it instead, or make another world"
     )]
     AlreadyFounded(PeerId),
+    /// The peer was to found a world in which this lasting contact is running.
+    #[error(
+        "this world was already founded: its lasting contact {0} is running in it, and this file is a \
+         copy from before; join it instead, or make another world"
+    )]
+    AlreadyRunning(PeerId),
     /// The peer was to found a world, and could not record that in the world's file.
     #[error(
         "cannot record the founding in the world's file ({0}), so a later start could begin a second history; \

@@ -6,16 +6,28 @@
 //! marked file never founds, and nor does one that cannot be marked.
 //!
 //! A copy of the file from before the founding cannot know of it. It can be used to join, and the peer then
-//! takes the name from its first checkpoint. Founding with it makes another world.
+//! takes the name from its first checkpoint. Founding with it makes another world, which is seldom
+//! meant, so the founder first asks the lasting contacts that the file lists.
 
 use std::fs::File;
+use std::future::poll_fn;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use murmuration_core::{Founding, PeerId};
+use murmuration_core::{Contact, Founding, PeerId};
+use tokio::time::timeout;
 
-use crate::{StartError, WorldFile, lock};
+use crate::net::Socket;
+use crate::roots::look_up;
+use crate::seam::{Incoming, Transport};
+use crate::secret_file::naming;
+use crate::{NamedContact, Options, StartError, WorldFile, lock, random};
+
+/// How long a founder listens for the lasting contacts: time for a few knocks and a handshake.
+const ASKING: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Where a world's founding is to be recorded. Clones of a [`WorldFile`] share it.
 pub(crate) type Home = Arc<Mutex<Place>>;
@@ -27,6 +39,38 @@ pub(crate) enum Place {
     Memory(Vec<([u8; 32], PeerId)>),
     /// It came as text, from a place that cannot be marked.
     Unknown,
+}
+
+/// Fails if a lasting contact other than `me` shows a founding. A silent one proves nothing, and is let go.
+pub(crate) async fn ask_lasting_contacts(options: &Options, me: PeerId) -> Result<(), StartError> {
+    let others = Vec::from_iter(options.world.lasting_contacts.iter().filter(|it| it.id() != me));
+    if others.is_empty() || options.world.founder.is_some() {
+        return Ok(());
+    }
+    // A socket, a key and a founding of its own leave no trace of this at either end.
+    let mut asker = Options::new(options.world.clone(), "");
+    (asker.listen, asker.no_port_mapping) = ((options.listen.ip(), 0).into(), true);
+    let mut socket = Socket::bind(&asker, random(), None)?;
+    socket.founding().get_or_init(|| Founding(random()));
+    let mut contacts = Vec::new();
+    for NamedContact { contact, name } in others {
+        let addr = match name.clone() {
+            Some(name) => timeout(ASKING, look_up(name, asker.listen)).await.ok().flatten(),
+            None => Some(contact.addr),
+        };
+        contacts.extend(addr.map(|addr| Contact { addr, ..*contact }));
+    }
+    let ask = async {
+        loop {
+            contacts.iter().for_each(|&it| socket.send(it.id, Some(it), Default::default()));
+            while let Ok(incoming) = timeout(ASK_EVERY, poll_fn(|cx| socket.poll(cx))).await {
+                if let Incoming::OtherFounding(contact) = incoming {
+                    return contact;
+                }
+            }
+        }
+    };
+    timeout(ASKING, ask).await.map_or(Ok(()), |contact| Err(StartError::AlreadyRunning(contact)))
 }
 
 impl WorldFile {
@@ -43,9 +87,7 @@ impl WorldFile {
     fn mark(&self, mark: Option<(PeerId, Founding)>) -> Result<(), StartError> {
         let earlier = match &mut *lock(&self.home) {
             _ if self.founder.is_some() => Ok(self.founder),
-            Place::File(path) => self.mark_file(path, mark).map_err(|error| {
-                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-            }),
+            Place::File(path) => self.mark_file(path, mark).map_err(naming(path)),
             Place::Memory(founders) => {
                 let id = self.world.id();
                 let earlier = founders.iter().find(|it| it.0 == id).map(|it| it.1);

@@ -67,6 +67,8 @@ pub enum Incoming {
     },
     /// A peer that we dialled turned down our invite.
     Refused(PeerId),
+    /// A peer that we dialled is in a world of the same file, and of another founding.
+    OtherFounding(PeerId),
     /// A peer closed our link because of our certificate.
     Barred(PeerId, Barred),
     /// The way to reach this peer has changed.

@@ -51,6 +51,11 @@ pub(crate) fn erase_secret(path: &Path) -> Result<(), FileError> {
     erase().map_err(FileError::at(path))
 }
 
+/// Puts a file's name in an error's message.
+pub(crate) fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
 /// Whether a file is there.
 pub(crate) fn is_present(path: &Path) -> Result<bool, FileError> {
     path.try_exists().map_err(FileError::at(path))

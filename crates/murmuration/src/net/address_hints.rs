@@ -43,3 +43,20 @@ impl AddressHints {
         write_whole(path, toml::to_string(self).expect("they are plain values").as_bytes(), true)
     }
 }
+
+#[cfg(test)]
+#[test]
+fn the_old_hints_are_never_written_over_so_a_crash_leaves_the_old_or_the_new() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, old] = ["address", "old"].map(|name| dir.path().join(name));
+    let at = |port| AddressHints {
+        port,
+        own: ([10, 0, 0, 1], port).into(),
+        given: Vec::new(),
+        home: None,
+    };
+    at(1).save(&path).unwrap();
+    std::fs::hard_link(&path, &old).unwrap();
+    at(2).save(&path).unwrap();
+    assert_eq!([old, path].map(|it| AddressHints::load(&it).unwrap()), [Some(at(1)), Some(at(2))]);
+}

@@ -277,10 +277,13 @@ impl Router {
                 News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
                 News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
+                News::OtherFounding(Far::Peer(by)) => {
+                    self.incoming.push_back(Incoming::OtherFounding(by))
+                }
                 News::Barred(Far::Peer(by), why) => {
                     self.incoming.push_back(Incoming::Barred(by, why))
                 }
-                News::Witness | News::Refused(_) | News::Barred(..) => {}
+                News::Witness | News::Refused(_) | News::OtherFounding(_) | News::Barred(..) => {}
             }
         }
     }

@@ -244,6 +244,26 @@ fn a_peer_whose_log_is_removed_while_it_runs_accepts_nothing_more() {
     assert!(ann.publish("on no disk").wait().is_err());
 }
 
+/// A link to itself gives an error other than "not found", even to root.
+#[cfg(unix)]
+#[test]
+fn a_file_that_cannot_be_looked_at_fails_the_start_and_is_not_taken_for_absent() {
+    let game = Game::new();
+    let (dir, kept) = (game.stopped_host(), game.dir.path().join("kept"));
+    for name in ["stream", "repair", "world-id", "vote-key", "stamp", "address", "certificate"] {
+        let path = dir.join(name);
+        let was_there = fs::rename(&path, &kept).is_ok();
+        std::os::unix::fs::symlink(name, &path).unwrap();
+        let error = Node::start(game.options("ann", None)).unwrap_err().to_string();
+        assert!(error.contains(path.to_str().unwrap()), "{name}: {error}");
+        fs::remove_file(&path).unwrap();
+        if was_there {
+            fs::rename(&kept, &path).unwrap();
+        }
+    }
+    assert!(!game.start("ann", None).status().is_copy);
+}
+
 /// It fails when the segment with this number is begun, as a crash at that instant would.
 struct Crashing(Box<dyn Disk>, u64);
 

@@ -76,6 +76,45 @@ fn a_world_is_not_founded_where_that_cannot_be_recorded() {
     publish(&game.run(options(&game, file(&game, "world"), "ann", None)), &["first"]);
 }
 
+#[test]
+fn a_founder_that_crashed_before_it_marked_the_file_does_so_at_its_next_start() {
+    let game = with_files();
+    // The runtime never runs the peer, so this leaves what the start itself has synced.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(Node::spawn(options(&game, file(&game, "world"), "ann", None))).unwrap();
+    drop(runtime);
+    until(|| verify_log(&game.dir.path().join("ann")).is_ok_and(|log| log.records == 1));
+    let marked = file(&game, "world").to_text();
+
+    let mut restart = options(&game, file(&game, "early"), "ann", None);
+    restart.found = false;
+    publish(&game.run(restart), &["first"]);
+    assert_eq!(file(&game, "early").to_text(), marked);
+}
+
+/// A tool that deploys the world's file puts an unmarked copy in place for each start.
+#[test]
+fn an_early_copy_does_not_found_while_a_lasting_contact_that_it_lists_runs_in_the_world() {
+    let game = with_files();
+    let ann = game.start("ann", None);
+    let mut early = file(&game, "early");
+    early.lasting_contacts.push(ann.status().contact.into());
+    let error = Node::start(options(&game, early, "eve", None)).unwrap_err();
+    assert!(matches!(error, StartError::AlreadyRunning(by) if by == ann.id()), "{error}");
+}
+
+#[test]
+fn a_lasting_contact_that_waits_for_the_founding_does_not_prevent_it() {
+    let game = Game::new(20);
+    let mut waiting = options(&game, game.world.clone(), "bob", None);
+    let ann = peer_id(&game.dir.path().join("ann")).unwrap();
+    waiting.join.push(format!("{ann}@127.0.0.1:9").parse().unwrap());
+    let bob = game.run(waiting);
+    let mut founding = options(&game, game.world.clone(), "ann", None);
+    founding.world.lasting_contacts.push(bob.status().contact.into());
+    publish(&game.run(founding), &["first"]);
+}
+
 /// The service has `found` and a contact in its settings.
 #[test]
 fn a_founder_that_comes_back_with_an_empty_disk_does_not_answer_from_a_second_history() {

@@ -52,6 +52,7 @@ pub enum News {
     /// A member has knocked from a public IPv4 host that we never sent to, so no hole was punched for it.
     Reached,
     Refused(Far),
+    OtherFounding(Far),
     Barred(Far, Barred),
 }
 
@@ -332,7 +333,7 @@ impl Links {
         let badges = badges.and_then(|any| any.downcast::<Vec<CertificateDer<'_>>>().ok());
         let shown = badges.unwrap_or_default();
         if self.certificate_check.is_of_other_founding(&shown) {
-            self.news.extend(connection.far.map(News::Refused));
+            self.news.extend(connection.far.map(News::OtherFounding));
             return self.hang_up(now, handle, certificate_check::OTHER_FOUNDING);
         }
         let holder = shown.first().and_then(|badge| self.settings.invite.holder(badge).ok());
