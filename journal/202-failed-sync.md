@@ -1,0 +1,11 @@
+# 202. After a failed sync, a restart built on bytes that were not on the disk
+
+**How it showed.** A sync failed, the peer was started again, and it accepted five more events. After a clean reboot its log was damaged (real ext4 on a thin volume, 4 of 4).
+
+**Cause.** Linux marks the pages of a failed sync as clean. The start read them from the cache, and its own sync wrote nothing.
+
+**Fix.** A start writes back the bytes that it has checked, from the last offset that a frame vouches for, and syncs them. A first cure rewrote the whole last segment from a second, unchecked read.
+
+**Tests.** `a_start_writes_again_all_that_a_failed_sync_may_have_left_in_the_cache`, and `scripts/disk-faults/faults.py failed-sync`.
+
+**Cost.** A start writes about one commit again.
