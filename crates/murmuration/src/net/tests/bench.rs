@@ -192,7 +192,9 @@ impl Internet {
         while let Some(incoming) = host.router.poll_incoming() {
             match incoming {
                 Incoming::Datagram { from, bytes, .. } => host.received.push((from, bytes)),
-                Incoming::Refused(by) => drop(host.refused_by.insert(by)),
+                Incoming::Refused(by) | Incoming::OtherFounding(by) => {
+                    host.refused_by.insert(by);
+                }
                 Incoming::Barred(_, why) => host.barred = Some(why),
                 Incoming::Moved { .. } => host.moves += 1,
             }
