@@ -6,7 +6,7 @@
 //! peers that have a suspect in their own samples also link to it. A healthy world pays for neither.
 
 use crate::chain::ledger::Ledger;
-use crate::gossip::neighbours::sample;
+use crate::gossip::neighbours::{sample, sample_of_voters, votes};
 use crate::net::Net;
 use crate::net::link::LinkId;
 use crate::net::links::MAX_GUESTS;
@@ -66,8 +66,13 @@ impl EclipseGuard {
                 Some((net.rng.u64(..), net.now + net.duration(timeouts::PRIVATE_NEIGHBOURS)));
         }
         let Some((seed, _)) = self.fallback else { return };
-        let private = sample(ledger, me, seed).take(PRIVATE_NEIGHBOURS);
-        let private = Vec::from_iter(private.map(|contact| keep(net, contact)));
+        // Followers can give a voter these signs, and must not come to be its neighbours by that.
+        let private = match votes(ledger, me) {
+            true if ledger.roster.has_few_voters() => return,
+            true => Vec::from_iter(sample_of_voters(ledger, me, seed).take(PRIVATE_NEIGHBOURS)),
+            false => Vec::from_iter(sample(ledger, me, seed).take(PRIVATE_NEIGHBOURS)),
+        };
+        let private = Vec::from_iter(private.into_iter().map(|contact| keep(net, contact)));
         if 3 * private.iter().filter(|&&id| net[id].alive).count() > private.len() {
             // It keeps its links on the rings, in order to accuse the silent there.
             for id in std::mem::replace(&mut net.neighbours, private.clone()) {

@@ -87,7 +87,7 @@ impl Peer {
         let ledger = &self.replica.as_ref()?.ledger;
         let (roster, round) = (&ledger.roster, ledger.head + 1);
         let (slot, me) = roster.find(self.me)?;
-        let neighbours = roster.neighbours(Some(accused), round);
+        let neighbours = roster.watchers(accused, round);
         (me.is_active(round) && me.until.is_none()).then(|| neighbours.contains(&slot))
     }
 

@@ -164,9 +164,9 @@ impl FloodGuard {
         }
         let is_flooded = self.is_overfull(window, ledger);
         // Neighbours that stop a flood can hide it from this peer, so a third of them count too.
-        let neighbours = net.neighbours.iter().map(|&id| &net[id]);
-        let warnings = neighbours.filter(|link| link.alive && link.heartbeat.flags.flooded).count();
-        if !is_flooded && 3 * warnings <= net.neighbours.len() {
+        let warnings =
+            net.witnesses().filter(|link| link.alive && link.heartbeat.flags.flooded).count();
+        if !is_flooded && 3 * warnings <= net.witnesses().count() {
             return;
         }
         let was_throttled = self.is_throttled(ledger);

@@ -226,7 +226,7 @@ impl Liar {
     /// Suggests half of the parcels that it has, long before any suggestion is due.
     fn suggest(&mut self, peer: &Peer, round: Round, slot: Slot) {
         let (index, half) =
-            (SUGGESTION_INDEX + self.forge.pick(&[0, 0, 32, 64]), self.forge.rng.u8(..2));
+            (SUGGESTION_INDEX + self.forge.pick(&[0, 0, 48, 96]), self.forge.rng.u8(..2));
         for part in peer.suggest(round, ParcelId { slot, index }, |it| it.hash[0] % 2 == half) {
             self.spread(&part);
         }

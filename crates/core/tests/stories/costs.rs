@@ -98,7 +98,7 @@ fn a_hubs_report_of_long_names_does_not_overflow_the_other_hubs_drafts() {
     village.run(3.0);
 }
 
-/// The older a round is, the later the attempts that a peer takes suggestions for, and each may be 36 KB.
+/// The older a round is, the later the attempts that a peer takes suggestions for, and each may be 54 KB.
 #[test]
 fn a_liars_suggestions_cannot_fill_the_memory_of_peers_that_hold() {
     const LIAR: usize = 1;
@@ -116,8 +116,8 @@ fn a_liars_suggestions_cannot_fill_the_memory_of_peers_that_hold() {
         for round in (1..=32).map(|it| head + it) {
             // The first part shows whether the lot has drawn the liar for this attempt.
             let before = refusals(&mut village);
-            for part in 0..32 {
-                let name = ParcelId { slot, index: SUGGESTION_INDEX + 32 * attempt + part };
+            for part in 0..48 {
+                let name = ParcelId { slot, index: SUGGESTION_INDEX + 48 * attempt + part };
                 let header = Header { round, name, sequence: 0, fraction: 0 };
                 let parcel = Parcel::sign(&world, &liar, header, &items);
                 tell(&mut village, LIAR, 0, &Frame::Ball(1, &parcel.bytes));

@@ -50,8 +50,8 @@ fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece:
 }
 
 /// The hubs draft 128 small parcels of each of theirs. Nine honest seats have those and lock on them. The
-/// other 41 were given `twofold` of them in a second version. A list tells versions apart by one byte, so
-/// some wrong version passes for the right one, unless a salt happens to separate every pair at once.
+/// other 41 were given `twofold` of them in a second version. If a list told versions apart by one byte,
+/// some wrong version would pass for the right one under nearly every salt.
 fn seconds_to_pass_a_draft(twofold: usize) -> Option<usize> {
     let (mut village, hubs) = town();
     let round = round_under_way(&mut village) + 2;
@@ -84,8 +84,7 @@ fn seconds_to_pass_a_draft(twofold: usize) -> Option<usize> {
         }
     }
     // The liars do nothing more.
-    let most = std::env::var("SECONDS_TO_WAIT").map_or(15, |it| it.parse().unwrap());
-    (1..=most).find(|second| {
+    (1..=15).find(|second| {
         village.run(1.0);
         let past = (0..SIZE).filter(|&it| status(&mut village, it).round >= round).count();
         let [locked, victim] = [first_honest(&hubs), victims[0]]
@@ -99,7 +98,6 @@ fn seconds_to_pass_a_draft(twofold: usize) -> Option<usize> {
     })
 }
 
-/// The control: this one passes.
 #[test]
 fn seats_that_hold_a_few_parcels_in_other_versions_get_the_set_that_others_are_locked_on() {
     assert!(seconds_to_pass_a_draft(64).is_some());

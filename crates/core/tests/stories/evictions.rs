@@ -1,12 +1,12 @@
-//! Evictions do not lower the number of liars that a council bears.
+//! Evictions do not lower the number of liars that a council bears, nor leave it to them.
 
 use std::ops::Range;
 
 use murmuration_core::CouncilSettings;
-use murmuration_core::wire::Change;
+use murmuration_core::wire::{Change, Frame, HELLO_INDEX, Header};
 
 use crate::owner::recover;
-use crate::village::Village;
+use crate::village::{Village, identity};
 
 const HOST: usize = 0;
 
@@ -103,4 +103,22 @@ fn a_world_whose_players_keep_crashing_shrinks_until_the_last_but_one_quits() {
     quit(&mut village, 1);
     assert_eq!(council(&mut village), (1, 0));
     assert!(village.accepts(HOST, "alone"));
+}
+
+/// Whatever keeps the answers out, here the network itself, two liars must not be left with the council.
+#[test]
+fn liars_whose_victims_cannot_be_heard_do_not_get_the_council() {
+    let mut village = Village::with_settings(8, |it| it.world.council.liars_percent = 25);
+    village.censor = Some(Box::new(|_, _, datagram| {
+        let is_hello = |bytes| Header::peek(bytes).is_ok_and(|it| it.name.index == HELLO_INDEX);
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Ball(_, bytes)) if is_hello(bytes)))
+    }));
+    for (liar, accused) in (6..8).flat_map(|liar| (0..6).map(move |it| (liar, it))) {
+        let slot = village.with(liar, |peer, _| peer.slot_of(identity(accused).id())).unwrap();
+        village.with(liar, |peer, now| peer.publish_change(now, Change::Accuse(slot)));
+    }
+    for _ in 0..300 {
+        village.run(0.1);
+        assert_eq!(village.with(7, |peer, _| peer.members()), 8);
+    }
 }

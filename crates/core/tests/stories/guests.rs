@@ -362,3 +362,44 @@ fn a_guest_cannot_hurry_the_rounds_in_which_the_voters_that_it_accuses_must_answ
     }));
     assert_eq!(fewest_seats, [3; 8]);
 }
+
+#[test]
+fn friends_that_quit_do_not_make_certificates_expire_early() {
+    let mut village = Village::with_settings(8, |it| {
+        it.world.certified = true;
+        (0..8).for_each(|index| certify(it, index, HOUR));
+    });
+    let (owner, player) = (identity(OWNER), identity(99).id());
+    let certificate = Certificate::sign(&village.world, &owner, player, Date(1000), HOUR / 30);
+    for friend in 1..8 {
+        village.with(friend, |peer, now| peer.leave(now));
+        village.run(4.0);
+    }
+    while village.with(HOST, |peer, _| peer.gate().admits(player, Some(&certificate)).is_ok()) {
+        village.run(0.1);
+    }
+    let age = Duration::from_micros(village.now.0);
+    assert!(age > HOUR / 30 - Duration::from_secs(1), "two minutes were up after {age:?}");
+}
+
+/// The made-up followers all ask one member to sponsor them. A revocation would wait as its leave does.
+#[test]
+fn a_flood_of_applications_does_not_hold_up_a_members_own_changes() {
+    let mut village = hosted(1, 2, |_| {});
+    let (world, from) = (village.world.id(), status(&mut village, HOST).round);
+    for number in 0..400_u16 {
+        let secret = blake3::hash(&number.to_le_bytes()).into();
+        let ghost = Identity::from_secret(secret).with_vote_secret(None);
+        let contact = Contact::unresolved(ghost.id());
+        let application = Application::new((&world, Scheme::Insecure), &ghost, contact, from, 0);
+        let mut datagram = Vec::new();
+        Frame::Message(Message::Apply(application.into())).write(&mut datagram);
+        village.with(1, |peer, now| peer.handle_datagram(now, ghost.id(), &datagram));
+    }
+    village.with(1, |peer, now| peer.publish_change(now, Change::Leave));
+    let has_gone = (0..150).any(|_| {
+        village.run(0.1);
+        slot(&mut village, 1).is_none()
+    });
+    assert!(has_gone);
+}

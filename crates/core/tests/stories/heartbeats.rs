@@ -1,6 +1,6 @@
 //! Neighbours whose heartbeats give a false clock, head or distance.
 
-use murmuration_core::wire::Frame;
+use murmuration_core::wire::{Frame, Heartbeat};
 use murmuration_core::{Phase, Round};
 
 use crate::village::{Village, identity};
@@ -116,4 +116,38 @@ fn sixty_guests_that_lie_about_their_clocks_cannot_stop_three_named_voters() {
     let after = village.with(0, |peer, now| peer.status(now));
     assert_eq!(after.phase, Phase::Live);
     assert!(is_accepted, "round {before}, and 23 s later {}", after.round);
+}
+
+/// So many guests of three named voters. All but the last lie in their heartbeats.
+fn crowd(guests: usize, lie: fn(usize, &mut Heartbeat)) -> Village {
+    let mut village = Village::with_settings(3 + guests, |it| {
+        it.world.voters = Vec::from_iter((0..3).map(|it| identity(it).id()));
+        it.followers.extend(3..3 + guests);
+    });
+    village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+    village.forger = Some(Box::new(move |from, _, frame| match frame {
+        Frame::Heartbeat(it) if (3..2 + guests).contains(&from) => lie(from, it),
+        _ => {}
+    }));
+    village.run(10.0);
+    village
+}
+
+/// Guests that say they are far ahead are a sign of an eclipse, on which a peer takes new neighbours.
+#[test]
+fn guests_that_say_they_are_ahead_do_not_become_a_voters_private_sample() {
+    let mut village = crowd(70, |_, it| it.head = it.head + 1000);
+    assert!(village.accepts(0, "still here"), "{:?}", village.phase(0));
+}
+
+#[test]
+fn guests_that_say_they_are_behind_cannot_keep_an_honest_one_from_publishing() {
+    let mut village = crowd(60, |_, it| (it.head, it.clock) = (Round(0), 0));
+    assert!(village.accepts(62, "still here"), "{:?}", village.phase(62));
+}
+
+#[test]
+fn guests_cannot_throttle_a_world_by_saying_that_it_is_flooded() {
+    let mut village = crowd(4, |_, it| it.flags.flooded = true);
+    assert_eq!(village.with(0, |peer, now| peer.status(now).counters.throttles), 0);
 }

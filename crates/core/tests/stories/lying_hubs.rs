@@ -134,24 +134,6 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
     assert!(swollen < 2.0 * usual, "a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
 }
 
-/// To take the places takes 256 members. Here every ping loses its wish to subscribe, which has the same effect.
-#[test]
-fn seats_that_find_no_place_at_any_hub_are_not_slowed() {
-    let (mut village, _, others) = town();
-    let drafts = |it: &mut Village| it.with(others[1], |it, now| it.status(now).counters);
-    let usual = mean_wait(&mut village, others[0], |_| {});
-    village.forger = Some(Box::new(|_, _, frame| {
-        if let Frame::Message(Message::Ping(ping)) = frame {
-            ping.subscribes = false;
-        }
-    }));
-    village.run(7.0);
-    let before = drafts(&mut village).drafts_prevoted;
-    let slowed = mean_wait(&mut village, others[0], |_| {});
-    let got = drafts(&mut village).drafts_prevoted - before;
-    assert!(got > 0, "it got no draft. Calls took {slowed} ms, and {usual} before");
-}
-
 /// A publisher's submissions are lost for 100 ms, and a seat that is no hub says that it has the parcel.
 #[test]
 fn only_a_hub_can_acknowledge_a_submission() {

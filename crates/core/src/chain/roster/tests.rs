@@ -1,5 +1,6 @@
 //! What liars can and cannot do to the roster.
 
+use super::eviction::ANSWER_ROUNDS;
 use super::*;
 use crate::types::{Date, Identity, MAX_CERTIFICATE_LIFE, World};
 
@@ -15,6 +16,11 @@ fn contact(number: u32) -> Contact {
 }
 
 impl Roster {
+    /// Evicts at the end of a round that had parcels, and whose seats nobody suspects.
+    fn evict_after(&mut self, round: Round) -> usize {
+        self.evict((round, round), (&[], 0))
+    }
+
     /// A roster of so many founders, who share one vote key.
     pub(crate) fn of(members: u32) -> Self {
         let key = SCHEME.key(&crate::types::VoteSecret([0; 32]));
@@ -69,11 +75,11 @@ fn even_all_its_neighbours_cannot_evict_a_member_that_answers() {
         }
     };
     accuse(&mut roster, Round(1));
-    assert_eq!(roster.evict(Round(ANSWER_ROUNDS)), 0, "it has all of that time");
+    assert_eq!(roster.evict_after(Round(ANSWER_ROUNDS)), 0, "it has all of that time");
     roster.acquit(VICTIM);
-    assert_eq!(roster.evict(Round(2 * ANSWER_ROUNDS)), 0);
+    assert_eq!(roster.evict_after(Round(2 * ANSWER_ROUNDS)), 0);
     accuse(&mut roster, Round(2 * ANSWER_ROUNDS));
-    assert_eq!(roster.evict(Round(3 * ANSWER_ROUNDS)), 1);
+    assert_eq!(roster.evict_after(Round(3 * ANSWER_ROUNDS)), 1);
 }
 
 /// A roster in which the victim has been dismissed in round 64, and the victim's new application.
@@ -92,7 +98,7 @@ fn with_a_returning_member(dismiss: fn(&mut Roster)) -> (Roster, Application) {
 fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes() {
     let (roster, application) = with_a_returning_member(|roster| {
         roster.member_mut(VICTIM).unwrap().suspected = Some(Round(0));
-        assert_eq!(roster.evict(Round(ANSWER_ROUNDS)), 1);
+        assert_eq!(roster.evict_after(Round(ANSWER_ROUNDS)), 1);
     });
     let active = [82, 96, 97, 113, 114].map(|round| roster.active(VICTIM, Round(round)).is_some());
     assert_eq!(active, [true, true, false, false, true]);
@@ -104,4 +110,45 @@ fn an_evicted_member_returns_a_window_after_it_applies_and_no_open_round_changes
 fn an_application_does_not_undo_a_leave() {
     let (roster, _) = with_a_returning_member(|roster| roster.dismiss(VICTIM, Round(2 * WINDOW)));
     assert!(roster.active(VICTIM, Round(114)).is_none() && roster.has_departing());
+}
+
+/// Ten voters, of which the first so many have been suspected since round 0.
+fn with_suspects(suspects: u32) -> Roster {
+    let mut roster = Roster::of(10);
+    (0..suspects).for_each(|it| roster.member_mut(Slot(it)).unwrap().suspected = Some(Round(0)));
+    roster
+}
+
+#[test]
+fn rounds_that_were_sealed_empty_count_against_no_suspect() {
+    let evicted = |heard| with_suspects(1).evict((Round(640), Round(heard)), (&[], 0));
+    assert_eq!([0, 23, 24, 640].map(evicted), [0, 0, 1, 1]);
+}
+
+#[test]
+fn no_more_seats_are_evicted_than_the_round_could_be_sealed_without() {
+    let (seats, end) = (Vec::from_iter((0..10).map(Slot)), (Round(32), Round(32)));
+    let evicted = |suspects| with_suspects(suspects).evict(end, (&seats, 4));
+    assert_eq!([4, 5, 9].map(evicted), [4, 0, 0]);
+    assert_eq!(with_suspects(9).evict(end, (&seats[9..], 0)), 5, "half of those without seats");
+
+    let mut roster = with_suspects(4);
+    roster.evict(end, (&seats, 4));
+    roster.member_mut(Slot(4)).unwrap().suspected = Some(Round(0));
+    assert_eq!(roster.evict((Round(64), Round(64)), (&seats, 4)), 0, "the same seats still sit");
+}
+
+#[test]
+fn followers_cannot_make_a_voter_a_suspect_at_any_size() {
+    for (voters, members) in [(3, 20), (3, 200), (60, 600)] {
+        let mut roster = Roster::of(members);
+        (voters..members).for_each(|it| roster.member_mut(Slot(it)).unwrap().vote_key = None);
+        (voters..members).for_each(|it| roster.accuse(Slot(it), VICTIM, Round(1)));
+        assert!(!roster.is_accused(VICTIM));
+        for watcher in roster.watchers(VICTIM, Round(1)) {
+            assert!(roster.fellow_voters(watcher, Round(1)).contains(&VICTIM), "it has a link");
+            roster.accuse(watcher, VICTIM, Round(1));
+        }
+        assert!(roster.member(VICTIM).unwrap().suspected.is_some());
+    }
 }
