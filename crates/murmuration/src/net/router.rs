@@ -304,12 +304,15 @@ impl Router {
 
     fn serve_client(&mut self, now: Instant, client: Tag, bytes: &[u8]) {
         let cost = (bytes.len() + DATAGRAM_OVERHEAD_BYTES) as u64;
-        let Some(budget) = &mut self.budget else { return };
+        let host = |client| self.links.host_of(Far::Client(client));
+        let (Some(budget), Some(from)) = (&mut self.budget, host(client)) else { return };
         let (to, message) = match Message::decode(bytes) {
-            Some(Message::KeepAlive) if budget.answer(now, client, cost) => {
+            Some(Message::KeepAlive) if budget.answer(now, (client, from), cost) => {
                 (client, Message::KeepAlive)
             }
-            Some(Message::Envelope(to, packet)) if budget.spend(now, client, cost) => {
+            Some(Message::Envelope(to, packet))
+                if host(Tag(to)).is_some_and(|to| budget.spend(now, (from, to), cost)) =>
+            {
                 self.links.stats.relayed_bytes += cost;
                 (Tag(to), Message::Envelope(client.0, packet))
             }

@@ -44,10 +44,12 @@ pub fn agreed_address(
     let is_public = |it: &Witness| Scope::of(it.at) == Some(Scope::Public);
     let weight = |it: &Witness| if given.contains(&it.at) { LEAST_VOTES } else { 1 };
 
-    // Each key votes once, and so does each public host, since keys cost nothing.
+    // Each key votes once, and so does each machine but this peer's own, since keys cost nothing.
     witnesses.sort_unstable_by_key(|it| (it.sees_us_at.is_none(), !given.contains(&it.at), *it));
     let (mut keys, mut hosts) = (HashSet::new(), HashSet::new());
-    witnesses.retain(|it| keys.insert(it.key) && (!is_public(it) || hosts.insert(host(it.at))));
+    witnesses.retain(|it| {
+        keys.insert(it.key) && (it.at.ip().is_loopback() || hosts.insert(host(it.at)))
+    });
     let votes = |witnesses: &[Witness], agrees: &dyn Fn(&Witness) -> bool| -> usize {
         witnesses.iter().filter(|it| agrees(it)).map(weight).sum()
     };

@@ -167,6 +167,11 @@ impl Links {
         self.connections.values().map(|connection| &**connection)
     }
 
+    /// The host at the far end of a link's newest connection.
+    pub fn host_of(&self, far: Far) -> Option<std::net::IpAddr> {
+        Some(self.connections[self.links.get(&far)?.open.last()?].path.host().0)
+    }
+
     /// Whether a link's last dials all failed.
     pub fn has_failed(&self, far: Far) -> bool {
         self.links.get(&far).is_some_and(|link| link.failed)

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use bytes::Bytes;
 use murmuration_core::Contact;
 
 use super::bench::Site::{Nat, Public, RandomNat, Relay};
@@ -11,10 +12,10 @@ use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
 use crate::net::certificate_check::CertificateCheck;
 use crate::net::credentials::Invite;
 use crate::net::homes::NO_RELAY;
-use crate::net::knock::KNOCK_BYTES;
+use crate::net::knock::{Greeting, KNOCK_BYTES};
 use crate::net::links::Links;
 use crate::net::relay::Message;
-use crate::net::{Far, Path};
+use crate::net::{Far, Path, Tag};
 
 fn bystander(port: usize) -> SocketAddr {
     ([198, 51, 100, 9], port as u16).into()
@@ -289,7 +290,7 @@ fn a_full_relay_still_answers_keep_alives() {
 /// QUIC keeps a record of each unacknowledged packet for as long as the connection lasts.
 #[test]
 fn a_client_that_never_acknowledges_loses_its_connection() {
-    let to_itself = Message::Envelope(crate::net::Tag::from(id(0)).0, &[0x40]);
+    let to_itself = Message::Envelope(Tag::from(id(0)).0, &[0x40]);
     for acknowledges in [true, false] {
         let mut net = Internet::new(&[Public, Relay]);
         pester_a_relay(&mut net, 1, &to_itself, 3);
@@ -298,4 +299,64 @@ fn a_client_that_never_acknowledges_loses_its_connection() {
         assert_eq!(net.hosts[1].router.stats().connections, u64::from(acknowledges));
         assert_eq!(net.hosts[0].router.stats().dials, 1);
     }
+}
+
+/// Moves a host that can be dialled to another address, and starts it again.
+fn place(net: &mut Internet, host: usize, addr: SocketAddr) {
+    (net.hosts[host].outside, net.hosts[host].options.listen) = (addr, addr);
+    net.restart(host);
+}
+
+#[test]
+fn one_machine_on_a_private_network_is_one_witness_whatever_its_keys() {
+    let mut net = Internet::new(&[Public; 6]);
+    for (host, machine) in [1, 2, 3, 9, 9, 9].into_iter().enumerate() {
+        place(&mut net, host, ([10, 0, 0, machine], 7000 + host as u16).into());
+        net.hosts[host].lie = (machine == 9).then_some(bystander(1));
+    }
+    for _ in 0..10 {
+        (1..6).for_each(|to| net.send(0, net.contact(to), 100));
+        net.run(500);
+    }
+    assert_eq!(net.contact(0).addr, net.hosts[0].outside);
+}
+
+/// Hosts 0 and 1 can talk only through the relay, host 2. For 5 s, so many keys on one machine each send
+/// the relay what `pester` makes for them, every millisecond. Returns how many of 100 datagrams got through.
+fn talk_through_a_pestered_relay(keys: usize, pester: impl Fn(usize) -> Bytes) -> usize {
+    let mut net = Internet::new(&[vec![RandomNat, RandomNat, Relay], vec![Public; keys]].concat());
+    net.hosts[2].options.relay_bytes_per_s = Some(250_000);
+    net.restart(2);
+    [0, 1].into_iter().for_each(|host| net.give_contact(host, 2));
+    (3..3 + keys).for_each(|key| place(&mut net, key, ([198, 51, 100, 1], key as u16).into()));
+    net.chat(&[(0, 2), (1, 2)], 100, 500, 3000);
+    assert!(net.chat(PAIR, 100, 50, 3000) > 40);
+    net.run(200);
+    net.hosts[1].received.clear();
+    for ms in 0..5000 {
+        let (now, relay) = (net.now(), net.hosts[2].outside);
+        (3..3 + keys).for_each(|key| net.hosts[key].router.send_to_relay(now, relay, pester(key)));
+        if ms % 50 == 0 {
+            net.send(0, net.contact(1), 300);
+        }
+        net.run(1);
+    }
+    net.run(200);
+    net.hosts[1].received.len()
+}
+
+#[test]
+fn one_machine_with_many_keys_cannot_take_all_that_a_relay_carries() {
+    let to_itself = |key| Message::Envelope(Tag::from(id(key)).0, &[0; 1000]).encode();
+    let arrived = talk_through_a_pestered_relay(6, to_itself);
+    assert_eq!(arrived, 100);
+}
+
+/// Every knock is answered, and the answer goes through the relay at its sender's expense.
+#[test]
+fn knocks_through_a_relay_cannot_use_up_their_targets_share_of_it() {
+    let knock = Greeting::Knock([0; 8], [0; 8], None).encode();
+    let to_victim = |_| Message::Envelope(Tag::from(id(0)).0, &knock).encode();
+    let arrived = talk_through_a_pestered_relay(4, to_victim);
+    assert_eq!(arrived, 100);
 }
