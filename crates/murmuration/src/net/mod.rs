@@ -9,7 +9,7 @@
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `witnesses` | This peer's public address, by the word of most of its connections |
-//! | `port_mapping` | Asking the home router to forward a port |
+//! | `port_mapping`, `upnp` | Asking the home router to forward a port |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
 //!
@@ -38,6 +38,7 @@ mod scope;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod upnp;
 mod witnesses;
 
 use std::net::{IpAddr, SocketAddr};

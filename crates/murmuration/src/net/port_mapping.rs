@@ -5,9 +5,14 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::reach::{RENEW_EVERY, ask_router};
 
 /// How often a router that has granted nothing is asked again.
 const ASK_AGAIN: Duration = Duration::from_secs(300);
+/// The library waits half as long for a router's answer.
+const LIBRARY_WAIT: Duration = Duration::from_secs(1);
 
 /// A standing request for a mapping. Once this is dropped, the mapping's lease runs out.
 pub struct PortMapping {
@@ -27,7 +32,7 @@ impl PortMapping {
             runtime.block_on(async {
                 tokio::select! {
                     () = report.closed() => {}
-                    () = keep_mapped(port, &report) => {}
+                    () = keep_mapped(made_at.0, port, &report) => {}
                 }
             });
             Some(())
@@ -44,20 +49,32 @@ impl PortMapping {
     }
 }
 
-/// The library renews a mapping that it has, and this asks again while it has none.
-async fn keep_mapped(port: NonZeroU16, report: &watch::Sender<Option<SocketAddr>>) {
-    let client = portmapper::Client::default();
-    let mut mapping = client.watch_external_address();
+/// The library speaks PCP and NAT-PMP, and renews a mapping that it has. While it has none, this asks it
+/// again, and asks by UPnP.
+async fn keep_mapped(
+    own: SocketAddr,
+    port: NonZeroU16,
+    report: &watch::Sender<Option<SocketAddr>>,
+) {
+    // Its own UPnP would parse answers of any size and depth, from any machine.
+    let client =
+        portmapper::Client::new(portmapper::Config { enable_upnp: false, ..Default::default() });
+    let (mut mapping, mut upnp_port) = (client.watch_external_address(), None);
     loop {
-        let granted = mapping.borrow_and_update().map(SocketAddr::V4);
-        report.send_replace(granted);
-        if granted.is_none() {
-            // Without a probe the library would try UPnP alone.
+        if mapping.borrow_and_update().is_none() {
             let protocols = client.probe().await;
             tracing::debug!(?protocols, "asking the router for a port");
             client.update_local_port(port);
+            _ = timeout(LIBRARY_WAIT, mapping.changed()).await;
         }
-        if let Ok(Err(_)) = tokio::time::timeout(ASK_AGAIN, mapping.changed()).await {
+        let mut granted = mapping.borrow_and_update().map(SocketAddr::V4);
+        if granted.is_none() {
+            granted = ask_router(own, upnp_port.unwrap_or(own.port())).await.ok();
+            upnp_port = granted.map(|it| it.port()).or(upnp_port);
+        }
+        report.send_replace(granted);
+        let pause = if upnp_port.is_some() { RENEW_EVERY } else { ASK_AGAIN };
+        if let Ok(Err(_)) = timeout(pause, mapping.changed()).await {
             return;
         }
     }

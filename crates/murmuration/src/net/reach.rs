@@ -1,27 +1,25 @@
 //! Becoming reachable from the internet: by a port that the home router opens (UPnP), or by a host name.
 //!
 //! Other peers use `port_mapping` once members have shown them where they are. A host has no members yet, and
-//! needs the same outside port in every run, which that library does not let it ask for.
+//! needs the same outside port in every run.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use igd_next::{Gateway, PortMappingProtocol, SearchOptions};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::scope::Scope;
+use super::upnp::{self, Gateway};
 use crate::Options;
 use crate::roots::look_up;
 
-/// A router answers at once or never, and the peer's start waits this long for it.
-const SEARCH: Duration = Duration::from_secs(2);
-/// A router that answers the search and then hangs is given up on after this.
-const PATIENCE: Duration = Duration::from_secs(5);
 /// A port is asked for again this often, which also notices a new public address.
 pub(crate) const RENEW_EVERY: Duration = Duration::from_secs(60);
 /// The port closes this long after the peer has stopped.
-const LEASE_SECONDS: u32 = 180;
+const LEASE: Duration = Duration::from_secs(180);
+/// How many ports are tried at random if the router will not give the one that is wanted.
+const OTHER_PORTS: usize = 8;
 
 /// From where a peer can be dialled. Each variant's comment is also its sentence for people.
 #[repr(i32)]
@@ -82,10 +80,7 @@ impl Opener {
                 (Reach::Public, found.ok_or(Reach::NameNotFound))
             }
             Self::Router(port) => {
-                let wanted = port.unwrap_or(own.port());
-                let asking = spawn_blocking(move || ask_router(own, wanted));
-                let answer = tokio::time::timeout(PATIENCE, asking).await;
-                let opened = answer.ok().and_then(Result::ok).unwrap_or(Err(Reach::RouterRefused));
+                let opened = ask_router(own, port.unwrap_or(own.port())).await;
                 *port = opened.map(|it| it.port()).ok().or(*port);
                 (Reach::PortOpened, opened)
             }
@@ -94,26 +89,17 @@ impl Opener {
     }
 }
 
-fn ask_router(own: SocketAddr, wanted: u16) -> Result<SocketAddr, Reach> {
-    let search = SearchOptions {
-        bind_addr: (own.ip(), 0).into(),
-        timeout: Some(SEARCH),
-        single_search_timeout: Some(SEARCH),
-        ..SearchOptions::default()
+/// Asks the router to forward the `wanted` port, which old tickets may name, and else any other.
+pub(super) async fn ask_router(own: SocketAddr, wanted: u16) -> Result<SocketAddr, Reach> {
+    let ask = move || {
+        let router = Gateway::find(own.ip(), upnp::ROUTERS).ok_or(Reach::NoUpnp)?;
+        // A router that has no public address says so by giving a private one, or none.
+        let is_public = |&ip: &_| Scope::of((ip, wanted).into()) == Some(Scope::Public);
+        let public = router.outside_address().filter(is_public).ok_or(Reach::DoubleNat)?;
+        let others = (0..OTHER_PORTS).filter_map(|_| Some(getrandom::u32().ok()? as u16 | 1 << 15));
+        let mut ports = std::iter::once(wanted).chain(others);
+        let port = ports.find(|&port| router.forwards(port, own, LEASE));
+        Ok((public, port.ok_or(Reach::RouterRefused)?).into())
     };
-    let router = igd_next::search_gateway(search).map_err(|_| Reach::NoUpnp)?;
-    // A router that has no public address says so by giving a private one, or none.
-    let public = router.get_external_ip().ok();
-    let public = public.filter(|&ip| Scope::of((ip, wanted).into()) == Some(Scope::Public));
-    Ok((public.ok_or(Reach::DoubleNat)?, map(&router, own, wanted).ok_or(Reach::RouterRefused)?)
-        .into())
-}
-
-/// Asks for the port that old tickets name, and else for any.
-fn map(router: &Gateway, own: SocketAddr, wanted: u16) -> Option<u16> {
-    let (udp, name) = (PortMappingProtocol::UDP, "Murmuration");
-    match router.add_port(udp, wanted, own, LEASE_SECONDS, name) {
-        Ok(()) => Some(wanted),
-        Err(_) => router.add_any_port(udp, own, LEASE_SECONDS, name).ok(),
-    }
+    spawn_blocking(ask).await.unwrap_or(Err(Reach::RouterRefused))
 }
