@@ -627,11 +627,26 @@ paths:
     get:
       operationId: health
       summary: Whether the process is running
-      description: It says nothing of the peer's state; `/v1/status` does.
+      description: |
+        It says nothing of the peer's state; `/v1/status` does.
+
+        Anyone on the machine can listen on the port of a peer that is down. So a client should start
+        each connection with a challenge, and send the token on that connection only if the proof is right.
       security: []
+      parameters:
+        - name: Murmuration-Challenge
+          in: header
+          description: Random text that was never used before.
+          schema: { type: string }
       responses:
         "200":
           description: "`ok`."
+          headers:
+            Murmuration-Proof:
+              description: |
+                If there was a challenge: `PORT CODE`. `PORT` is the one that the peer listens on, and `CODE` is
+                the HMAC-SHA256 of `peer PORT CHALLENGE` under the token, in lowercase hexadecimal.
+              schema: { type: string }
           content:
             text/plain: {}
         "403": { $ref: "#/components/responses/Forbidden" }

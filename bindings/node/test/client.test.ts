@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { dirname } from "node:path";
 import { test } from "node:test";
 
-import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
+import { Client, type Event, type Receipt, Refused, Unknown } from "../src/index.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 /** Reads up to the event `end`. */
@@ -89,4 +92,20 @@ test("the README's example runs in a project that installs the package", async (
   const [peer] = await threePeers(t);
   const run = readmeExample(dirname(peer.data), 2);
   for (const position of [1, 2]) assert.equal(run(), `${position} claim island 7\n`);
+});
+
+test("the token is not sent to whoever has taken the peer's port", async (t) => {
+  const token = "a token that must stay secret";
+  for (const proof of [undefined, `1 ${"0".repeat(64)}`]) {
+    const heard: string[] = [];
+    const other = createServer((request, response) => {
+      heard.push(...request.rawHeaders);
+      response.writeHead(200, proof ? { "Murmuration-Proof": proof } : {}).end("{}");
+    });
+    await once(other.listen(0, "127.0.0.1"), "listening");
+    t.after(() => other.close());
+    const client = new Client(`127.0.0.1:${(other.address() as AddressInfo).port}`, token, { timeoutMs: 1000 });
+    await assert.rejects(client.status(), Refused);
+    assert.ok(!heard.join().includes(token));
+  }
 });

@@ -1,5 +1,7 @@
 import itertools
+import json
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -144,3 +146,30 @@ def test_a_restarted_peer_that_cannot_publish_refuses_a_new_event(peers: list[Da
         hasty.publish("new").result()
     with pytest.raises(Unknown):
         hasty.publish("perhaps a retry", key="old").result()
+
+
+@pytest.mark.parametrize("relays", [False, True])
+def test_the_token_is_not_sent_to_whoever_has_the_peers_old_port(
+    peers: list[Daemon], tmp_path: Path, relays: bool
+) -> None:
+    """The other process answers by itself, or with what the real peer says at another port."""
+    token = (peers[0].data / "api-token").read_text()
+    host, port = json.loads((peers[0].data / "addresses.json").read_text())["api"].split(":")
+    heard = bytearray()
+
+    def pose(listener: socket.socket) -> None:
+        with listener.accept()[0] as client, socket.create_connection((host, port)) as real:
+            while request := client.recv(4096):
+                heard.extend(request)
+                real.sendall(request)
+                client.sendall(real.recv(4096) if relays else b"HTTP/1.1 200 OK\r\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        (stale := tmp_path / "stale").mkdir()
+        (stale / "api-token").write_text(token)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        (stale / "addresses.json").write_text(json.dumps({"api": address}))
+        pool.submit(pose, listener)
+        with pytest.raises(Refused):
+            Client.from_data_dir(stale, timeout=1).status()
+    assert heard and token.encode() not in heard

@@ -165,6 +165,10 @@ impl Caller {
 pub(crate) struct Watched(Arc<Connection>);
 
 impl Watched {
+    pub fn local_port(&self) -> u16 {
+        self.0.stream.local_addr().map_or(0, |addr| addr.port())
+    }
+
     pub fn caller(&self) -> Caller {
         Caller(self.0.clone())
     }

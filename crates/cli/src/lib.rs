@@ -17,6 +17,7 @@ mod client;
 mod daemon;
 mod data_dir;
 mod messages;
+mod proof;
 mod server;
 mod settings;
 

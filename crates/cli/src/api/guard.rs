@@ -18,11 +18,13 @@ use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 
 use super::{ApiError, page, request};
 use crate::PeerArgs;
-use crate::server::Authenticated;
+use crate::proof::{CHALLENGE, PROOF, Prover};
+use crate::server::{Authenticated, LocalPort};
 
 pub(super) struct Guard {
     /// Hashes compare in constant time.
     token: blake3::Hash,
+    prover: Prover,
     hosts: Vec<String>,
     origins: Vec<HeaderValue>,
 }
@@ -31,6 +33,7 @@ impl Guard {
     pub fn new(token: &str, args: &PeerArgs) -> Self {
         Self {
             token: blake3::hash(token.as_bytes()),
+            prover: Prover::new(token),
             hosts: args.allow_host.clone(),
             origins: args.allow_origin.clone(),
         }
@@ -68,6 +71,13 @@ impl Guard {
         Err("pages from that origin may not call this peer; if it is yours, see --allow-origin")
     }
 
+    /// The answer to a request's [challenge](crate::proof), if it has one.
+    fn proof_for(&self, request: &Request) -> Option<HeaderValue> {
+        let challenge = request.headers().get(CHALLENGE)?.to_str().ok()?;
+        let LocalPort(port) = *request.extensions().get()?;
+        self.prover.answer(port, challenge).try_into().ok()
+    }
+
     fn admits(&self, request: &Request) -> bool {
         let right = |token: &str| blake3::hash(token.trim().as_bytes()) == self.token;
         match request.headers().get(AUTHORIZATION) {
@@ -96,10 +106,16 @@ pub(super) async fn refuse_hostile_pages(
     request: Request,
     next: Next,
 ) -> Response {
-    match guard.check_page(request.headers()) {
+    // A refusal has it too, so that a client goes on to the request whose answer says what is wrong.
+    let proof = guard.proof_for(&request);
+    let mut response = match guard.check_page(request.headers()) {
         Ok(()) => next.run(request).await,
         Err(advice) => ApiError::new(StatusCode::FORBIDDEN, "forbidden", advice).into_response(),
+    };
+    if let Some(proof) = proof {
+        response.headers_mut().insert(PROOF, proof);
     }
+    response
 }
 
 pub(super) async fn require_token(

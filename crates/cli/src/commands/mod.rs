@@ -53,6 +53,7 @@ pub fn problem(error: &anyhow::Error) -> Problem {
         code_of::<StartError>(error).or(code_of::<FileError>(error)).or(code_of::<Stopped>(error));
     let code = match error.downcast_ref() {
         Some(ClientError::Api { problem, .. }) => &problem.error,
+        Some(ClientError::OtherToken(_)) => "unauthorized",
         Some(ClientError::NoAnswer(_)) => "no_answer",
         _ => &library_code.map_or("failed".into(), |code| code.to_string()),
     };

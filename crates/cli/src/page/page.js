@@ -160,6 +160,18 @@ function show(part) {
   document.querySelector("main").hidden = part !== "main";
 }
 
+// Whether what answers has the token. Anyone can take the port of a peer that is down.
+async function hasToken(token) {
+  // Browsers give no cryptography to a page that came over plain HTTP from another machine.
+  if (!crypto.subtle) return true;
+  const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
+  const options = { headers: { "Murmuration-Challenge": challenge }, cache: "no-store", signal: AbortSignal.timeout(3000) };
+  const [port, code] = (await fetch("healthz", options)).headers.get("Murmuration-Proof").split(" ");
+  const key = await crypto.subtle.importKey("raw", bytes(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const right = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`peer ${port} ${challenge}`)));
+  return code === Array.from(right, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 async function refresh() {
   // The token is kept for this tab alone, and leaves the address bar and the history.
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -169,9 +181,10 @@ async function refresh() {
   }
   if (!sessionStorage.token) return show("login");
   try {
+    const isPeer = await hasToken(sessionStorage.token);
     const options = { headers: { Authorization: `Bearer ${sessionStorage.token}` }, signal: AbortSignal.timeout(3000) };
-    const answers = await Promise.all(["v1/status", "v1/history"].map((path) => fetch(path, options)));
-    if (answers[0].status === 401) {
+    const answers = isPeer && (await Promise.all(["v1/status", "v1/history"].map((path) => fetch(path, options))));
+    if (!isPeer || answers[0].status === 401) {
       sessionStorage.removeItem("token");
       $("refused").hidden = false;
       return show("login");

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -195,4 +195,36 @@ fn a_wrong_world_file_is_an_error_that_loses_nothing() {
     drop(peer);
     world.fails(&format!("run --world other --data a {ANY_PORTS}"), "another world");
     assert_eq!(world.start("a", "").events(0).next().unwrap()["payload"], "a2VwdA==");
+}
+
+/// Answers whoever connects with these headers, and returns all that it was sent once `client` is done.
+fn pose_as_a_peer(listener: &TcpListener, headers: &str, client: impl FnOnce() + Send) -> String {
+    std::thread::scope(|scope| {
+        scope.spawn(client);
+        let (mut stream, mut heard) = (listener.accept().unwrap().0, vec![0; 4096]);
+        let bytes = stream.read(&mut heard).unwrap();
+        heard.truncate(bytes);
+        write!(stream, "HTTP/1.1 200 OK\r\n{headers}content-length: 0\r\n\r\n").unwrap();
+        _ = stream.read_to_end(&mut heard);
+        String::from_utf8(heard).unwrap()
+    })
+}
+
+/// Any user of the machine can listen on the port of a peer that has crashed.
+#[test]
+fn no_command_sends_the_token_to_whoever_has_taken_a_dead_peers_port() {
+    let world = World::new();
+    let mut peer = world.found("a");
+    peer.process.signal("KILL");
+    peer.process.wait();
+    world.fails("status --data a", "no peer is running");
+
+    let other_user = TcpListener::bind("127.0.0.1:0").unwrap();
+    let api = other_user.local_addr().unwrap();
+    let guess = format!("murmuration-proof: {} {}\r\n", api.port(), "0".repeat(64));
+    for (headers, advice) in [("", "no answer"), (&*guess, "api-token")] {
+        let client = || world.fails(&format!("ticket --data a --api {api}"), advice);
+        let heard = pose_as_a_peer(&other_user, headers, client);
+        assert!(!heard.is_empty() && !heard.contains(&peer.token), "{heard}");
+    }
 }
