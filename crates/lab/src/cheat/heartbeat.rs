@@ -1,5 +1,6 @@
 //! What a cheater says about itself.
 
+use murmuration_core::Round;
 use murmuration_core::wire::Heartbeat;
 
 use super::Cheater;
@@ -32,6 +33,10 @@ impl Cheater {
             heartbeat.flags.timer_corrected = false;
             heartbeat.echo = heartbeat.echo.map(|echo| echo.wrapping_sub(self.rng.u16(..2000)));
             self.count(Cheat::LieClock);
+        }
+        if self.does(Cheat::UnderstateHead) {
+            heartbeat.head = Round(0);
+            self.count(Cheat::UnderstateHead);
         }
         // It owns up to being behind, or it would never be told enough to go on cheating.
         let is_behind = theirs.is_some_and(|theirs| theirs.head > heartbeat.head + MOST_LAG_ROUNDS);

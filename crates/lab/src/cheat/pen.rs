@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use murmuration_core::params::{NEIGHBOURS, balls};
 use murmuration_core::wire::{
-    Change, Frame, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
+    Change, Frame, HELLO_INDEX, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
 };
 use murmuration_core::{Bearings, Block, PeerId, Round};
 
@@ -64,6 +64,7 @@ impl Cheater {
     /// Signs and sends this round's parcels.
     pub(super) fn write(&mut self, bearings: Bearings, victims: &[PeerId]) {
         let Some(slot) = self.peer.slot_of(self.identity.id()) else { return };
+        let says_hello = self.does(Cheat::TwoFacedHellos);
         let flood = if self.does(Cheat::FloodEvents) { FLOOD_PARCELS } else { 0 };
         for _ in 0..flood {
             let header = self.pen.header(bearings, slot, bearings.round);
@@ -87,6 +88,12 @@ impl Cheater {
                 &[Item::Event(&[0; 900][..bytes], None)],
                 victims,
             );
+        }
+        for (victim, nonce) in victims.iter().zip(0..).filter(|_| says_hello) {
+            let name = ParcelId { slot, index: HELLO_INDEX };
+            let header = Header { round: bearings.round + 1, name, sequence: 0, fraction: 0 };
+            let hello = [Item::Change(Change::Hello(nonce))];
+            self.publish(Cheat::TwoFacedHellos, header, &hello, &[*victim]);
         }
         if self.rng.u32(..TRICK_ROUNDS) == 0
             && let Some(way) = self.pick(&TRICKS)

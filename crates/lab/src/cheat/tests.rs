@@ -50,6 +50,16 @@ fn equivocating_publishers_are_barred_before_they_divide_many_rounds() {
 }
 
 #[test]
+fn two_faced_hellos_and_understated_heads_neither_keep_events_out_nor_get_anyone_evicted() {
+    let ways = [vec![Cheat::TwoFacedHellos, Cheat::Accuse], vec![Cheat::UnderstateHead]];
+    ways.into_par_iter().for_each(|ways| {
+        let mut scenario = scenario(&[]);
+        scenario.cheaters.behaviours = ways.clone();
+        assert_eq!(simulate(&scenario, true).failures, [""; 0], "{ways:?}");
+    });
+}
+
+#[test]
 fn neighbours_that_falsely_claim_to_be_ahead_hold_nobody_up() {
     let mut scenario = Scenario { peers: 220, ..scenario(&[Cheat::FalseHistory]) };
     (scenario.load.rate, scenario.cheaters.share) = (10.0, 0.25);

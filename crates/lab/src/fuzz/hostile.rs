@@ -85,7 +85,8 @@ fn ways(dice: &mut Dice) -> Vec<Cheat> {
     ways.retain(|way| {
         ![Cheat::FloodEvents, Cheat::FloodQuietly, Cheat::FloodPatiently].contains(way)
     });
-    ways.retain(|&way| way != Cheat::CancelKeys);
+    // To draw from the later ways too would give every kept seed another world.
+    ways.retain(|&way| way < Cheat::CancelKeys);
     let count = dice.0.random_range(1..=4);
     ways.choose_multiple(&mut dice.0, count).copied().collect()
 }

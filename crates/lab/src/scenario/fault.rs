@@ -360,6 +360,10 @@ pub enum Cheat {
     /// Have pairs of vote keys that cancel, and make honest collectors pass on sums of those alone.
     /// Keys cancel only with real signatures.
     CancelKeys,
+    /// Say hello in every round, in another version to each link.
+    TwoFacedHellos,
+    /// Claim to have sealed nothing, so that links stamp no later round.
+    UnderstateHead,
 }
 
 impl Amount {
@@ -377,7 +381,7 @@ impl Default for Cheaters {
         let mut behaviours = <Cheat as clap::ValueEnum>::value_variants().to_vec();
         behaviours.retain(|way| {
             !matches!(way, Cheat::Twins | Cheat::LyingContact | Cheat::Rejoin | Cheat::Resign)
-                && *way != Cheat::CancelKeys
+                && *way < Cheat::CancelKeys
         });
         Self { share: 0.0, behaviours }
     }
