@@ -152,7 +152,10 @@ fn one_heartbeat_cannot_keep_a_restarted_host_holding() {
         sleep(Duration::from_millis(1));
     }
     drop(guest);
-    sleep(Duration::from_secs(45));
+    let deadline = Instant::now() + Duration::from_secs(45);
+    while friends.nodes[0].status().phase != Phase::Live && Instant::now() < deadline {
+        sleep(Duration::from_millis(100));
+    }
     let status = friends.nodes[0].status();
     assert_eq!(status.phase, Phase::Live, "{}", status.reason);
 }
@@ -177,6 +180,7 @@ fn one_of_two_guests_cannot_stop_the_game_by_saying_that_it_is_ahead() {
 }
 
 #[test]
+#[ignore = "takes two minutes, and the core has the same story"]
 fn a_guest_cannot_have_a_running_voter_evicted() {
     let friends = Friends::new(3, 0);
     let (mut guest, mut fewest, mut not_live) = (Guest::joined(&friends), 3, 0);
@@ -201,6 +205,7 @@ fn resident_mb() -> u64 {
 
 /// It measures the whole process, so run it alone. `SECONDS` makes it last longer.
 #[test]
+#[ignore = "takes two minutes, and must run alone"]
 fn pieces_that_no_event_ends_do_not_stay_in_memory() {
     let seconds = std::env::var("SECONDS").map_or(120, |it| it.parse().unwrap());
     let friends = Friends::new(1, 0);
