@@ -201,7 +201,10 @@ fn a_wrong_world_file_is_an_error_that_loses_nothing() {
 fn pose_as_a_peer(listener: &TcpListener, headers: &str, client: impl FnOnce() + Send) -> String {
     std::thread::scope(|scope| {
         scope.spawn(client);
-        let (mut stream, mut heard) = (listener.accept().unwrap().0, vec![0; 4096]);
+        listener.set_nonblocking(true).unwrap();
+        let (mut stream, _) = eventually("the client connects", || listener.accept().ok());
+        stream.set_nonblocking(false).unwrap();
+        let mut heard = vec![0; 4096];
         let bytes = stream.read(&mut heard).unwrap();
         heard.truncate(bytes);
         write!(stream, "HTTP/1.1 200 OK\r\n{headers}content-length: 0\r\n\r\n").unwrap();
@@ -223,7 +226,7 @@ fn no_command_sends_the_token_to_whoever_has_taken_a_dead_peers_port() {
     let api = other_user.local_addr().unwrap();
     let guess = format!("murmuration-proof: {} {}\r\n", api.port(), "0".repeat(64));
     for (headers, advice) in [("", "no answer"), (&*guess, "api-token")] {
-        let client = || world.fails(&format!("ticket --data a --api {api}"), advice);
+        let client = || world.fails(&format!("status --data a --api {api}"), advice);
         let heard = pose_as_a_peer(&other_user, headers, client);
         assert!(!heard.is_empty() && !heard.contains(&peer.token), "{heard}");
     }

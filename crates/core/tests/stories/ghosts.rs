@@ -69,4 +69,6 @@ fn a_guest_cannot_shut_out_later_guests_with_made_up_followers() {
     village.run(1.0);
     village.cut_power(1);
     assert_a_new_guest_can_play(&mut village);
+    village.run(240.0);
+    assert_eq!(village.with(0, |peer, _| peer.members()), 2, "they are evicted in the end");
 }
