@@ -632,6 +632,7 @@ paths:
 
         Anyone on the machine can listen on the port of a peer that is down. So a client should start
         each connection with a challenge, and send the token on that connection only if the proof is right.
+        Any other path answers a challenge too, even as it refuses the request.
       security: []
       parameters:
         - name: Murmuration-Challenge

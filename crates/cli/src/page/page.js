@@ -166,7 +166,8 @@ async function hasToken(token) {
   if (!crypto.subtle) return true;
   const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
   const options = { headers: { "Murmuration-Challenge": challenge }, cache: "no-store", signal: AbortSignal.timeout(3000) };
-  const [port, code] = (await fetch("healthz", options)).headers.get("Murmuration-Proof").split(" ");
+  // A refusal carries the proof too.
+  const [port, code] = (await fetch("v1/status", options)).headers.get("Murmuration-Proof").split(" ");
   const key = await crypto.subtle.importKey("raw", bytes(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
   const right = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`peer ${port} ${challenge}`)));
   return code === Array.from(right, (byte) => byte.toString(16).padStart(2, "0")).join("");
