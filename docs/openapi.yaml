@@ -397,6 +397,9 @@ paths:
         "404":
           description: "`no_snapshot`: none is sealed, or no peer within reach holds it. Ask again."
           content: *error
+        "409":
+          description: "`given_up`: all four that it keeps are of given-up events. Repair the peer, and ask again."
+          content: *error
         "503":
           description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `disk`: its file could not be read just now. `stopped`."
           headers: *retry_after

@@ -6,6 +6,9 @@
 
 **The fix.** The snapshot that is being stored always stays, and those that were given up go before any that stand.
 
+A peer keeps four, and cannot know beforehand where a recovery will branch. So one that stands can have been pushed out before the peer hears. It then answers `GivenUp`, which tells the game to repair it, after which it
+fetches the world's. It used to say that there was none, and a game that needed one asked again for ever.
+
 **The test.** `a_snapshot_that_stands_is_kept…` in [`games/snapshots.rs`](../crates/murmuration/tests/games/snapshots.rs).
 
 **The cost.** None.

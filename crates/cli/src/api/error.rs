@@ -62,6 +62,7 @@ impl From<GivenUp> for ApiError {
 impl From<Stopped> for ApiError {
     fn from(stopped: Stopped) -> Self {
         match stopped {
+            Stopped::GivenUp(given_up) => given_up.into(),
             Stopped::UnknownHistory(_) => {
                 Self { status: StatusCode::CONFLICT, problem: stopped.into() }
             }

@@ -133,6 +133,7 @@ fn a_snapshot_that_stands_is_kept_although_four_later_ones_were_given_up() {
     game.recover(&ann);
     let bob = game.start("bob", Some(&ann));
     until(|| bob.status().cause == Cause::GivenUp);
+    assert!(matches!(answer(bob.snapshot(Position(0))), Err(Stopped::GivenUp(_))));
     answer(bob.put_snapshot(Position(1), "before")).unwrap();
     assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "before");
 }
