@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
 use rayon::prelude::*;
 pub use terms::Excuse;
-pub use trial::{Outcome, trial};
+pub use trial::{Lateness, Outcome, timed_trial, trial};
 
 use crate::scenario::Scenario;
 use crate::sim::{Options, Trace};
@@ -60,7 +60,7 @@ pub struct FuzzArgs {
     /// Stop after this many failures.
     #[arg(long, value_name = "N", default_value_t = 20)]
     max_failures: u64,
-    /// Report broken promises alone, and not worlds that fail to recover.
+    /// Report broken promises alone, and not worlds that fail to recover or are late.
     #[arg(long)]
     safety_only: bool,
     /// How many seeds to try at once.
@@ -88,6 +88,7 @@ impl FuzzArgs {
             eprintln!("{}", toml::to_string(&draw(seed))?);
         }
         let (began, failed, unfinished) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
+        let late = AtomicU64::new(0);
         let try_seed = |seed| {
             let scenario = draw(seed);
             if !(self.min_peers..=self.max_peers).contains(&scenario.peers)
@@ -97,12 +98,12 @@ impl FuzzArgs {
             }
             let (peers, trace, began) = (scenario.peers, self.trace.clone(), Instant::now());
             let limit = Duration::from_secs(self.give_up_s);
-            let outcome = within(limit, move || alone(|| trial(&scenario, &trace)));
+            let outcome = within(limit, move || alone(|| timed_trial(&scenario, &trace)));
             let took = began.elapsed();
             if took > SLOW {
                 println!("seed {seed} was slow: {peers} peers took {} s", took.as_secs());
             }
-            let Some(outcome) = outcome else {
+            let Some((outcome, lateness)) = outcome else {
                 println!("{command} --seed {seed} --trace  # {peers} peers: it did not finish");
                 failed.fetch_add(1, Ordering::Relaxed);
                 unfinished.fetch_add(1, Ordering::Relaxed);
@@ -111,6 +112,10 @@ impl FuzzArgs {
             let why = match &outcome {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
+                _ if lateness != Lateness::default() && !self.safety_only => {
+                    late.fetch_add(1, Ordering::Relaxed);
+                    format!("it recovered, but healthy peers waited over 40 rounds: {lateness:?}")
+                }
                 _ => return Some(outcome),
             };
             println!("{command} --seed {seed} --trace  # {peers} peers: {why}");
@@ -121,6 +126,7 @@ impl FuzzArgs {
         let outcomes: Vec<_> = pool.install(|| seeds.par_bridge().filter_map(try_seed).collect());
         println!("{} seeds in {:.0} s", outcomes.len(), began.elapsed().as_secs_f64());
         print_tally(&outcomes);
+        println!("{:7} of those that recovered missed a deadline", late.into_inner());
         println!("{:7} more did not finish", unfinished.into_inner());
         Ok(if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -157,12 +163,12 @@ fn print_tally(outcomes: &[Outcome]) {
     println!("{:7} broke a promise", count(&|it| matches!(it, Outcome::Failed(..))));
     println!("{:7} got stuck with a quorum running", count(&|it| matches!(it, Outcome::Stuck(_))));
     for (excuse, words) in [
-        (Excuse::NoQuorum, "held safely, with no quorum running"),
+        (Excuse::NoQuorum, "held safely, with too few seats that run and remember"),
         (Excuse::Stranded, "went on without a peer that knew no live address"),
         (Excuse::StaleContacts, "recovered once a newcomer's stale contacts were dropped"),
         (Excuse::Liars, "broke a promise, with more liars than a council bears"),
         (Excuse::Rollbacks, "broke a promise, with more rolled-back disks than a council bears"),
-        (Excuse::Amnesia, "broke a promise, with a whole quorum of lost disks and liars"),
+        (Excuse::Amnesia, "broke a promise, with a whole quorum of old disks, lost ones and liars"),
     ] {
         println!("{:7} excused: {words}", count(&|it| *it == Outcome::Excused(excuse)));
     }

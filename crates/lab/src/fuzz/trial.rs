@@ -1,29 +1,31 @@
 //! One scenario, and the calm after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use murmuration_core::{Peer, Phase};
 
 use super::cover::{Cover, breaches};
 use super::terms::{Excuse, Terms};
 use crate::cheat::Gang;
-use crate::check::Breach;
+use crate::check::{Breach, judge};
 use crate::history::{Answer, Recorder, What};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Scope};
 use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
 const CALM_US: Micros = 60 * SECOND;
-/// How often a peer is asked to publish until it has.
-const PROBE_EVERY_US: Micros = 2 * SECOND;
+/// How often the world is looked at in the calm.
+const LOOK_EVERY_US: Micros = 2 * SECOND;
+/// A peer is asked to publish so often between two looks, until it has had as many calls accepted in a row.
+const PROBES: u32 = 5;
 /// The numbers of the calls made in the calm start here, above any in a schedule.
 const FIRST_PROBE: u32 = 1 << 31;
 
 /// How a trial ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// No promise was broken, and afterwards every running peer published and delivered.
+    /// No promise was broken, and afterwards every running peer published steadily and delivered.
     Recovered,
     /// Something went wrong, but the faults had gone beyond the terms of the promises.
     Excused(Excuse),
@@ -33,13 +35,24 @@ pub enum Outcome {
     Failed(Vec<Breach>, String),
 }
 
+/// What healthy peers did not get within 40 rounds, while the faults lasted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lateness {
+    /// Deliveries of accepted events.
+    pub misses: u64,
+    /// Answers to calls.
+    pub hung_calls: u64,
+}
+
 struct Trial<'a> {
     simulation: Simulation<'a>,
     recorder: Recorder,
     trace: &'a Trace,
     terms: Terms,
     cover: Cover,
-    /// The peers that have had a call accepted in the calm.
+    /// How many calls each peer has had accepted in the calm since one was not.
+    streaks: BTreeMap<PeerIx, u32>,
+    /// The peers for which that has come to [`PROBES`].
     published: BTreeSet<PeerIx>,
     /// The newcomers that were restarted without their stale contacts.
     advised: BTreeSet<PeerIx>,
@@ -48,6 +61,11 @@ struct Trial<'a> {
 
 /// Runs a scenario's faults, and then waits for its world to work again.
 pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
+    timed_trial(scenario, trace).0
+}
+
+/// The same, and what was late in a world that recovered. An owner's recoveries are not timed.
+pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
     let schedule = Schedule::new(scenario);
     // A third of the worlds forget so quickly that peers come back from beyond retention.
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
@@ -56,7 +74,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     let options =
         Options { threads: 1, warm_up_s, retained_blocks, real_signatures, ..Options::default() };
     if scenario.has_recoveries() {
-        return super::recoveries::trial(scenario, &options, trace);
+        return (super::recoveries::trial(scenario, &options, trace), Lateness::default());
     }
     let gang = Gang::new(&schedule, &options);
     let mut trial = Trial {
@@ -65,6 +83,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         trace,
         terms: Terms::new(&schedule),
         cover: Cover::default(),
+        streaks: BTreeMap::new(),
         published: BTreeSet::new(),
         advised: BTreeSet::new(),
         next_probe: FIRST_PROBE,
@@ -72,11 +91,13 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
     trial.run_for(schedule.end + 1);
     let recovered = trial.recover();
     let has_lost_a_set = has_lost_a_set(&trial.simulation);
-    let breaches = breaches(&trial.recorder.finish());
+    let history = trial.recorder.finish();
+    let breaches = breaches(&history);
     if let Some(example) = trial.cover.unexplained(&breaches) {
-        return Outcome::Failed(breaches.keys().copied().collect(), example.clone());
+        let outcome = Outcome::Failed(breaches.keys().copied().collect(), example.clone());
+        return (outcome, Lateness::default());
     }
-    match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
+    let outcome = match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
         (None, Some(0), _) if !trial.advised.is_empty() => Outcome::Excused(Excuse::StaleContacts),
         (None, Some(0), _) => Outcome::Recovered,
         (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
@@ -96,7 +117,11 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
                 "no recovery with seats {seats}, {published} published: {census}"
             ))
         }
-    }
+    };
+    let figures =
+        (outcome == Outcome::Recovered).then(|| judge(&history, &Scope::default()).figures);
+    let lateness = figures.map(|it| Lateness { misses: it.misses, hung_calls: it.hung_calls });
+    (outcome, lateness.unwrap_or_default())
 }
 
 /// Whether the round after the furthest is sealed, and a peer that knows so lacks its set.
@@ -111,10 +136,10 @@ impl Trial<'_> {
         let until = self.simulation.now() + span;
         while self.simulation.now() < until {
             for observation in self.trace.advance(&mut self.simulation) {
-                if let What::Answered { call: FIRST_PROBE.., answer: Answer::Accepted(_) } =
-                    observation.what
-                {
-                    self.published.insert(observation.peer);
+                if let What::Answered { call: FIRST_PROBE.., answer } = &observation.what {
+                    let streak = self.streaks.entry(observation.peer).or_default();
+                    *streak = if matches!(answer, Answer::Accepted(_)) { *streak + 1 } else { 0 };
+                    self.published.extend((*streak >= PROBES).then_some(observation.peer));
                 }
                 self.recorder.record(observation);
             }
@@ -141,7 +166,7 @@ impl Trial<'_> {
     /// come to be, returns how many were left out as stranded. Those get the whole calm to be found.
     fn recover(&mut self) -> Option<usize> {
         let mut stranded = None;
-        for _ in 0..CALM_US / PROBE_EVERY_US {
+        for _ in 0..CALM_US / LOOK_EVERY_US {
             self.drop_stale_contacts();
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
@@ -160,13 +185,15 @@ impl Trial<'_> {
             if stranded == Some(0) {
                 break;
             }
-            for &(peer, _) in statuses.iter().filter(|(peer, _)| !self.published.contains(peer)) {
-                let (number, at) = (self.next_probe, self.simulation.now());
-                let call = Call { number, at, peer, bytes: 32, ..Call::default() };
-                self.simulation.call(call);
-                self.next_probe += 1;
+            for _ in 0..PROBES {
+                statuses.retain(|(peer, _)| !self.published.contains(peer));
+                for &(peer, _) in &statuses {
+                    let (number, at) = (self.next_probe, self.simulation.now());
+                    self.simulation.call(Call { number, at, peer, bytes: 32, ..Call::default() });
+                    self.next_probe += 1;
+                }
+                self.run_for(LOOK_EVERY_US / Micros::from(PROBES));
             }
-            self.run_for(PROBE_EVERY_US);
         }
         stranded
     }
