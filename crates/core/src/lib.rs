@@ -196,6 +196,7 @@ pub use chain::histories::{Histories, Lineage};
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
 pub use chain::recovery::{OwnerCommand, Rejected};
+pub use council::watermark::Watermark;
 pub use io::output::{Output, Read};
 #[cfg(feature = "lab")]
 pub use net::clock::ClockJump;

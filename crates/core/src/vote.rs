@@ -42,10 +42,18 @@ pub enum Step {
 pub enum Memory {
     /// No earlier run of the seat can have voted in the round.
     Sure,
-    /// An earlier run may have. The log says how, unless it is an old copy.
+    /// An earlier run may have, and the log says how. That has been checked, or else the council bears
+    /// the risk that it is an old copy.
     Restarted,
+    /// An earlier run may have. The log says how unless it is an old copy, which nothing rules out.
+    Doubtful,
     /// An earlier run may have, and the log is known not to say how.
     Blank,
+}
+
+impl Memory {
+    /// From the best to the worst.
+    pub const ALL: [Self; 4] = [Self::Sure, Self::Restarted, Self::Doubtful, Self::Blank];
 }
 
 /// The numbers from which a council's quorums follow.
@@ -78,15 +86,16 @@ impl Thresholds {
 
     /// Whether votes of these memories, one from each of some seats, are a certificate.
     pub fn is_quorum(self, votes: impl Iterator<Item = Memory>) -> bool {
-        let (mut sure, mut logged, mut all) = (0, 0, 0);
+        let (mut sure, mut undoubted, mut logged, mut all) = (0, 0, 0, 0);
         for memory in votes {
             sure += usize::from(memory == Memory::Sure);
+            undoubted += usize::from(memory <= Memory::Restarted);
             logged += usize::from(memory != Memory::Blank);
             all += 1;
         }
-        // Blank seats count only when there is nobody left to wait for.
+        // Blank and doubtful seats stand in for others only when there is nobody left to wait for.
         sure >= self.quorum()
-            || logged >= self.grown_quorum()
+            || (undoubted >= self.quorum() && logged >= self.grown_quorum())
             || (all == self.seats && logged >= self.blocking())
     }
 }
@@ -148,6 +157,15 @@ impl Voter {
         self.enter(certified.attempt);
         if certified.attempt == self.attempt && !self.has_precommitted() {
             self.lock = Some(certified);
+        }
+    }
+
+    /// Whether it has cast such a vote, or has gone too far since to tell. Timeouts leave no trace.
+    pub fn may_have_cast(&self, attempt: Attempt, step: Step) -> bool {
+        match step {
+            Step::Prevote => (self.attempt, self.prevote.is_some()) >= (attempt, true),
+            Step::Precommit => self.lock.is_some_and(|lock| lock.attempt >= attempt),
+            Step::Timeout => true,
         }
     }
 

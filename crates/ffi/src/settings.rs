@@ -28,7 +28,7 @@ pub unsafe fn world(given: &WorldSettings, host: Option<PeerId>) -> Result<World
         council: CouncilSettings {
             seats: if given.seats > 0 { given.seats } else { council.seats },
             epoch_rounds: or(given.epoch_rounds, council.epoch_rounds),
-            rollbacks: if given.has_rollbacks { given.rollbacks } else { council.rollbacks },
+            rollbacks: given.has_rollbacks.then_some(given.rollbacks),
             ..council
         },
         ..usual

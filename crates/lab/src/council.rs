@@ -11,6 +11,8 @@ use crate::schedule::PeerIx;
 
 /// How many rounds can be under a vote at once.
 pub const OPEN_ROUNDS: u64 = 32;
+/// A council of up to this many is wary, unless its world says how many rollbacks it bears.
+const WARY_SEATS: usize = 8;
 /// A world must survive losing 35% at once, on top of those that churn has just taken.
 pub const CARRYING_SHARE: f64 = 0.62;
 
@@ -23,6 +25,9 @@ pub struct Council {
     pub liars: usize,
     /// How many seats may return from an outage with a disk that was secretly rolled back.
     pub rollbacks: usize,
+    /// Whether a seat that has been rebooted stands in for no other, so that any number may.
+    #[serde(default)]
+    pub is_wary: bool,
     /// Who decided its size.
     pub size: Size,
 }
@@ -57,8 +62,9 @@ impl Council {
                 (true, true) => Size::Set,
             };
             let (seats, rollbacks) =
-                (members.iter().map(&index).collect(), settings.rollbacks.into());
-            Self { seats, liars: thresholds.liars, rollbacks, size }
+                (members.iter().map(&index).collect(), settings.rollbacks.unwrap_or(1).into());
+            let is_wary = settings.rollbacks.is_none() && members.len() <= WARY_SEATS;
+            Self { seats, liars: thresholds.liars, rollbacks, is_wary, size }
         };
         councils.into_iter().map(council).collect()
     }
@@ -66,7 +72,7 @@ impl Council {
     /// The council of a world in which every member sits.
     pub fn of_everyone(members: impl Iterator<Item = Option<PeerIx>>) -> Self {
         let seats: Vec<_> = members.collect();
-        Self { liars: seats.len() / 10, rollbacks: 1, size: Size::Everyone, seats }
+        Self { liars: seats.len() / 10, rollbacks: 1, is_wary: false, size: Size::Everyone, seats }
     }
 
     /// How many of its seats belong to peers that pass a test.

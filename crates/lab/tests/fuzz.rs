@@ -21,9 +21,11 @@ const NOW_HOLDS: u64 = 2_366_858;
 /// seed's run changes with the core, so these no longer show their bugs. `scenarios/regressions` does.
 const ONCE_STUCK: &[u64] = &[
     9, 128, 147, 233, 297, 535, 586, 648, 850, 1021, 1106, 1287, 1797, 2102, 2230, 2551, 2700,
-    3558, 4057, 4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437,
-    2_001_452, 2_209_360, 2_216_662,
+    4254, 4384, 4835, 5439, 2_000_063, 2_000_344, 2_000_677, 2_001_058, 2_001_437, 2_001_452,
+    2_209_360, 2_216_662,
 ];
+/// The same, with a lone seat that comes back with an old disk.
+const ONCE_STUCK_ALONE: [u64; 2] = [3558, 4057];
 /// The same, for want of a meeting point, which lasting contacts now are.
 const ONCE_APART: [u64; 4] = [2_311_542, 2_362_646, 2_381_182, 2_399_920];
 
@@ -144,6 +146,23 @@ fn seeds_that_found_bugs_pass() {
     let recovered =
         try_listed_and_not(ONCE_STUCK.iter().copied()) + try_all(ONCE_APART.into_iter());
     assert_eq!(recovered, ONCE_STUCK.len() + ONCE_APART.len(), "some were excused");
+}
+
+#[test]
+fn a_lone_seat_that_finds_its_disk_old_goes_on_only_if_the_owner_has_chosen_to_bear_that() {
+    let bearing = |seed| {
+        let mut scenario = scenario(seed);
+        scenario.world.council.rollbacks = Some(1);
+        scenario
+    };
+    for seed in ONCE_STUCK_ALONE {
+        for lasting_contacts in [0, scenario(seed).lasting_contacts] {
+            let outcome = |it| trial(&Scenario { lasting_contacts, ..it }, &Trace::default());
+            assert_eq!(outcome(bearing(seed)), Outcome::Recovered, "{seed}");
+            let safe = [Outcome::Recovered, Outcome::Excused(Excuse::NoQuorum)];
+            assert!(safe.contains(&outcome(scenario(seed))), "{seed}");
+        }
+    }
 }
 
 #[test]

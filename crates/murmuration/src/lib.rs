@@ -60,6 +60,7 @@ mod start;
 mod states;
 mod subscription;
 mod ticket;
+mod watermark;
 mod whereabouts;
 mod world_file;
 

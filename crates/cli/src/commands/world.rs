@@ -132,7 +132,8 @@ pub struct Council {
     #[arg(value_parser = value_parser!(u16).range(1..=CouncilSettings::MAX_SEATS.into()))]
     seats: Option<u16>,
 
-    /// How many seats may come back from an outage with an old copy of their disks [default: 1]
+    /// How many seats may come back from an outage with an old copy of their disks. By default a
+    /// council of up to 8 waits for every seat once most have been rebooted, and a larger one bears 1
     #[arg(long, value_name = "N")]
     rollbacks: Option<u8>,
 
@@ -146,7 +147,7 @@ impl Council {
         let usual = self.liars_percent.map(CouncilSettings::bearing).unwrap_or_default();
         CouncilSettings {
             seats: self.seats.unwrap_or(usual.seats),
-            rollbacks: self.rollbacks.unwrap_or(usual.rollbacks),
+            rollbacks: self.rollbacks,
             epoch_rounds: self.epoch_rounds.unwrap_or(usual.epoch_rounds),
             ..usual
         }

@@ -130,6 +130,33 @@ fn a_lone_host_notices_each_way_of_restoring_a_backup_and_goes_on_when_told_to()
     }
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_system_that_goes_back_with_no_reboot_is_noticed_without_a_counter_file() {
+    let world = World::new();
+    let host = world.found("a");
+    host.publish(b"kept").ok();
+    host.process.signal("STOP");
+    world.shell("sleep 0.2; cp -a a backup");
+    host.process.signal("CONT");
+    host.publish(b"lost").ok();
+    drop(host);
+    world.shell("cp backup/log/* a/log && cp backup/stamp a/stamp");
+    world.start("a", "").holds_as_a_copy();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn three_of_four_go_on_after_all_were_killed() {
+    let world = World::with("--round-ms 50");
+    let a = world.found("a");
+    let others = world.join_all(["b", "c", "d"], &a).map(Peer::seated);
+    eventually("all sit", || (a.status()["council"]["seats"] == 4).then_some(()));
+    drop((a, others));
+    let [a, _b, _c] = ["a", "b", "c"].map(|name| world.restart(name, "")).map(Peer::live);
+    a.publish(b"on we go").ok();
+}
+
 #[test]
 fn neither_a_kill_nor_a_new_name_nor_new_permissions_make_a_folder_a_copy() {
     let world = World::new();

@@ -186,6 +186,12 @@ impl Council {
         }
         self.thresholds().is_quorum(best.into_iter().flatten())
     }
+
+    /// Whether a proof has doubtful or blank votes, which may be of seats that sealed its round before.
+    pub fn may_have_forgotten(&self, proof: &Sum) -> bool {
+        let signers = || proof.signers.unpack(self.len()).unwrap_or_default();
+        !self.is_large() && signers().iter().any(|it| it.memory > Memory::Restarted)
+    }
 }
 
 /// A run of [`WINDOW`](params::WINDOW) rounds with one council.
@@ -248,8 +254,7 @@ impl Notary {
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
         self.spent_us += params::check_us(signers.len());
-        let messages = [Memory::Sure, Memory::Restarted, Memory::Blank]
-            .map(|memory| sum.statement.message(&self.world, memory));
+        let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
         let groups = signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
             keys: group.iter().map(|signer| council.key(signer.seat)).collect(),

@@ -131,10 +131,9 @@ impl Signers {
     /// The signers, in their order, if each is one of this many seats and is listed once for its memory.
     pub fn unpack(&self, seats: usize) -> Result<Vec<Signer>, Malformed> {
         let (mut input, mut signers) = (Reader(&self.0), Vec::<Signer>::new());
-        let mut listed = [[false; MAX_SEATS]; 3];
+        let mut listed = [[false; MAX_SEATS]; Memory::ALL.len()];
         while let Ok([kind, times]) = input.array() {
-            let memories = [Memory::Sure, Memory::Restarted, Memory::Blank];
-            let memory = *memories.get(usize::from(kind & 3)).ok_or(Malformed)?;
+            let memory = Memory::ALL[usize::from(kind & 3)];
             let (low_bits, count) = (u32::from(kind >> 2), input.number::<usize>()?);
             let rises =
                 signers.last().is_none_or(|last| (last.memory, last.times) < (memory, times));

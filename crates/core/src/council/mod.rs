@@ -10,6 +10,7 @@
 //! - [`tally`] adds up votes.
 //! - [`exchange`] joins those two to the network.
 //! - [`fence`] says how well a restarted seat remembers each round.
+//! - [`watermark`] shows that its log is no old copy.
 
 pub(crate) mod exchange;
 pub(crate) mod fence;
@@ -17,3 +18,4 @@ pub(crate) mod seat;
 mod tally;
 #[cfg(test)]
 mod tests;
+pub(crate) mod watermark;

@@ -37,7 +37,7 @@ impl Draw {
     pub fn fresh(self) -> Thresholds {
         let seats = self.members.min(self.settings.seats.into());
         let liars = liars_borne(self.members, seats, self.liars().min(most_liars(self.members)));
-        Thresholds { seats, liars, rollbacks: self.settings.rollbacks.into() }
+        Thresholds { seats, liars, rollbacks: self.settings.rollbacks_borne().into() }
     }
 
     /// A council so worn that its successors are being drawn. One of everybody never wears.
@@ -95,7 +95,8 @@ pub fn check_council(settings: CouncilSettings) -> Result<(), String> {
     if u64::from(settings.epoch_rounds) < WARM_UP_ROUNDS {
         return Err(format!("an epoch lasts at least the {WARM_UP_ROUNDS} rounds of a handover"));
     }
-    let CouncilSettings { seats, liars_percent, rollbacks, .. } = settings;
+    let CouncilSettings { seats, liars_percent, .. } = settings;
+    let rollbacks = settings.rollbacks_borne();
     let works = |&seats: &u16| {
         let settings = CouncilSettings { seats, ..settings };
         let draw = Draw { members: 1 << 20, evicted: 0, settings };

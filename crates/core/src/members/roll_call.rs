@@ -62,7 +62,7 @@ fn shortfall(ledger: &Ledger, answer: impl Fn(PeerId) -> Option<Option<Memory>>)
     };
     Shortfall {
         seats: council.len(),
-        restarted: with(Some(Memory::Restarted)),
+        restarted: with(Some(Memory::Restarted)) + with(Some(Memory::Doubtful)),
         blank: with(Some(Memory::Blank)),
         keyless: with(None),
         needed: needed(Memory::Restarted),

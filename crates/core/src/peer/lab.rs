@@ -241,7 +241,7 @@ impl Peer {
 
     /// How well it remembers its votes in the next round.
     pub fn memory(&self) -> Memory {
-        self.replica.as_ref().map_or(Memory::Blank, |it| self.fence.memory(it.ledger.head + 1))
+        self.replica.as_ref().map_or(Memory::Blank, |it| self.memory_in(it.ledger.head + 1))
     }
 
     /// The processor time that its votes' signatures would have taken on a busy machine.

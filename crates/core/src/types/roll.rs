@@ -6,6 +6,7 @@ use crate::types::codec::ChainHash;
 use crate::types::contact::Contact;
 use crate::types::key::PeerId;
 use crate::types::units::{HistoryId, Position, Round};
+use crate::types::world::CouncilSettings;
 
 /// How many absent seats a sentence names.
 const NAMED_SEATS: usize = 8;
@@ -59,7 +60,8 @@ pub struct Shortfall {
     pub keyless: usize,
     /// The seats that did not answer.
     pub absent: Vec<Contact>,
-    /// How many of those must start again with their logs. None if even all would be too few.
+    /// How many of those must start again with their logs. None if even all would be too few. A
+    /// small council may need more of them if their machines have been rebooted.
     pub needed: Option<usize>,
     /// How many would do if they are still running, and were only cut off.
     pub needed_if_running: Option<usize>,
@@ -88,6 +90,9 @@ impl fmt::Display for Shortfall {
         }
         if absent.len() > NAMED_SEATS {
             write!(f, " and {} more", absent.len() - NAMED_SEATS)?;
+        }
+        if *seats <= CouncilSettings::FEW_SEATS && needed.is_some_and(|it| it < absent.len()) {
+            write!(f, "; it may need them all if their machines have been rebooted")?;
         }
         write!(f, "; or else the owner's recovery can go on without them")
     }

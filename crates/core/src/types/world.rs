@@ -51,8 +51,10 @@ pub struct CouncilSettings {
     pub seats: u16,
     /// The share of the members that may lie, from 0 to 25.
     pub liars_percent: u8,
-    /// How many seats may come back from an outage with an old copy of their logs, unawares.
-    pub rollbacks: u8,
+    /// How many seats may come back from an outage with an old copy of their logs, unawares. If this is
+    /// not set, a council of up to [`FEW_SEATS`](Self::FEW_SEATS) bears any number short of a quorum, and a
+    /// larger one bears one. The small council then waits for every seat once most have been rebooted.
+    pub rollbacks: Option<u8>,
     /// About how many rounds a council sits for.
     pub epoch_rounds: u32,
 }
@@ -66,11 +68,23 @@ impl Default for CouncilSettings {
 impl CouncilSettings {
     /// The largest council. Its proofs still fit one datagram.
     pub const MAX_SEATS: u16 = 2048;
+    /// The largest council that waits for every seat by default. A larger one seldom has them all.
+    pub const FEW_SEATS: usize = 8;
+
+    /// How many seats a grown quorum has to spare for old copies.
+    pub fn rollbacks_borne(&self) -> u8 {
+        self.rollbacks.unwrap_or(1)
+    }
+
+    /// Whether a council of so many seats doubts a log that is not shown to be current.
+    pub fn doubts_logs(&self, seats: usize) -> bool {
+        self.rollbacks.is_none() && seats <= Self::FEW_SEATS
+    }
 
     /// The default settings for a share of liars. `docs/math.md` derives the number of seats.
     pub fn bearing(liars_percent: u8) -> Self {
         let seats = if liars_percent == 0 { Self::MAX_SEATS / 2 } else { Self::MAX_SEATS };
-        Self { seats, liars_percent, rollbacks: 1, epoch_rounds: 640 }
+        Self { seats, liars_percent, rollbacks: None, epoch_rounds: 640 }
     }
 
     /// Says what is out of range, if anything is.

@@ -262,13 +262,17 @@ fn a_member_that_restarts_in_the_middle_of_leaving_is_not_live_until_it_has_join
 
 #[test]
 fn a_member_with_a_new_vote_key_leaves_and_joins_again_to_sit() {
-    let mut village = Village::of(4);
+    sits_with_a_new_key(Village::bearing_one_rollback(4), Village::cut_power);
+    sits_with_a_new_key(Village::of(4), Village::kill);
+}
+
+fn sits_with_a_new_key(mut village: Village, stop: fn(&mut Village, usize)) {
     village.cut_power(3);
     village.counterfeit = true;
     village.start(3, 0);
     village.run(25.0);
     village.cut_power(2);
-    village.cut_power(1);
+    stop(&mut village, 1);
     village.counterfeit = false;
     village.run(0.1);
     village.start(1, 0);

@@ -88,7 +88,7 @@ fn any_number_may_restore_backups_while_a_quorum_of_others_stays_up() {
 #[test]
 fn a_connected_quorum_goes_on_whatever_a_dead_peer_had_claimed() {
     for step in 0..20 {
-        let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+        let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = Some(0));
         village.cut_power(2);
         village.run(3.0 + 0.025 * f64::from(step));
         // 1 stops hearing 0 just before 0 dies, and 2 hears that 0 is ahead.
@@ -117,7 +117,7 @@ fn two_friends_go_on_after_one_has_lost_its_log() {
 
 #[test]
 fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both() {
-    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = Some(0));
     village.cut_power(2);
     let backup = village.houses[1].disk.clone();
     assert!(village.accepts(0, "one way"));
@@ -144,7 +144,7 @@ fn recognised(mut log: Vec<Record>) -> Vec<Record> {
 
 #[test]
 fn a_recognised_backup_loses_nothing_in_a_world_that_bears_no_rollback_however_often_it_restarts() {
-    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = 0);
+    let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = Some(0));
     village.cut_power(2);
     let backup = recognised(village.houses[1].disk.clone());
     assert!(village.accepts(0, "one way"));

@@ -94,10 +94,9 @@ fn a_guest_that_stays_and_keeps_lying_cannot_keep_a_restarted_host_holding() {
     assert!(village.accepts(1, "tonight"));
 }
 
-/// This passes today, as does the next. A cure for the tests above must keep it so.
 #[test]
 fn a_host_with_an_old_disk_still_catches_up_from_a_guest() {
-    let mut village = hosted(1, 1, |_| {});
+    let mut village = hosted(1, 1, |it| it.world.council.rollbacks = Some(1));
     let backup = village.houses[HOST].disk.clone();
     village.run(10.0);
     assert!(village.accepts(1, "after the backup"));
@@ -107,6 +106,66 @@ fn a_host_with_an_old_disk_still_catches_up_from_a_guest() {
     village.run(30.0);
     assert!(village.accepts(HOST, "tonight"));
     assert_eq!(village.story(HOST), ["after the backup", "tonight"]);
+}
+
+/// It cannot know that the guest has all that it lost.
+#[test]
+fn by_default_it_catches_up_and_then_holds_until_it_is_told_to_trust_its_folder() {
+    let mut village = hosted(1, 1, |_| {});
+    let backup = village.houses[HOST].disk.clone();
+    village.run(10.0);
+    assert!(village.accepts(1, "after the backup"));
+    village.run(30.0);
+    village.swap_disk(HOST, backup);
+    village.start(HOST, 1);
+    village.run(30.0);
+    assert_eq!(village.story(HOST), ["after the backup"]);
+    assert_eq!(status(&mut village, HOST).cause, Cause::FolderIsCopy);
+    village.cut_power(HOST);
+    village.houses[HOST].disk.push(murmuration_core::Record::copied(false));
+    village.start(HOST, 1);
+    village.run(30.0);
+    assert!(village.accepts(HOST, "tonight"));
+}
+
+/// A friend that is truly ahead, in a council that the founder has never heard of, can say no more.
+#[test]
+#[should_panic(expected = "a claim with no proof holds it")]
+fn known_issue_a_peer_that_keeps_lying_about_its_head_keeps_the_last_friend_holding() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    village.cut_power(HOST);
+    village.forger = Some(Box::new(|from, _, frame| match frame {
+        Frame::Heartbeat(it) if from == 1 => it.head = it.head + 1000,
+        _ => {}
+    }));
+    village.start(HOST, 1);
+    village.run(180.0);
+    assert!(status(&mut village, HOST).phase == Phase::Live, "a claim with no proof holds it");
+}
+
+#[test]
+fn the_last_friend_holds_for_good_once_it_is_shown_its_own_later_vote() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    let backup = village.houses[HOST].disk.clone();
+    village.run(10.0);
+    village.houses[1].retains_from = Round(u64::MAX);
+    village.swap_disk(HOST, backup);
+    village.start(HOST, 1);
+    village.run(5.0);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.start(HOST, 1);
+    village.run(180.0);
+    assert_eq!(status(&mut village, HOST).cause, Cause::FolderIsCopy);
+}
+
+#[test]
+fn a_guest_cannot_keep_a_roll_call_open_by_saying_that_it_is_ahead() {
+    let mut village = hosted(1, 2, |_| {});
+    village.forger = Some(Box::new(|from, _, frame| match frame {
+        Frame::Message(Message::Present(it)) if from == 2 => it.head = Round(1 << 40),
+        _ => {}
+    }));
+    assert_eq!(crate::owner::call_roll(&mut village, HOST).survivors.len(), 2);
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod keys;
 mod leaving;
 mod liars;
 mod lying_hubs;
+mod old_copies;
 mod overruled;
 mod owner;
 mod presence;
@@ -163,13 +164,27 @@ fn neither_half_of_an_even_cut_delivers_until_it_heals() {
 
 #[test]
 fn an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher() {
-    let mut village = Village::of(5);
+    let mut village = Village::bearing_one_rollback(5);
     let ticket = village.publish(4, "kept").unwrap();
     while !village.houses[4].answers.contains_key(&ticket) {
         village.run(0.001);
     }
     (0..5).for_each(|index| village.cut_power(index));
     (0..4).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert_one_story(&village, &["kept"]);
+}
+
+#[test]
+fn an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publishers_disk() {
+    let mut village = Village::of(5);
+    let ticket = village.publish(4, "kept").unwrap();
+    while !village.houses[4].answers.contains_key(&ticket) {
+        village.run(0.001);
+    }
+    (0..4).for_each(|index| village.cut_power(index));
+    village.swap_disk(4, Vec::new());
+    (0..5).for_each(|index| village.start(index, 0));
     village.settle();
     assert_one_story(&village, &["kept"]);
 }

@@ -9,7 +9,7 @@ use murmuration_core::wire::{Frame, Line};
 use murmuration_core::{
     Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
     PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
-    Time, VoteSecret, World,
+    Time, VoteSecret, Watermark, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -43,6 +43,8 @@ pub struct House {
     /// It was told to erase its vote key as it left.
     pub off_roster: bool,
     has_run: bool,
+    /// What its last run left in memory.
+    pub watermark: Option<Watermark>,
     pub bytes_sent: usize,
 }
 
@@ -105,6 +107,11 @@ impl Village {
     /// A founder and `size - 1` peers that joined through it, all live.
     pub fn of(size: usize) -> Self {
         Self::with_settings(size, |_| {})
+    }
+
+    /// The same, in a world whose owner would rather bear one old disk than wait for every seat.
+    pub fn bearing_one_rollback(size: usize) -> Self {
+        Self::with_settings(size, |it| it.world.council.rollbacks = Some(1))
     }
 
     /// The same, after `prepare` has changed the empty village.
@@ -200,6 +207,9 @@ impl Village {
             Peer::simulated(config, self.shared.clone(), recovered, seed, self.now)
                 .expect("it starts"),
         );
+        if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
+            peer.check_log(watermark);
+        }
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);
@@ -231,8 +241,15 @@ impl Village {
 
     pub fn cut_power(&mut self, index: usize) {
         let house = &mut self.houses[index];
-        (house.peer, house.sync_at) = (None, None);
+        (house.peer, house.sync_at, house.watermark) = (None, None, None);
         house.unsynced.clear();
+    }
+
+    /// Ends a peer's process, and leaves its machine running.
+    pub fn kill(&mut self, index: usize) {
+        let watermark = self.with(index, |peer, _| peer.watermark());
+        self.cut_power(index);
+        self.houses[index].watermark = Some(watermark);
     }
 
     /// Cuts `side` off from everyone else, both ways.
@@ -406,6 +423,7 @@ impl Village {
                 }
                 Output::Snapshot(found) => house.fetched.push(found),
                 Output::Left { off_roster } => {
+                    house.watermark = house.peer.as_ref().map(Peer::watermark);
                     (house.peer, house.left, house.off_roster) = (None, true, off_roster);
                     self.rekeyed.extend(off_roster.then_some(index));
                 }

@@ -26,7 +26,7 @@ fn a_seat_that_sees_votes_which_its_log_lacks_does_not_go_on_alone() {
 }
 
 #[test]
-fn nor_with_a_seat_that_has_lost_its_log() {
+fn a_seat_that_sees_votes_which_its_log_lacks_does_not_go_on_with_an_empty_disk() {
     assert_no_wrong_answer("old-and-empty");
 }
 

@@ -39,6 +39,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("one of three restores a backup", Trials("known/restored-backup", 10), FIXED),
     ("an emptied disk votes twice", Trials("known/empty-disk-votes-twice", 20), FIXED),
     ("a quorum with intact disks holds for ever", Trials("known/quorum-holds", 200), FIXED),
+    ("the same after kills", Trials("known/quorum-holds-after-kills", 50), FIXED),
     ("a keyed retry after an emptied disk", Trial("known/retry-after-empty-disk", 1), FIXED),
     ("delays alone split the vote", Trial("known/split-vote", 1), FIXED),
     (

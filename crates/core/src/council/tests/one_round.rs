@@ -14,8 +14,6 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use super::one_seat::{Choice, Disk, Input, Machine, Size, Votes};
 use crate::vote::{Memory, Step, Thresholds};
 
-const MEMORIES: [Memory; 3] = [Memory::Sure, Memory::Restarted, Memory::Blank];
-
 /// A council, and what befalls it. Every honest seat may also crash and restart, any number of times.
 #[derive(Clone, Copy, Debug)]
 struct Case {
@@ -24,6 +22,8 @@ struct Case {
     /// Seats whose disks may be rolled back or emptied, and seats whose disks may only be emptied.
     rolled_back: usize,
     emptied: usize,
+    /// Seats whose disks may be emptied, or rolled back in a way that leaves them in doubt.
+    doubted: usize,
     /// No seat votes before its fence, because the others go on without it.
     all_sure: bool,
 }
@@ -31,9 +31,11 @@ struct Case {
 impl Case {
     /// The bound of `docs/guarantees.md`.
     fn is_borne(self) -> bool {
-        let Self { council, liars, rolled_back, emptied, all_sure } = self;
-        let is_remembered =
-            rolled_back <= council.rollbacks && liars + rolled_back + emptied < council.quorum();
+        let Self { council, liars, rolled_back, emptied, doubted, all_sure } = self;
+        let old = rolled_back + doubted;
+        let is_remembered = (rolled_back == 0 || old <= council.rollbacks)
+            && (liars + old + emptied < council.quorum()
+                || (old == 0 && liars + emptied < council.seats));
         liars <= council.liars && (all_sure || is_remembered)
     }
 }
@@ -112,17 +114,19 @@ impl Search {
         let prevotes = story.iter().map(|&it| (Step::Prevote, it));
         let wanted = prevotes.chain(proofs.iter().map(|&it| (Step::Precommit, it)));
         let wanted = Vec::from_iter(
-            wanted.map(|(step, it)| MEMORIES.map(|memory| size.vote(step, it, memory))),
+            wanted.map(|(step, it)| Memory::ALL.map(|memory| size.vote(step, it, memory))),
         );
         let counted = |sent: Votes| {
-            let counts = |[sure, ..]: &&[Votes; 3]| !case.all_sure || sent & sure == *sure;
+            let counts = |[sure, ..]: &&[Votes; 4]| !case.all_sure || sent & sure == *sure;
             wanted.iter().filter(counts).map(|[sure, ..]| sent & sure).sum()
         };
-        let intact = case.council.seats - case.liars - case.rolled_back - case.emptied;
+        let intact =
+            case.council.seats - case.liars - case.rolled_back - case.emptied - case.doubted;
         let mut seats = vec![vec![Votes::MAX]; case.liars];
         for (count, worst) in [
             (intact, Disk::Intact),
             (case.emptied, Disk::Emptied),
+            (case.doubted, Disk::Doubted),
             (case.rolled_back, Disk::RolledBack),
         ] {
             let mut parts = Vec::new();
@@ -133,8 +137,9 @@ impl Search {
         }
         let are_quorums = |cast: &[Votes]| {
             wanted.iter().all(|ways| {
-                let memory =
-                    |sent: &Votes| Some(MEMORIES[ways.iter().position(|way| sent & way == *way)?]);
+                let memory = |sent: &Votes| {
+                    Some(Memory::ALL[ways.iter().position(|way| sent & way == *way)?])
+                };
                 case.council.is_quorum(cast.iter().filter_map(memory))
             })
         };
@@ -196,7 +201,7 @@ fn councils(most: Thresholds) -> impl Iterator<Item = Case> {
     sizes.flat_map(move |(seats, liars)| {
         (0..=most.rollbacks).map(move |rollbacks| {
             let council = Thresholds { seats, liars, rollbacks };
-            Case { council, liars, rolled_back: 0, emptied: 0, all_sure: false }
+            Case { council, liars, rolled_back: 0, emptied: 0, doubted: 0, all_sure: false }
         })
     })
 }
@@ -209,8 +214,10 @@ fn cases(most: Thresholds) -> Vec<Case> {
             let honest = case.council.seats - liars;
             cases.push(Case { liars, rolled_back: honest, all_sure: true, ..case });
             for rolled_back in 0..=honest {
-                let with = |emptied| Case { liars, rolled_back, emptied, ..case };
-                cases.extend((0..=honest - rolled_back).map(with));
+                for doubted in 0..=honest - rolled_back {
+                    let with = |emptied| Case { liars, rolled_back, emptied, doubted, ..case };
+                    cases.extend((0..=honest - rolled_back - doubted).map(with));
+                }
             }
         }
     }
@@ -276,6 +283,7 @@ fn one_fault_past_the_bound_splits_a_council() {
         if let Some(emptied) = quorum.checked_sub(liars + rollbacks).filter(|_| rollbacks > 0) {
             past.push(Case { rolled_back: rollbacks, emptied, ..case });
         }
+        past.extend(quorum.checked_sub(liars).map(|doubted| Case { doubted, ..case }));
         for case in past {
             assert!(!case.is_borne() && search.split(case).is_some(), "{case:?}");
         }

@@ -34,8 +34,10 @@ pub struct Size {
 pub enum Disk {
     Intact,
     Emptied,
-    /// A copy from before the round. Certificates never expire, so the seat can go on from there to
-    /// whatever a later copy held.
+    /// A copy from before the round, which the seat doubts. Certificates never expire, so the seat can go
+    /// on from there to whatever a later copy held.
+    Doubted,
+    /// The same, but the seat takes it for current.
     RolledBack,
 }
 
@@ -55,9 +57,9 @@ pub enum Input {
     Restart(Disk),
 }
 
-/// Votes, each with the best memory that it was sent with. A vote has three bits, of which a better
+/// Votes, each with the best memory that it was sent with. A vote has four bits, of which a better
 /// memory sets more, so that `|` merges two of these and `&` compares them.
-pub type Votes = u64;
+pub type Votes = u128;
 
 impl Size {
     pub fn choices(self) -> impl Iterator<Item = Choice> + Clone {
@@ -67,7 +69,7 @@ impl Size {
     /// One vote, with this memory.
     pub fn vote(self, step: Step, (attempt, set): Choice, memory: Memory) -> Votes {
         let place = 2 * (attempt as usize * self.sets + set) + step as usize;
-        (0b111 >> memory as u8) << (3 * place)
+        (0b1111 >> memory as u8) << (4 * place)
     }
 }
 
@@ -107,9 +109,15 @@ impl Driven {
         self.unsynced.clear();
         if disk != Disk::Intact {
             self.synced.clear();
-            self.logged_from = (disk == Disk::RolledBack).then_some(Round(0));
+            self.logged_from = (disk != Disk::Emptied).then_some(Round(0));
         }
+        let whole_from = match disk {
+            Disk::Intact => self.fence.whole_from,
+            Disk::Emptied | Disk::Doubted => None,
+            Disk::RolledBack => Some(Round(0)),
+        };
         (self.seat, self.fence) = (Seat::new(0, NOW), Fence::new(0));
+        self.fence.on_current(whole_from);
         self.synced.iter().for_each(|note| self.seat.recover(note));
         self.logged_from.into_iter().for_each(|round| self.fence.recover(&NoteKind::Memory(round)));
     }
@@ -170,7 +178,9 @@ impl Machine {
         let set = |number| vec![parcel(&author, (ROUND, Slot(0), 0), Change::Hello(number))].into();
         let sets = Vec::from_iter((0..size.sets as u64).map(set).map(Arc::new));
         let mut inputs = vec![Input::Note, Input::Sync];
-        inputs.extend([Disk::Intact, Disk::Emptied, Disk::RolledBack].map(Input::Restart));
+        inputs.extend(
+            [Disk::Intact, Disk::Emptied, Disk::Doubted, Disk::RolledBack].map(Input::Restart),
+        );
         inputs.extend((0..size.sets).map(Input::PrevoteSet));
         inputs.extend((0..size.attempts - 1).map(Input::Timeouts));
         inputs.extend(
@@ -182,6 +192,7 @@ impl Machine {
         let mut queue = VecDeque::from([Driven::founder()]);
         while let Some(state) = queue.pop_front() {
             machine.check_progress(&state);
+            machine.check_recall(&state);
             let next = machine.inputs.iter().map(|&input| {
                 let (after, unused) = (machine.after(&state, input), numbers.len() as u32);
                 *numbers.entry(after.key()).or_insert_with(|| {
@@ -222,6 +233,26 @@ impl Machine {
             let set = self.sets.iter().position(|set| set.digest() == digest).unwrap();
             votes | self.size.vote(step, (attempt, set), state.fence.memory(ROUND))
         })
+    }
+
+    /// Checks that no vote that a seat sends can later pass for one that its log has forgotten.
+    fn check_recall(&self, state: &Driven) {
+        for &input in &self.inputs {
+            let is_lost = matches!(input, Input::Restart(disk) if disk != Disk::Intact);
+            let (before, after) = (&state.seat, self.after(state, input).seat);
+            for (attempt, step, _) in state.sends() {
+                assert!(before.may_have_sent(attempt, step), "false alarm: {:?}", state.key());
+            }
+            for attempt in (0..self.size.attempts).filter(|_| !is_lost) {
+                let is_kept = |step| {
+                    before.may_have_sent(attempt, step) <= after.may_have_sent(attempt, step)
+                };
+                assert!(
+                    is_kept(Step::Prevote) && is_kept(Step::Precommit),
+                    "false alarm: {input:?}"
+                );
+            }
+        }
     }
 
     /// Checks that a seat in this state does its part in sealing the round, whatever states the rest

@@ -93,7 +93,8 @@ impl State {
                 (self.fence.memory(round), |rounds: Rounds| rounds >> round.0 & 1 == 1);
             let is_true = match memory {
                 Memory::Sure => !has(self.voted_before | log.lacks),
-                Memory::Restarted => !has(log.lacks) || log.is_old_copy,
+                Memory::Restarted => !has(log.lacks),
+                Memory::Doubtful => !has(log.lacks) || log.is_old_copy,
                 Memory::Blank => true,
             };
             assert!(is_true, "false memory: {memory:?} in {round:?}, {log:?}, {:?}", self.sealed);
@@ -183,6 +184,11 @@ impl State {
             });
             let disks = disks.into_iter().chain(self.backup.clone()).chain(recognised);
             next.extend(disks.map(|log| self.with(|it| it.restart(log))));
+            // Its watermark shows that the log has every vote of the runs since the last one that had none.
+            next.push(self.with(|it| {
+                it.restart(on_disk.clone());
+                it.fence.on_current(self.fence.whole_from);
+            }));
         }
         next.extend(
             (0..=run).filter(|_| sealed < rounds).map(|of| self.with(|it| it.sealed.push(of))),

@@ -1,0 +1,104 @@
+//! Showing that a log has every vote that was sent.
+//!
+//! No log can show that by itself, since an old copy looks the same. So the driver keeps a count of
+//! the votes in the machine's memory, where it outlives the process and no restored disk brings an
+//! old one back. A reboot loses the count, which costs only the benefit of it.
+
+use crate::store::record::NoteKind;
+use crate::types::Round;
+
+/// How far a seat has voted. See [`Peer::watermark`](crate::Peer::watermark).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(PartialOrd, Ord))]
+pub struct Watermark {
+    /// Names the runs that have followed one another with the same count.
+    pub(crate) series: u64,
+    /// How many notes of votes those runs have synced.
+    pub(crate) votes: u64,
+    /// No other run voted in this round or a later one, if such a round is known.
+    pub(crate) whole_from: Option<Round>,
+}
+
+impl Watermark {
+    /// Its bytes, which are not meant to leave the machine.
+    pub fn to_bytes(self) -> [u8; 24] {
+        let numbers = [self.series, self.votes, self.whole_from.map_or(u64::MAX, |it| it.0)];
+        numbers.map(u64::to_le_bytes).as_flattened().try_into().expect("three numbers")
+    }
+
+    /// The reverse of [`to_bytes`](Self::to_bytes).
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (&[series, votes, from], []) = bytes.as_chunks() else { return None };
+        let [series, votes, from] = [series, votes, from].map(u64::from_le_bytes);
+        Some(Self { series, votes, whole_from: (from != u64::MAX).then_some(Round(from)) })
+    }
+}
+
+/// What a watermark shows of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Current,
+    Old,
+    /// They are of different series.
+    Nothing,
+}
+
+/// The count of a log's notes of votes.
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, PartialOrd, Ord))]
+pub(crate) struct VoteCount {
+    series: u64,
+    appended: u64,
+    synced: u64,
+    /// Whether the log names this series.
+    is_noted: bool,
+    /// The series and the count with which the log was found.
+    found: Option<(u64, u64)>,
+}
+
+impl VoteCount {
+    /// Begins a new series.
+    pub fn new(series: u64) -> Self {
+        Self { series, ..Self::default() }
+    }
+
+    /// Takes back a note from the log. A checkpoint's count comes after the votes that it repeats.
+    pub fn recover(&mut self, note: &NoteKind) {
+        match (note, &mut self.found) {
+            (&NoteKind::VoteCount(series, votes), _) => self.found = Some((series, votes)),
+            (NoteKind::Votes(_), Some((_, votes))) => *votes += 1,
+            _ => {}
+        }
+    }
+
+    /// Compares the log with the last run's watermark, and carries on its series if the log is current.
+    pub fn resume(&mut self, watermark: Watermark) -> Finding {
+        let found = self.found.filter(|&(series, _)| series == watermark.series);
+        let votes = found.map_or(0, |(_, votes)| votes);
+        if votes < watermark.votes {
+            return if found.is_some() { Finding::Old } else { Finding::Nothing };
+        }
+        (self.series, self.appended, self.synced) = (watermark.series, votes, votes);
+        Finding::Current
+    }
+
+    /// Counts a note of votes that is about to be appended. Returns a note that must come before it.
+    pub fn on_append(&mut self) -> Option<NoteKind> {
+        let note = (!std::mem::replace(&mut self.is_noted, true)).then(|| self.note());
+        self.appended += 1;
+        note
+    }
+
+    pub fn on_synced(&mut self) {
+        self.synced += 1;
+    }
+
+    /// What a checkpoint must carry on.
+    pub fn note(&self) -> NoteKind {
+        NoteKind::VoteCount(self.series, self.appended)
+    }
+
+    pub fn watermark(&self, whole_from: Option<Round>) -> Watermark {
+        Watermark { series: self.series, votes: self.synced, whole_from }
+    }
+}

@@ -1,0 +1,65 @@
+//! How far this peer can trust its log to hold its votes, and noticing when it does not.
+
+use super::Peer;
+use crate::chain::sum::Sum;
+use crate::council::watermark::{Finding, Watermark};
+use crate::types::Round;
+use crate::vote::Memory;
+
+impl Peer {
+    /// How far it has voted. A driver that can keeps this where it outlives the process but not a reboot,
+    /// and so cannot go back with a disk. It stores it after each [`handle_synced`](Self::handle_synced),
+    /// before it sends anything, and drops the stored one if that fails.
+    pub fn watermark(&self) -> Watermark {
+        self.vote_count.watermark(self.fence.whole_from)
+    }
+
+    /// Takes the last run's [`watermark`](Self::watermark). Call it before anything else. A peer that
+    /// gets none cannot rule out that its log is an old copy, so a small council may wait for every seat.
+    pub fn check_log(&mut self, watermark: Watermark) {
+        match self.vote_count.resume(watermark) {
+            Finding::Current => self.fence.on_current(watermark.whole_from),
+            Finding::Old => self.on_forgotten_vote(),
+            Finding::Nothing => {}
+        }
+    }
+
+    /// What its votes in a round say of its memory.
+    pub(super) fn memory_in(&self, round: Round) -> Memory {
+        let Some(replica) = &self.replica else { return Memory::Blank };
+        self.fence.memory_in(round, self.world.council, replica.ledger.term(round).council.len())
+    }
+
+    /// Looks at a checked certificate. A vote is synced before it is sent, so a log that lacks one of
+    /// the votes in it is an old copy.
+    pub(super) fn look_for_forgotten_vote(&mut self, certificate: &Sum) {
+        let Some(replica) = &self.replica else { return };
+        let statement = certificate.statement;
+        let is_forgotten = |round| {
+            let Some(seat) = replica.window.open(round).and_then(|it| it.seat.as_ref()) else {
+                return false;
+            };
+            let seats = replica.ledger.term(round).council.len();
+            let signers = || certificate.signers.unpack(seats).unwrap_or_default();
+            matches!(self.fence.memory(round), Memory::Restarted | Memory::Doubtful)
+                && self.heeds_forgotten_votes(seats)
+                && !seat.may_have_sent(statement.attempt, statement.step)
+                && signers().iter().any(|it| it.seat == seat.number)
+        };
+        if statement.rounds().any(is_forgotten) {
+            self.on_forgotten_vote();
+        }
+    }
+
+    /// A lone seat that is blank stops the world. An owner that has chosen to bear rollbacks lets it
+    /// go on from as much as it can fetch.
+    pub(super) fn heeds_forgotten_votes(&self, seats: usize) -> bool {
+        seats > 1 || self.world.council.rollbacks.is_none_or(|borne| borne == 0)
+    }
+
+    pub(super) fn on_forgotten_vote(&mut self) {
+        if let Some(note) = self.fence.on_forgotten_vote() {
+            self.log.append(&mut self.net.outputs, note.into());
+        }
+    }
+}

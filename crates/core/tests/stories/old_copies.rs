@@ -1,0 +1,167 @@
+//! Logs that are old copies, when nothing in the folder shows it.
+
+use murmuration_core::{Cause, Phase, Record, Status};
+
+use crate::village::Village;
+
+fn status(village: &mut Village, index: usize) -> Status {
+    village.with(index, |peer, now| peer.status(now))
+}
+
+fn backup(village: &Village, index: usize) -> Vec<Record> {
+    village.houses[index].disk.clone()
+}
+
+/// The largest minority is away while the rest accept an event. Peer 0 is then cut off, and the others
+/// of those go back to the moment when the minority went, so no disk in reach shows a later vote.
+/// Returns whether the world then accepted another event in its place.
+fn forgets_an_event(mut village: Village, old: usize) -> bool {
+    let size = village.houses.len();
+    let stayed = size / 2 + 1;
+    (stayed..size).for_each(|index| village.cut_power(index));
+    village.run(1.0);
+    let backups = Vec::from_iter((1..=old).map(|index| (index, backup(&village, index))));
+    village.run(1.0);
+    assert!(village.accepts(0, "accepted"));
+    village.isolate(&Vec::from_iter((0..stayed).filter(|index| !(1..=old).contains(index))));
+    backups.into_iter().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(1.0);
+    (1..=old).for_each(|index| village.start(index, size - 1));
+    (stayed..size).for_each(|index| village.start(index, 1));
+    village.run(40.0);
+    if village.accepts(size - 1, "other") {
+        return true;
+    }
+    village.cut.clear();
+    village.settle();
+    village.assert_one_world(0..size);
+    village.story(size - 1) != ["accepted"]
+}
+
+#[test]
+fn in_a_small_council_any_old_disks_short_of_a_quorum_wait_for_the_seat_that_remembers() {
+    for (size, old) in [(4, 2), (5, 2), (6, 3), (7, 3), (8, 4)] {
+        assert!(!forgets_an_event(Village::of(size), old), "{old} of {size}");
+    }
+}
+
+#[test]
+fn an_owner_can_choose_to_bear_one_old_disk_and_not_wait() {
+    assert!(!forgets_an_event(Village::bearing_one_rollback(5), 1));
+    assert!(forgets_an_event(Village::bearing_one_rollback(5), 2));
+}
+
+#[test]
+#[should_panic(expected = "two old disks lost an event")]
+fn known_issue_two_old_disks_can_outvote_the_rest_of_a_quorum_of_nine_seats() {
+    assert!(!forgets_an_event(Village::of(9), 2), "two old disks lost an event");
+}
+
+/// No peer can tell this from a power cut at the time of the backups, after which it must go on.
+#[test]
+#[should_panic(expected = "the event is lost")]
+fn known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back() {
+    let mut village = Village::of(3);
+    let backups = [0, 1, 2].map(|index| backup(&village, index));
+    assert!(village.accepts(0, "accepted"));
+    backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(1.0);
+    (0..3).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.story(0) == ["accepted"], "the event is lost");
+}
+
+#[test]
+fn four_of_five_go_on_after_all_were_killed_however_often() {
+    let mut village = Village::of(5);
+    village.kill(4);
+    for _ in 0..3 {
+        (0..4).for_each(|index| village.kill(index));
+        (0..4).for_each(|index| village.start(index, 0));
+        village.run(0.5);
+    }
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+}
+
+#[test]
+fn four_of_five_wait_for_the_last_after_a_power_cut_and_a_restart_does_not_change_that() {
+    let mut village = Village::of(5);
+    (0..5).for_each(|index| village.cut_power(index));
+    for _ in 0..2 {
+        (0..4).for_each(|index| village.start(index, 0));
+        village.run(30.0);
+        let Status { phase, shortfall, .. } = status(&mut village, 0);
+        assert_eq!((phase, shortfall.unwrap().needed), (Phase::Holding, Some(1)));
+        (0..4).for_each(|index| village.kill(index));
+    }
+    (0..5).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+}
+
+#[test]
+fn a_holding_peer_says_that_rebooted_seats_may_all_be_needed() {
+    let mut village = Village::of(5);
+    (2..5).for_each(|index| village.cut_power(index));
+    village.run(8.0);
+    let reason = status(&mut village, 0).reason;
+    assert!(reason.contains("may need them all if their machines have been rebooted"), "{reason}");
+}
+
+#[test]
+fn a_log_that_goes_back_while_its_machine_stays_up_is_known_for_a_copy() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk = old;
+    village.start(0, 0);
+    village.run(30.0);
+    assert_eq!(status(&mut village, 0).cause, Cause::FolderIsCopy);
+}
+
+#[test]
+fn a_seat_that_is_shown_a_vote_which_its_log_lacks_no_longer_vouches_for_an_empty_disk() {
+    let mut village = Village::of(3);
+    let old = backup(&village, 1);
+    village.cut_power(2);
+    village.run(3.0);
+    // Only 0 and 1 have signed these rounds, of which 2 gets a copy.
+    let seen = backup(&village, 0).into_iter().filter(|it| matches!(it, Record::Block(_)));
+    let had = village.houses[2].disk.iter().filter(|it| matches!(it, Record::Block(_))).count();
+    let seen = Vec::from_iter(seen.skip(had));
+    village.houses[2].disk.extend(seen);
+    assert!(village.accepts(0, "accepted"));
+    village.swap_disk(0, Vec::new());
+    village.swap_disk(1, old);
+    (0..3).for_each(|index| village.start(index, 2));
+    village.run(40.0);
+    assert!(!village.accepts(2, "other"));
+    assert!(status(&mut village, 1).is_copy);
+}
+
+#[test]
+fn a_call_is_not_refused_once_seats_that_may_have_delivered_it_have_been_rebooted() {
+    let mut village = Village::of(3);
+    let backups = [0, 1].map(|index| backup(&village, index));
+    village.houses[2].expired = Some(Vec::new());
+    village.cut.extend([(0, 2), (1, 2)]);
+    let ticket = village.publish(2, "delivered").unwrap();
+    village.run(1.0);
+    assert_eq!(village.story(0), ["delivered"]);
+    backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(1.0);
+    (0..2).for_each(|index| village.start(index, 1 - index));
+    village.run(5.0);
+    village.cut.clear();
+    // It hears that the round is sealed without its parcel, and is cut off before it can stamp another.
+    let is_left_out = (0..60_000).any(|_| {
+        village.run(0.001);
+        status(&mut village, 2).counters.restamped_events > 0
+    });
+    assert!(is_left_out);
+    village.isolate(&[2]);
+    village.run(30.0);
+    assert!(!village.houses[2].expired.as_ref().unwrap().contains(&ticket));
+}
