@@ -175,6 +175,10 @@ fn answer(log: &[Record], read: Read) -> Vec<Record> {
                 .filter(|it| matches!(it, Record::Block(block) if wanted.contains(&block.round())))
                 .collect()
         }
+        Read::NextCheckpoint(round) => records
+            .filter(|it| matches!(it, Record::Checkpoint(at) if at.round() > round))
+            .take(1)
+            .collect(),
         Read::Checkpoint(round) => records
             .filter(|it| matches!(it, Record::Checkpoint(at) if at.round() == round))
             .collect(),

@@ -204,6 +204,7 @@ pub use peer::Peer;
 pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
+pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;
 pub use sync::trust::Roots;

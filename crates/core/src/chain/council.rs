@@ -119,6 +119,11 @@ impl Council {
         Thresholds { seats: self.len(), liars: self.liars, rollbacks: self.rollbacks.into() }
     }
 
+    /// Whether each takes the other's certificates for its own.
+    pub fn checks_like(&self, other: &Self) -> bool {
+        self.thresholds() == other.thresholds() && self.members == other.members
+    }
+
     pub fn slots(&self) -> &[Slot] {
         &self.slots
     }

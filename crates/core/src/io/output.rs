@@ -61,4 +61,6 @@ pub enum Read {
     },
     /// The checkpoint after this round, if it is retained.
     Checkpoint(Round),
+    /// The first retained checkpoint of a later round than this.
+    NextCheckpoint(Round),
 }

@@ -4,7 +4,7 @@
 //! proofs, because it is new or nobody retains its next round, has to trust someone.
 //!
 //! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
-//!   [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
+//!   [`witnesses`] asks them, [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
@@ -20,3 +20,4 @@ pub(crate) mod snapshot;
 #[cfg(test)]
 mod tests;
 pub(crate) mod trust;
+pub(crate) mod witnesses;

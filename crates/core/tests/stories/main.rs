@@ -41,6 +41,7 @@ mod returning;
 mod roots;
 mod seating;
 mod snapshots;
+mod sources;
 mod steps;
 mod surrounded;
 mod versions;

@@ -10,7 +10,7 @@ use crate::village::Village;
 const LIAR: usize = 0;
 
 impl Village {
-    fn reason(&mut self, index: usize) -> String {
+    pub fn reason(&mut self, index: usize) -> String {
         self.with(index, |peer, now| peer.status(now).reason)
     }
 
@@ -19,7 +19,7 @@ impl Village {
     }
 
     /// Has a peer publish until there is a new checkpoint.
-    fn pass_checkpoint(&mut self, publisher: usize) -> CheckpointId {
+    pub fn pass_checkpoint(&mut self, publisher: usize) -> CheckpointId {
         let old = self.newest_checkpoint(publisher);
         while self.newest_checkpoint(publisher) == old {
             _ = self.publish(publisher, vec![b'x'; MAX_PAYLOAD_BYTES]);
@@ -30,13 +30,13 @@ impl Village {
     }
 
     /// Goes on until nobody retains anything that has happened so far.
-    fn outlive_retention(&mut self, publisher: usize) {
+    pub fn outlive_retention(&mut self, publisher: usize) {
         let start = self.pass_checkpoint(publisher).round + 1;
         self.houses.iter_mut().for_each(|house| house.retains_from = start);
     }
 
     /// Asserts that a peer is live, and has all that `other` has after exactly one lost gap.
-    fn assert_skipped_once(&mut self, index: usize, other: usize) {
+    pub fn assert_skipped_once(&mut self, index: usize, other: usize) {
         self.settle();
         assert!(self.accepts(index, "here"));
         self.run(1.0);
@@ -125,13 +125,27 @@ fn an_old_invitation_works_although_its_inviter_and_its_checkpoint_are_gone() {
     village.assert_skipped_once(newcomer, 0);
 }
 
+/// Peer 3 is away past retention. Two of the three seats that it knows have left since, and have come back
+/// with new vote keys.
+fn with_a_member_that_has_no_root() -> Village {
+    let mut village = Village::of(4);
+    village.cut_power(3);
+    village.run(25.0);
+    for index in 1..3 {
+        village.with(index, Peer::leave);
+        village.run(10.0);
+        village.start(index, 0);
+        village.settle();
+    }
+    village.outlive_retention(0);
+    village.start(3, 0);
+    village
+}
+
 #[test]
 fn a_member_with_no_root_waits_and_takes_one_while_it_runs() {
     for is_checkpoint in [true, false] {
-        let mut village = Village::of(4);
-        village.cut_power(3);
-        village.outlive_retention(0);
-        village.start(3, 0);
+        let mut village = with_a_member_that_has_no_root();
         village.run(20.0);
         assert_eq!(village.phase(3), Phase::Holding);
         assert!(village.reason(3).contains("lists no lasting contacts"));
@@ -148,10 +162,7 @@ fn a_member_with_no_root_waits_and_takes_one_while_it_runs() {
 
 #[test]
 fn a_member_with_no_root_goes_on_asking_for_the_rounds() {
-    let mut village = Village::of(4);
-    village.cut_power(3);
-    village.outlive_retention(0);
-    village.start(3, 0);
+    let mut village = with_a_member_that_has_no_root();
     village.run(60.0);
     assert_eq!(village.phase(3), Phase::Holding);
     village.houses[2].retains_from = Round(0);
@@ -329,4 +340,76 @@ fn a_newcomer_that_cannot_reach_the_lasting_contacts_gets_their_signed_word_thro
     village.run(20.0);
     assert_eq!(village.story(newcomer), ["true"]);
     assert_eq!(village.phase(newcomer), Phase::Live);
+}
+
+/// The seats have left politely, and so have erased their vote keys. A liar then gets all their other keys.
+#[test]
+fn former_seats_cannot_lead_a_member_into_a_false_world() {
+    let (mut village, log) = (Village::of(4), made_up_log());
+    assert!(village.accepts(3, "true"));
+    village.cut_power(3);
+    village.add(0);
+    village.run(30.0);
+    (0..3).for_each(|index| village.with(index, Peer::leave));
+    village.run(15.0);
+    village.cut_power(4);
+    (0..3).for_each(|index| turn_liar(&mut village, index, &log));
+    village.start(3, LIAR);
+    village.run(60.0);
+    assert_eq!((village.story(3), village.phase(3)), (vec!["true".into()], Phase::Holding));
+}
+
+#[test]
+fn half_of_its_last_council_cannot_lead_a_member_into_a_false_world() {
+    let (mut village, log) = (Village::of(5), made_up_log());
+    assert!(village.accepts(4, "true"));
+    (2..5).for_each(|index| village.cut_power(index));
+    (0..2).for_each(|index| turn_liar(&mut village, index, &log));
+    village.start(4, LIAR);
+    village.run(60.0);
+    assert_eq!((village.story(4), village.phase(4)), (vec!["true".into()], Phase::Holding));
+}
+
+#[test]
+fn a_host_that_was_away_past_retention_returns_on_the_word_of_its_guests() {
+    let mut village = Village::of(4).listing(&[0]);
+    village.cut_power(0);
+    village.outlive_retention(1);
+    village.start(0, 0);
+    village.assert_skipped_once(0, 1);
+}
+
+#[test]
+fn a_guest_that_was_away_past_retention_returns_while_the_host_is_off() {
+    let mut village = Village::of(5).listing(&[0]);
+    [0, 4].into_iter().for_each(|index| village.cut_power(index));
+    village.outlive_retention(1);
+    village.start(4, 0);
+    village.run(20.0);
+    village.assert_skipped_once(4, 1);
+}
+
+/// Its lasting contact names a checkpoint, and hears of the recovery before it has served that.
+#[test]
+fn a_newcomer_asks_again_after_a_recovery_gave_up_the_checkpoint_that_it_believed() {
+    let mut village = Village::of(3).listing(&[0]);
+    village.isolate(&[0]);
+    let old_log = village.houses[0].disk.clone();
+    (0..5).for_each(|_| _ = village.pass_checkpoint(1));
+    village.swap_disk(0, village.houses[1].disk.clone());
+    (1..3).for_each(|index| village.cut_power(index));
+    village.start(0, 0);
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Message(Message::Chunk(_)))))
+    }));
+    let newcomer = village.add(0);
+    village.run(2.0);
+    village.swap_disk(0, old_log);
+    village.start(0, 0);
+    crate::steps::begin_recovery(&mut village, 0);
+    village.run(15.0);
+    assert!(village.accepts(0, "true"));
+    village.censor = None;
+    village.run(45.0);
+    assert_eq!(village.story(newcomer), ["true"], "{}", village.reason(newcomer));
 }

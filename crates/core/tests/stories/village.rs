@@ -458,6 +458,12 @@ impl House {
                     .filter(|r| matches!(r, Record::Block(b) if rounds.contains(&b.round())))
                     .collect()
             }
+            Read::NextCheckpoint(round) => {
+                let least = (round + 2).max(self.retains_from);
+                let fits =
+                    |r: &Record| matches!(r, Record::Checkpoint(c) if c.round() + 1 >= least);
+                records.find(fits).into_iter().collect()
+            }
             Read::Checkpoint(round) => {
                 let found =
                     records.rfind(|r| matches!(r, Record::Checkpoint(c) if c.round() == round));

@@ -156,6 +156,10 @@ impl Disk {
                     .map(|(_, block)| block.clone())
                     .collect()
             }
+            Read::NextCheckpoint(round) => {
+                let fits = |record: &&Record| matches!(record, Record::Checkpoint(it) if it.round() > round);
+                self.records().find(fits).into_iter().cloned().collect()
+            }
             Read::Checkpoint(round) => {
                 let fits = |record: &&Record| matches!(record, Record::Checkpoint(it) if it.round() == round);
                 self.records().rfind(fits).into_iter().cloned().collect()

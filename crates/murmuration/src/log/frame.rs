@@ -117,6 +117,8 @@ pub struct Label {
     pub is_empty: bool,
     /// How many of its successors the same frame stands for.
     pub repeats: u8,
+    /// For a checkpoint, [what decides](murmuration_core::may_drop) whether a hole may end at it. Else zero.
+    pub steady_from: Round,
 }
 
 impl Label {
@@ -131,7 +133,9 @@ impl Label {
             Record::Gap(Gap::Lost { after, through }) => (Kind::Gap, Round(0), after, through),
         };
         let is_empty = matches!(record, Record::Block(block) if block.is_empty());
-        Self { kind, round, after, through, is_empty, repeats: 0 }
+        let steady_from =
+            if let Record::Checkpoint(it) = record { it.steady_from() } else { Round(0) };
+        Self { kind, round, after, through, is_empty, repeats: 0, steady_from }
     }
 
     /// Whether it is a block that tells a reader nothing but that a round has passed.
@@ -163,6 +167,9 @@ impl Label {
             [Kind::Checkpoint, Kind::Note, Kind::Block, Kind::Gap, Kind::Block, Kind::Block];
         let kind = *kinds.get(usize::from(label[0]))?;
         let [round, after, through] = [1, 9, 17].map(|at| long_word(label, at));
+        // A checkpoint has one position, so the place of the other is free.
+        let (after, steady_from) =
+            if kind == Kind::Checkpoint { (through, Round(after)) } else { (after, Round(0)) };
         let (round, after, through) = (Round(round), Position(after), Position(through));
         let contents = if label[0] == ABRIDGED {
             let (note, block) = record.split_first_chunk::<8>()?;
@@ -171,7 +178,15 @@ impl Label {
             Contents::Whole(record)
         };
         Some((
-            Self { kind, round, after, through, is_empty: label[0] == EMPTY_BLOCK, repeats },
+            Self {
+                kind,
+                round,
+                after,
+                through,
+                is_empty: label[0] == EMPTY_BLOCK,
+                repeats,
+                steady_from,
+            },
             contents,
         ))
     }
@@ -223,11 +238,12 @@ pub fn repeats(records: &[Record]) -> u8 {
 pub type Entry<'a> = (&'a Record, u8, Option<&'a Source>);
 
 fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
-    let Label { kind, round, after, through, is_empty, .. } = Label::of(record);
+    let Label { kind, round, after, through, is_empty, steady_from, .. } = Label::of(record);
     if repeats > 0 {
         out.extend([RUN, repeats]);
     }
-    let label = [round.0, after.0, through.0].map(u64::to_le_bytes);
+    let second = if kind == Kind::Checkpoint { steady_from.0 } else { after.0 };
+    let label = [round.0, second, through.0].map(u64::to_le_bytes);
     if let (Record::Block(block), Some(Source { note, bytes })) = (record, source)
         && !is_empty
     {
