@@ -205,6 +205,12 @@ pub enum Stopped {
     /// It left the world gracefully.
     #[error("this peer has left the world; start it again to rejoin")]
     Left,
+    /// It gave up on leaving before it had handed over its seat, and has kept its vote key.
+    #[error(
+        "this peer stopped before it could hand over its seat; \
+         the world may need it back, so start it again when the others are running"
+    )]
+    StillNeeded,
     /// It was stopped or dropped.
     #[error("this peer was shut down; start it again to resume")]
     Shutdown,

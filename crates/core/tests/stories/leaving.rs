@@ -1,5 +1,9 @@
 //! A leaver takes nothing with it that those who stay need.
 
+use std::ops::Range;
+
+use murmuration_core::Phase;
+
 use crate::steps::HOST;
 use crate::village::Village;
 
@@ -29,4 +33,70 @@ fn a_lone_host_that_quits_stays_until_its_successor_has_its_last_rounds() {
         }
     }
     assert_eq!(stranded, [0; 0], "the guest is stranded if the host quits after so many tenths");
+}
+
+/// Some players kill their games. Two seconds later others quit politely. The rest play on, or say why not.
+fn some_crash_and_more_quit(size: usize, crash: Range<usize>, quit: Range<usize>) {
+    let mut village = Village::on_strong_lines(size, 1, |_| {});
+    village.settle();
+    assert!(village.accepts(0, "before"));
+    crash.for_each(|index| village.cut_power(index));
+    village.run(2.0);
+    assert!(village.accepts(0, "the crashes alone do no harm"));
+    quit.clone().for_each(|index| village.with(index, |peer, now| peer.leave(now)));
+    village.run(20.0);
+    assert!(quit.clone().all(|index| village.houses[index].left), "the daemon waits 20 s at most");
+    village.run(60.0);
+    let reason = village.with(0, |peer, now| peer.status(now).reason);
+    assert!(village.accepts(0, "after"), "{reason}");
+}
+
+/// The control. In a full mesh the leavers first see the silent evicted.
+#[test]
+fn leavers_of_a_full_mesh_do_not_hand_over_to_the_dead() {
+    some_crash_and_more_quit(48, 10..20, 20..48);
+}
+
+#[test]
+fn leavers_of_a_larger_world_do_not_hand_over_to_the_dead() {
+    some_crash_and_more_quit(49, 10..20, 20..49);
+}
+
+#[test]
+fn the_last_two_players_of_a_larger_world_outlive_two_crashes() {
+    some_crash_and_more_quit(70, 2..4, 4..70);
+}
+
+/// `docs/guarantees.md`: "one that quits or dies while it is `joining` costs the world nothing".
+fn a_friend_takes_over_after_joiners_died(dead: usize, host_stays_s: f64) {
+    let mut village = Village::of(1);
+    let joiners = Vec::from_iter((0..dead).map(|_| village.add(0)));
+    while village.with(0, |peer, now| peer.status(now).members) <= dead {
+        village.run(0.05);
+    }
+    assert!(joiners.iter().all(|&index| village.phase(index) != Phase::Live));
+    joiners.into_iter().for_each(|index| village.cut_power(index));
+    let friend = village.add(0);
+    village.run(host_stays_s);
+    assert!(village.accepts(friend, "with the host"));
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(60.0);
+    let reason = village.with(friend, |peer, now| peer.status(now).reason);
+    assert!(village.accepts(friend, "without the host"), "{reason}");
+}
+
+/// The control.
+#[test]
+fn eight_that_die_while_joining_are_never_seated() {
+    a_friend_takes_over_after_joiners_died(8, 60.0);
+}
+
+#[test]
+fn nine_that_die_while_joining_are_never_seated() {
+    a_friend_takes_over_after_joiners_died(9, 60.0);
+}
+
+#[test]
+fn a_host_that_quits_just_after_nine_died_while_joining_does_not_hand_over_to_them() {
+    a_friend_takes_over_after_joiners_died(9, 8.0);
 }

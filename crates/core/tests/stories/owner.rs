@@ -365,3 +365,19 @@ fn the_largest_recovery_fits_a_datagram() {
     village.start(1, 1);
     village.settle();
 }
+
+#[test]
+fn seats_whose_certificates_have_run_out_can_restart_and_vote_until_they_are_off_the_council() {
+    let life = Duration::from_secs(40);
+    let mut village = certified(&[HOUR, life, life]);
+    while members(&mut village, 0) == 3 {
+        village.run(0.1);
+    }
+    village.run(0.1);
+    (1..3).for_each(|index| village.cut_power(index));
+    village.run(10.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    (1..3).for_each(|index| village.start(index, 0));
+    village.run(30.0);
+    assert!(village.accepts(0, "alone"));
+}

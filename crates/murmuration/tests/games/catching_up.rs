@@ -127,3 +127,14 @@ fn a_world_goes_on_after_one_seat_has_lost_its_log_and_another_has_missed_a_chec
         publish(&ann, &["the world goes on"]);
     }
 }
+
+#[test]
+fn a_seat_that_cannot_hand_over_says_that_the_world_needs_it_back() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    bob.stop().wait();
+    let outcome = ann.leave().wait();
+    assert!(matches!(outcome, Err(Stopped::StillNeeded)), "{outcome:?}");
+    let (ann, _bob) = (game.start("ann", None), game.start("bob", None));
+    assert_gets_on(&ann);
+}

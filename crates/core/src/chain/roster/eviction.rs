@@ -51,7 +51,11 @@ impl Roster {
             return;
         }
         // Followers may be dead in any number, since the world goes on without them. So voters are enough.
-        let voters = Vec::from_iter(watchers.iter().copied().filter(|&it| self.has_vote_key(it)));
+        // So may joiners, and against one of those the voters that are ready are enough.
+        let is_ready = |slot| self.member(slot).is_some_and(|it| it.is_ready);
+        let is_joining = self.has_vote_key(accused) && !is_ready(accused);
+        let counts = |&it: &Slot| self.has_vote_key(it) && (!is_joining || is_ready(it));
+        let voters = Vec::from_iter(watchers.iter().copied().filter(counts));
         let member = self.member_mut(accused).expect("it is active");
         let all = member.accusers.add(accuser, round, &watchers);
         let by_voters = member.accusers.0.iter().filter(|(it, _)| voters.contains(it)).count();
@@ -88,8 +92,14 @@ impl Roster {
         (round, heard): (Round, Round),
         (seats, spare): (&[Slot], usize),
     ) -> usize {
+        // On the rings, a joiner that dies may have no running watcher to accuse it.
+        let never_came = |it: &Member| {
+            let is_late = it.since.max(it.away.end) + ACCUSATION_ROUNDS <= heard;
+            self.staying() > FULL_MESH && it.is_voter() && !it.is_ready && is_late
+        };
         let is_due = |member: &Member| {
             self.hearing(member).is_some_and(|it| it <= heard && it + HEARING_ROUNDS <= round)
+                || never_came(member)
         };
         let seated = seats.iter().filter_map(|&slot| self.member(slot));
         let is_censored = seated.filter(|it| it.is_evicted || is_due(it)).count() > spare;
