@@ -141,6 +141,11 @@ pub(crate) const MAX_SEATS: usize = CouncilSettings::MAX_SEATS as usize;
 /// Up to this many seats, every one is a collector. One whose line can bear it then collects for
 /// itself, which saves two hops and a signature check in each step.
 pub const ALL_COLLECT: usize = 64;
+/// Up to this many seats, even those behind NAT collect, since a relay can carry their votes. The first
+/// number holds if some relay may be slow, and the second if all are strong (journal 333).
+const ALL_COLLECT_BEHIND_NAT: [usize; 2] = [6, 16];
+/// A hub on a home line serves about this many seats.
+const SEATS_PER_HOME_HUB: usize = 24;
 /// A larger council has at least this many hubs, so that most regions have one.
 const LEAST_HUBS: usize = 16;
 /// How many feeders the trees have. A region with a fourteenth of the peers then has one, nine times in ten.
@@ -184,6 +189,16 @@ pub(crate) fn check_us(signers: usize) -> u64 {
 /// the seats, which is least at √seats. Twice as many puts several near most peers.
 pub fn hubs(seats: usize) -> usize {
     if seats <= ALL_COLLECT { seats } else { (seats * 4).isqrt().max(LEAST_HUBS) }
+}
+
+/// The same, if only so many seats can be `dialled`. Two hubs behind NAT may need a relay for their sums,
+/// whose load would grow with the square of their number.
+pub(crate) fn crew(seats: usize, dialled: usize, relays_are_strong: bool) -> usize {
+    let few = ALL_COLLECT_BEHIND_NAT[usize::from(relays_are_strong)];
+    match (few + 1..=ALL_COLLECT).contains(&seats) {
+        true => dialled.max(seats.div_ceil(SEATS_PER_HOME_HUB)),
+        false => hubs(seats),
+    }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

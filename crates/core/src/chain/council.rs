@@ -24,6 +24,8 @@ pub(crate) struct Council {
     rollbacks: u8,
     /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
     hubs: Vec<u16>,
+    /// How many of them are hubs. Each other crew is as large.
+    crew_size: usize,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
     /// The keys of the hubs, in order.
@@ -51,15 +53,20 @@ impl Council {
         slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
         let liars = liars.min(slots.len().saturating_sub(1));
         // The lot picks the hubs from the strongest lines that can be dialled.
+        let member = |seat: u16| roster.member(slots[usize::from(seat)]).expect("it is a member");
         let mut hubs = Vec::from_iter(0..slots.len() as u16);
         hubs.sort_by_cached_key(|&seat| {
-            let member = roster.member(slots[usize::from(seat)]).expect("a council has members");
-            let line = member.contact.can_be_dialled().then_some(member.line);
-            (Reverse(line), rank(&seed, member.contact.id))
+            let Member { contact, line, .. } = *member(seat);
+            (Reverse(contact.can_be_dialled().then_some(line)), rank(&seed, contact.id))
         });
+        let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
+        let relays = hubs[..dialled].iter().map(|&it| member(it));
+        let relays = relays.filter(|it| it.contact.relay.is_some()).map(Member::is_strong);
+        let crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
 
         let (members, hub_ids, feeders) = Default::default();
-        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeders };
+        let mut council =
+            Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
         council.feeders = council.choose_feeders(roster);
         council
@@ -95,6 +102,7 @@ impl Council {
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
         let has_hubs = self.hubs.len() == self.len()
+            && (1..=self.len()).contains(&self.crew_size)
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
         let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
         if !is_sorted
@@ -133,14 +141,19 @@ impl Council {
         self.len() > params::ALL_COLLECT
     }
 
-    /// The seats that add up the others' votes. In a small council that is every seat.
+    /// The seats that add up the others' votes. In a small council that is every seat, or all that can be dialled.
     pub fn hubs(&self) -> &[u16] {
-        &self.hubs[..params::hubs(self.len())]
+        &self.hubs[..self.crew_size]
     }
 
-    /// The crews that can add up votes, in turn. The first is the hubs, and a small council has no other.
+    /// Whether there are fewer than three hubs, because no more seats can be dialled.
+    pub fn has_few_hubs(&self) -> bool {
+        self.crew_size < self.len().min(3)
+    }
+
+    /// The crews that can add up votes, in turn. The first is the hubs.
     pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
-        self.hubs.chunks_exact(params::hubs(self.len()))
+        self.hubs.chunks_exact(self.crew_size)
     }
 
     pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
