@@ -61,6 +61,7 @@ mod states;
 mod subscription;
 mod ticket;
 mod watermark;
+mod way_back;
 mod whereabouts;
 mod world_file;
 

@@ -38,7 +38,7 @@ impl Node {
         }
     }
 
-    fn until_stopped(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn until_stopped(&self, task: impl Future<Output = ()> + Send + 'static) {
         let stopped = self.stopped();
         tokio::spawn(async move {
             tokio::select! { _ = stopped => {}, () = task => {} }

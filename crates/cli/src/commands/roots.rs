@@ -38,8 +38,16 @@ impl Args {
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
             lasting_contacts: file.map(|file| file.lasting_contacts),
         };
+        let client = self.peer.client()?;
+        if let Some(ticket) = &self.ticket {
+            let own: Ticket = client.ticket().await?.parse()?;
+            anyhow::ensure!(
+                own.world.world.id() == ticket.world.world.id(),
+                "the ticket is for another world; ask for one from this peer's world"
+            );
+        }
         let roots = self.ticket.map_or(roots, |ticket| ticket.roots());
-        self.peer.client()?.set_roots(&roots).await?;
+        client.set_roots(&roots).await?;
         let text = "The peer has taken them. `murmuration status` says how it gets on.";
         Ok(output.print(&json!({}), text)?)
     }

@@ -29,6 +29,10 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     assert!(guest.get("/v1/ticket").ok()["ticket"].as_str().unwrap().starts_with("murm1"));
     let fresh = world.succeeds("status --ticket --data murmuration-host");
     world.succeeds(&format!("roots --data {data} --ticket {fresh}"));
+    let other = world.start_with("other", world.command(&format!("{HOST} --data other"))).live();
+    let foreign = world.succeeds("status --ticket --data other");
+    world.fails(&format!("roots --data {data} --ticket {foreign}"), "for another world");
+    drop(other);
     let error = world.run(HOST, b"").unwrap_err();
     assert!(error.contains(r#""error":"directory_in_use""#), "{error}");
 

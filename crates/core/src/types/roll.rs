@@ -94,6 +94,7 @@ impl fmt::Display for Shortfall {
         if *seats <= CouncilSettings::FEW_SEATS && needed.is_some_and(|it| it < absent.len()) {
             write!(f, "; it may need them all if their machines have been rebooted")?;
         }
+        write!(f, "; if they have moved, give it a fresh ticket from one of them")?;
         write!(f, "; or else the owner's recovery can go on without them")
     }
 }

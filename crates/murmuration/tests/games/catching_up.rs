@@ -138,3 +138,29 @@ fn a_seat_that_cannot_hand_over_says_that_the_world_needs_it_back() {
     let (ann, _bob) = (game.start("ann", None), game.start("bob", None));
     assert_gets_on(&ann);
 }
+
+#[test]
+fn a_host_or_a_guest_that_has_lost_its_log_comes_back_with_no_ticket() {
+    let game = Game::new(20);
+    let path = |name| game.dir.path().join(name);
+    let ann = game.run(Options::host(path("ann"), |world, _| world.round_ms = 20).unwrap());
+    let [bob, cat, dan] = ["bob", "cat", "dan"]
+        .map(|name| game.run(Options::join(&ann.ticket(), path(name)).unwrap()));
+    until(|| ann.status().council.seats == 4);
+    publish(&ann, &["first"]);
+    let lose_log = |node: Node, name| {
+        let friend = cat.id().to_string();
+        until(|| {
+            fs::read_to_string(path(name).join("way-back")).is_ok_and(|it| it.contains(&friend))
+        });
+        node.stop().wait();
+        fs::remove_dir_all(path(name).join("log")).unwrap();
+        let node = game.run(Options::resume(path(name)).unwrap());
+        assert_gets_on(&node);
+        assert_eq!(next(&mut node.subscribe(Position(0))).unwrap(), "first");
+        node
+    };
+    lose_log(ann, "ann").leave().wait().unwrap();
+    until(|| dan.status().council.seats == 3);
+    lose_log(bob, "bob");
+}

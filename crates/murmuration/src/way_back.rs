@@ -1,0 +1,59 @@
+//! What a peer needs to find its world again if its log is lost: a checkpoint of its own history, and some members.
+//!
+//! The log has both, so a copy is kept beside it. The copy may be stale or missing, as an old ticket may.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::node::State;
+use crate::secret_file::write_whole;
+use crate::{NamedContact, Options, Phase};
+
+const FILE: &str = "way-back";
+/// How often a peer looks whether it has other members to name. It writes at once if it has, and else
+/// only so often, since a busy world has a checkpoint every few seconds.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const WRITE_EVERY: Duration = Duration::from_secs(60);
+
+/// Gives a peer that has no log what an earlier run kept, unless its player has said where to start.
+pub(crate) fn take(options: &mut Options) {
+    if options.join.is_empty()
+        && options.trust.is_none()
+        && let Ok(text) = std::fs::read_to_string(options.data_dir.join(FILE))
+        && let mut lines = text.lines()
+        && let Some(Ok(checkpoint)) = lines.next().map(str::parse)
+        && let Ok(contacts) = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>()
+        && !contacts.is_empty()
+    {
+        (options.trust, options.join, options.found) = (Some(checkpoint), contacts, false);
+    }
+}
+
+/// Keeps the copy in `data_dir` up to date. While the peer hears from nobody, the last one stays.
+pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
+    let (mut written, mut due) = ((None, Vec::new()), Instant::now());
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let way_in = state.way_in();
+        let is_due = way_in.1 != written.1 || (way_in != written && Instant::now() >= due);
+        if let (Some(checkpoint), contacts @ [_, ..]) = (way_in.0, &way_in.1[..])
+            && is_due
+            && state.phase.borrow().0 == Phase::Live
+        {
+            let lines = contacts.iter().map(|it| format!("{it}\n"));
+            let (text, dir) =
+                (format!("{checkpoint}\n{}", String::from_iter(lines)), data_dir.clone());
+            (written, due) = (way_in, Instant::now() + WRITE_EVERY);
+            _ = tokio::task::spawn_blocking(move || write(&dir, &text)).await;
+        }
+    }
+}
+
+fn write(data_dir: &Path, text: &str) {
+    if let Err(error) = write_whole(&data_dir.join(FILE), text.as_bytes(), true) {
+        tracing::warn!(%error, "cannot note where the world is, so this peer would need a ticket if it lost its log");
+    }
+}
