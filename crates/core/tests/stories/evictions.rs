@@ -108,10 +108,25 @@ fn a_world_whose_players_keep_crashing_shrinks_until_the_last_but_one_quits() {
 /// Whatever keeps the answers out, here the network itself, two liars must not be left with the council.
 #[test]
 fn liars_whose_victims_cannot_be_heard_do_not_get_the_council() {
+    accuse_six_of_eight(false);
+}
+
+#[test]
+fn liars_whose_victims_can_publish_nothing_at_all_do_not_get_the_council() {
+    accuse_six_of_eight(true);
+}
+
+/// The network loses every hello, and the victims' other parcels too if it `loses_all`.
+fn accuse_six_of_eight(loses_all: bool) {
     let mut village = Village::with_settings(8, |it| it.world.council.liars_percent = 25);
-    village.censor = Some(Box::new(|_, _, datagram| {
-        let is_hello = |bytes| Header::peek(bytes).is_ok_and(|it| it.name.index == HELLO_INDEX);
-        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Ball(_, bytes)) if is_hello(bytes)))
+    let liars = [6, 7].map(|it| village.with(it, |peer, _| peer.slot_of(identity(it).id())));
+    village.censor = Some(Box::new(move |_, _, datagram| {
+        let is_lost = |bytes| {
+            Header::peek(bytes).is_ok_and(|it| {
+                it.name.index == HELLO_INDEX || (loses_all && !liars.contains(&Some(it.name.slot)))
+            })
+        };
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Ball(_, bytes)) if is_lost(bytes)))
     }));
     for (liar, accused) in (6..8).flat_map(|liar| (0..6).map(move |it| (liar, it))) {
         let slot = village.with(liar, |peer, _| peer.slot_of(identity(accused).id())).unwrap();
