@@ -14,7 +14,8 @@ A call with that key which had begun to arrive by then gets 504 and is not publi
 | Refuse the key on every connection that was open | Rejected on paper. A game publishes again on just such a connection |
 | **Date each call by its first byte** | Kept |
 
-A call of which no byte has reached the machine, as behind a proxy that buffers, cannot be told from a new one. Nor is a pipelined HTTP request dated rightly if the start of its head came in one read with the request before it and its sender then paused.
+We first missed a call that began in the same read as the one before it. The bytes of each call are now counted, except for a body in chunks.
+A call of which no byte has reached the machine, as behind a proxy that buffers, cannot be told from a new one.
 
 **The test.** [`daemon/keys.rs`](../crates/cli/tests/daemon/keys.rs): half-sent heads, bodies and frames, and a frozen daemon.
 

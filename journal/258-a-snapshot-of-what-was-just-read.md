@@ -6,6 +6,6 @@
 
 **The fix.** A reader gets nothing past what the peer has announced, and a `lost` gap moves the status's position.
 
-**The test.** `a_snapshot_of_what_the_stream_has_given_is_taken` in [`games/snapshots.rs`](../crates/murmuration/tests/games/snapshots.rs), and `a_peer_that_reports_a_lost_gap…` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
+**The test.** `a_snapshot_of_what_the_stream_has_given_is_taken` in [`games/snapshots.rs`](../crates/murmuration/tests/games/snapshots.rs), and the test in [`durable.rs`](../crates/core/src/io/durable.rs). The lag behind a gap was found by reading, and no story showed it.
 
 **The cost.** Until the next round, such a status has the new position with the old round.

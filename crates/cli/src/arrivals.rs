@@ -13,6 +13,8 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 
+use hyper::Request;
+use hyper::body::Body;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -100,7 +102,7 @@ struct Times {
     /// Those of the last call. The next is as old if it came in the same read.
     call: Epoch,
     last_read: Epoch,
-    /// How many have been read that no message of a WebSocket accounts for.
+    /// How many have been read that no call accounts for.
     bytes: usize,
 }
 
@@ -128,24 +130,24 @@ impl Caller {
         times.call = times.read.take().unwrap_or(times.call);
     }
 
-    /// Says that a request is answered, so what was read meanwhile was its body.
-    pub fn end_call(&self) {
+    /// Says that a call took so many bytes, or else all that were read. Any more are the start of the next,
+    /// and came in the last read. A count that is too low errs on the safe side.
+    pub fn end_call(&self, bytes: Option<usize>) {
         let mut times = lock(&self.0.times);
-        (times.read, times.bytes) = (None, 0);
+        times.bytes = bytes.map_or(0, |bytes| times.bytes.saturating_sub(bytes));
+        times.read = (times.bytes > 0).then_some(times.last_read);
     }
 
     /// Says that a WebSocket's message of this length has been read.
-    pub fn begin_message(&self, length: usize) {
-        self.begin_call();
-        // The shortest header of a client's frame (RFC 6455, 5.2). A longer one errs on the safe side.
+    pub fn take_message(&self, length: usize) {
+        // The shortest header of a client's frame (RFC 6455, 5.2).
         let header = match length {
             0..126 => 6,
             126..65_536 => 8,
             _ => 14,
         };
-        let mut times = lock(&self.0.times);
-        times.bytes = times.bytes.saturating_sub(header + length);
-        times.read = (times.bytes > 0).then_some(times.last_read);
+        self.begin_call();
+        self.end_call(Some(header + length));
     }
 
     /// Whether its key was closed after the present call began to arrive.
@@ -159,6 +161,14 @@ impl Caller {
         let (done, is_done) = oneshot::channel();
         self.0.arrivals.closings.send((key.to_vec(), done)).is_ok() && is_done.await.is_ok()
     }
+}
+
+/// How many bytes a request takes as clients write it, unless its body is in chunks.
+pub(crate) fn request_bytes(request: &Request<impl Body>) -> Option<usize> {
+    let line = format!("{} {} HTTP/1.1\r\n", request.method(), request.uri()).len();
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let head = line + headers.map(|bytes| bytes + ": \r\n".len()).sum::<usize>() + "\r\n".len();
+    head.checked_add(request.body().size_hint().exact()?.try_into().ok()?)
 }
 
 /// A stream that notes when its bytes came.

@@ -87,7 +87,7 @@ async fn converse(
                 let Some(message) = message.transpose()? else { return Ok(()) };
                 let is_call = matches!(message, Message::Text(_) | Message::Binary(_));
                 let data = message.into_data();
-                caller.iter().for_each(|caller| caller.begin_message(data.len()));
+                caller.iter().for_each(|caller| caller.take_message(data.len()));
                 if is_call {
                     replies.push_back(answer(&api, &caller, &data));
                 }

@@ -52,6 +52,12 @@ fn a_call_that_was_still_arriving_when_its_key_was_denied_is_never_published() {
         stream.write_all(&call[sent..]).unwrap();
         assert!(response(&stream).contains(r#""error":"unknown""#));
     }
+    // This one begins in the same read as the request before it.
+    stream.write_all(&[&request(&peer, "GET /healthz", b"", ""), &one[..9]].concat()).unwrap();
+    response(&stream);
+    assert_eq!(fate(&peer, "k"), "never");
+    stream.write_all(&one[9..]).unwrap();
+    assert!(response(&stream).contains(r#""error":"unknown""#));
 
     let url = format!("ws://{}/v1/socket?access_token={}", peer.api, peer.token);
     let (mut socket, _) = tungstenite::client(url, connect(&peer)).unwrap();

@@ -99,3 +99,17 @@ impl Log {
         Some(after_sync)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_gap_counts_as_delivered_once_it_is_synced() {
+        let (mut log, through) = (Log::default(), Position(64));
+        log.append(&mut VecDeque::new(), Record::Gap(Gap::Lost { after: Position(0), through }));
+        assert_eq!(log.delivered().1, Position(0));
+        while log.release(LogIndex(1)).is_some() {}
+        assert_eq!(log.delivered().1, through);
+    }
+}

@@ -302,15 +302,3 @@ fn a_status_names_the_council_of_its_own_round_while_the_peer_catches_up() {
         assert!(round >= Round(32) || council.seats <= 1, "round {round}, {} seats", council.seats);
     }
 }
-
-#[test]
-fn a_peer_that_reports_a_lost_gap_is_at_the_end_of_it() {
-    let mut village = Village::of(3);
-    let checkpoint = pass_checkpoint(&mut village, HOST);
-    village.trusts.insert(3, checkpoint);
-    let newcomer = village.add(HOST);
-    while village.houses[newcomer].gaps.is_empty() {
-        village.run(0.001);
-    }
-    assert!(status(&mut village, newcomer).position >= checkpoint.position);
-}
