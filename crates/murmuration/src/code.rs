@@ -154,9 +154,10 @@ impl Coded for LogError {
         match self {
             Self::Full => ErrorCode::DiskFull,
             Self::Io(error) => error.code(),
-            Self::Damaged { .. } | Self::Shortened { .. } | Self::OtherPeer { .. } => {
-                ErrorCode::LogDamaged
-            }
+            Self::Damaged { .. }
+            | Self::OldHistoryDamaged { .. }
+            | Self::Shortened { .. }
+            | Self::OtherPeer { .. } => ErrorCode::LogDamaged,
             Self::Stamp(error) => error.code(),
             Self::Version(_) => ErrorCode::LogVersion,
             Self::OutOfOrder => ErrorCode::Bug,

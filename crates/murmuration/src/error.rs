@@ -63,7 +63,8 @@ pub enum LogError {
     /// world may have no quorum without its seat.
     #[error(
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
-         move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through"
+         move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through; \
+         if no other peer has the history, move away only this segment and the later ones, which loses what they hold, and trust the folder for one start"
     )]
     Damaged {
         /// The segment's number, which is also its file name.
@@ -72,6 +73,15 @@ pub enum LogError {
         offset: u64,
         /// What is wrong there.
         problem: &'static str,
+    },
+    /// Only a check reports this. The peer sets such damage aside, and goes on.
+    #[error(
+        "the log's old history is damaged, up to segment {through}; start the peer, which sets that aside \
+         and gives its readers a gap"
+    )]
+    OldHistoryDamaged {
+        /// The last segment that will be set aside.
+        through: u64,
     },
     /// The log ends before the point to which its stamp says that it was synced.
     #[error(

@@ -76,7 +76,10 @@ pub(crate) fn verify(
     writer: Option<Writer>,
     synced: Option<Progress>,
 ) -> Result<LogSummary, LogError> {
-    let scan = Scan::strict(disk)?;
+    let scan = Scan::lenient(disk)?;
+    if let Some(&through) = scan.cut_off.last() {
+        return Err(LogError::OldHistoryDamaged { through });
+    }
     writer.map_or(Ok(()), |writer| scan.check_writer(writer))?;
     if let Some(end) = scan.segments.back().map(Progress::of)
         && synced.is_some_and(|synced| synced.lineage == end.lineage && !end.includes(synced))

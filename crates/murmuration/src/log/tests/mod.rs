@@ -370,7 +370,7 @@ fn a_quiet_world_keeps_its_events_and_stays_within_its_retention() {
     // A hole that would have held events is still damage.
     let second = growing.log.segments.iter().rfind(|it| it.spans.iter().any(|it| it.delivers));
     growing.disk.remove(second.unwrap().number).unwrap();
-    assert!(matches!(verify(&mut growing.disk), Err(LogError::Damaged { .. })));
+    assert!(matches!(verify(&mut growing.disk), Err(LogError::OldHistoryDamaged { .. })));
 }
 
 #[test]
