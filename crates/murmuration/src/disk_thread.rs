@@ -35,6 +35,7 @@ enum Query {
 pub(crate) enum Done {
     Synced(LogIndex),
     Read(Ticket, Vec<Record>),
+    Unread(Ticket),
     Failed(LogError),
 }
 
@@ -139,11 +140,10 @@ fn serve(
         // One read between commits: appends wait for little, and readers are never starved.
         match queries.pop_front() {
             Some(Query::Core(ticket, read)) => {
-                // The peer that asked takes this for a refusal, and asks again or elsewhere.
                 let records = log.look(|log| log.read(read))?;
                 let records =
                     records.inspect_err(|error| tracing::warn!(%error, "cannot serve history"));
-                drop(done.send(Done::Read(ticket, records.unwrap_or_default())))
+                drop(done.send(records.map_or(Done::Unread(ticket), |it| Done::Read(ticket, it))))
             }
             Some(Query::Reader(cursor, reply)) => {
                 let batch = log.look(|log| log.deliveries(cursor))?;

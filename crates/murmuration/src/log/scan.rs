@@ -58,8 +58,18 @@ impl Scan {
         let bytes = &mut scan.last_bytes;
         for &(number, length) in files {
             bytes.resize(length as usize, 0);
-            disk.read(number, 0, bytes)?;
-            let segment = Segment::scan(number, bytes, scan.last == Some(number), &mut scan.head)?;
+            let before = scan.head;
+            let mut read = || {
+                disk.read(number, 0, bytes)?;
+                scan.head = before;
+                Segment::scan(number, bytes, scan.last == Some(number), &mut scan.head)
+            };
+            // Nothing is cut off or set aside on the word of one read.
+            let segment = match read() {
+                Ok(Some(whole)) if whole.bytes == length => Some(whole),
+                Ok(_) | Err(LogError::Damaged { .. }) => read()?,
+                Err(error) => return Err(error),
+            };
             bytes.truncate(segment.as_ref().map_or(0, |segment| segment.bytes as usize));
             scan.torn_bytes = length - bytes.len() as u64;
             scan.segments.extend(segment);

@@ -1,6 +1,9 @@
 //! Data directories that are repaired, damaged, mixed up or cut short by a crash.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -8,7 +11,7 @@ use murmuration::seam::{Disk, Seams};
 use murmuration::*;
 use tempfile::TempDir;
 
-use crate::support::{PATIENCE, next, until};
+use crate::support::{PATIENCE, next, pass_checkpoint, run_to, until};
 
 struct Game {
     world: WorldFile,
@@ -264,12 +267,26 @@ fn a_file_that_cannot_be_looked_at_fails_the_start_and_is_not_taken_for_absent()
     assert!(!game.start("ann", None).status().is_copy);
 }
 
-/// It fails when the segment with this number is begun, as a crash at that instant would.
-struct Crashing(Box<dyn Disk>, u64);
+#[derive(Default)]
+struct Faults {
+    /// It fails when the segment with this number is begun, as a crash at that instant would.
+    crashes_at: Option<u64>,
+    /// So many more reads of the first segment fail.
+    bad_reads: Arc<AtomicU32>,
+}
 
-impl Disk for Crashing {
+struct Faulty(Box<dyn Disk>, Faults);
+
+impl Faults {
+    fn seams(self) -> Seams {
+        let wrap = |disk| Box::new(Faulty(disk, self)) as Box<dyn Disk>;
+        Seams { disk: Some(Box::new(wrap)), ..Seams::default() }
+    }
+}
+
+impl Disk for Faulty {
     fn append(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
-        if segment == self.1 {
+        if Some(segment) == self.1.crashes_at {
             return Err(io::Error::other("a planted crash"));
         }
         self.0.append(segment, bytes)
@@ -280,6 +297,10 @@ impl Disk for Crashing {
     }
 
     fn read(&mut self, segment: u64, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let count = |left: u32| left.checked_sub(1);
+        if segment == 1 && self.1.bad_reads.fetch_update(SeqCst, SeqCst, count).is_ok() {
+            return Err(io::Error::other("a planted error"));
+        }
         self.0.read(segment, offset, into)
     }
 
@@ -299,8 +320,7 @@ impl Disk for Crashing {
 #[tokio::test]
 async fn a_host_that_crashed_just_before_a_checkpoint_still_lets_friends_in() {
     let game = Game::new();
-    let wrap = |disk| Box::new(Crashing(disk, 5)) as Box<dyn Disk>;
-    let seams = Seams { disk: Some(Box::new(wrap)), ..Seams::default() };
+    let seams = Faults { crashes_at: Some(5), ..Faults::default() }.seams();
     let ann = Node::spawn_with(game.options("ann", None), seams).await.unwrap();
     ann.live().await.unwrap();
     while ann.status().phase != Phase::Stopped {
@@ -317,6 +337,35 @@ async fn a_host_that_crashed_just_before_a_checkpoint_still_lets_friends_in() {
     let bob = Node::spawn(options).await.unwrap();
     let joined = tokio::time::timeout(Duration::from_secs(30), bob.live()).await;
     assert!(joined.is_ok(), "with a fresh ticket, after 30 s: {}", bob.status().reason);
+}
+
+#[test]
+fn a_friend_skips_nothing_because_its_witness_failed_to_read_old_history() {
+    let mut game = Game::new();
+    let world = &mut game.world.world;
+    (world.publisher_bytes_per_s, world.capacity_bytes_per_s) = (4_000_000, 8_000_000);
+    let (runtime, bad_reads) =
+        (tokio::runtime::Runtime::new().unwrap(), Arc::<AtomicU32>::default());
+    let seams = Faults { bad_reads: bad_reads.clone(), ..Faults::default() }.seams();
+    let ann = runtime.block_on(Node::spawn_with(game.options("ann", None), seams)).unwrap();
+    let mut options = game.options("bob", Some(&ann));
+    (options.follow_only, options.world.lasting_contacts) = (true, options.join.clone());
+    let bob = Node::start(options.clone()).unwrap();
+    bob.live().wait().unwrap();
+    bob.stop().wait();
+    pass_checkpoint(&ann);
+    run_to(&ann, ann.status().round.0 + 100);
+
+    bad_reads.store(u32::MAX, SeqCst);
+    let bob = Node::start(options).unwrap();
+    until(|| bad_reads.load(SeqCst) < u32::MAX);
+    run_to(&ann, ann.status().round.0 + 300);
+    bad_reads.store(0, SeqCst);
+    until(|| bob.status().position == ann.status().position);
+    let mut stream = bob.subscribe(Position(0));
+    while stream.position() < ann.status().position {
+        next(&mut stream).unwrap();
+    }
 }
 
 #[test]

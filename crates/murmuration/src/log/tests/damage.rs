@@ -66,6 +66,22 @@ fn a_read_that_meets_damage_gets_a_gap_unless_a_restart_would_need_those_bytes()
 }
 
 #[test]
+fn one_wrong_read_is_taken_neither_for_damage_nor_for_a_torn_tail() {
+    let mut growing = four_stretches();
+    let whole = growing.stream();
+    // With no mark after it, a bad last block would pass for torn.
+    let end = growing.log.last().records_end();
+    growing.disk.truncate(4, end).unwrap();
+    for glitch in [(2, 60), (4, end - 1)] {
+        lock(&growing.disk.0).glitch = Some(glitch);
+        let (mut log, _) = growing.disk.open().unwrap();
+        lock(&growing.disk.0).glitch = Some(glitch);
+        let stream = log.look(|log| log.deliveries(Cursor::default())).unwrap().unwrap();
+        assert!(stream.iter().map(|it| &it.0).eq(&whole));
+    }
+}
+
+#[test]
 fn another_peers_log_is_refused_unless_it_is_empty() {
     let open = |disk: &Memory| Log::open(Box::new(disk.clone()), Writer(2), RETENTION);
     assert!(matches!(open(&written(&history()).0), Err(LogError::OtherPeer { segment: 1 })));

@@ -30,6 +30,8 @@ struct Platter {
     room: Option<usize>,
     /// The segments that were set aside.
     aside: Vec<u64>,
+    /// The next read of this segment gives a wrong byte at this offset.
+    glitch: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +57,12 @@ impl Disk for Memory {
 
     fn read(&mut self, segment: u64, offset: u64, into: &mut [u8]) -> io::Result<()> {
         into.copy_from_slice(&lock(&self.0).files[&segment].0[offset as usize..][..into.len()]);
+        let range = offset..offset + into.len() as u64;
+        if let Some((_, at)) =
+            lock(&self.0).glitch.take_if(|it| it.0 == segment && range.contains(&it.1))
+        {
+            into[(at - offset) as usize] ^= 1;
+        }
         Ok(())
     }
 
