@@ -4,7 +4,8 @@ mod cases;
 mod known;
 
 use murmuration_lab::fuzz::{
-    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, Outcome, scenario, trial,
+    Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, Lateness, Outcome, scenario,
+    timed_trial, trial,
 };
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::sim::Trace;
@@ -162,6 +163,16 @@ fn a_lone_seat_that_finds_its_disk_old_goes_on_only_if_the_owner_has_chosen_to_b
             let safe = [Outcome::Recovered, Outcome::Excused(Excuse::NoQuorum)];
             assert!(safe.contains(&outcome(scenario(seed))), "{seed}");
         }
+    }
+}
+
+/// The first of these has rounds of 20 ms, and a video call on a slow line.
+#[test]
+#[should_panic(expected = "healthy peers waited over 40 rounds")]
+fn known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way() {
+    for seed in [5_720_039, 893_055, 891_942, 891_724] {
+        let (_, late) = timed_trial(&scenario(seed), &Trace::default());
+        assert_eq!(late, Lateness::default(), "{seed}: healthy peers waited over 40 rounds");
     }
 }
 

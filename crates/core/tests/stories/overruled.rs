@@ -1,6 +1,10 @@
 //! A recovery, and peers of the history that it gave up.
 
-use murmuration_core::{Cause, Date, Peer, Position};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use murmuration_core::wire::{Frame, Message};
+use murmuration_core::{Cause, Date, Peer, Position, Record};
 
 use crate::steps::{BOB, HOST, assert_gets_on, begin_recovery, begin_recovery_at, recover, status};
 use crate::village::Village;
@@ -27,6 +31,32 @@ fn a_host_that_has_recovered_restarts_although_a_friend_played_longer_in_the_old
     assert_eq!(status(&mut village, BOB).cause, Cause::GivenUp);
     village.cut_power(BOB);
     assert_gets_on(&mut village, HOST, HOST, 600.0);
+}
+
+#[test]
+fn a_host_that_has_recovered_from_a_backup_is_not_held_by_its_own_proof_from_the_old_history() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(BOB));
+    let mut backup = village.houses[HOST].disk.clone();
+    backup.push(Record::copied(true));
+    let kept = Rc::new(RefCell::new(Vec::new()));
+    let last = kept.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if from == HOST && matches!(frame, Frame::Message(Message::Proof(_))) {
+            last.borrow_mut().clear();
+            frame.write(&mut last.borrow_mut());
+        }
+    }));
+    village.run(120.0);
+    village.forger = None;
+    village.cut_power(BOB);
+    village.swap_disk(HOST, backup);
+    village.start(HOST, BOB);
+    recover(&mut village, HOST);
+    village.cut_power(HOST);
+    village.start(HOST, BOB);
+    assert!(!kept.borrow().is_empty());
+    village.inject(BOB, HOST, &kept.borrow());
+    assert_gets_on(&mut village, HOST, HOST, 30.0);
 }
 
 #[test]
