@@ -1,6 +1,7 @@
 //! Logs that are old copies, when nothing in the folder shows it.
 
-use murmuration_core::{Cause, Phase, Record, Status};
+use murmuration_core::wire::Frame;
+use murmuration_core::{Cause, Phase, Record, Round, Status};
 
 use crate::village::Village;
 
@@ -147,7 +148,7 @@ fn a_call_is_not_refused_once_seats_that_may_have_delivered_it_have_been_reboote
     let backups = [0, 1].map(|index| backup(&village, index));
     village.houses[2].expired = Some(Vec::new());
     village.cut.extend([(0, 2), (1, 2)]);
-    let ticket = village.publish(2, "delivered").unwrap();
+    village.publish(2, "delivered").unwrap();
     village.run(1.0);
     assert_eq!(village.story(0), ["delivered"]);
     backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
@@ -155,13 +156,11 @@ fn a_call_is_not_refused_once_seats_that_may_have_delivered_it_have_been_reboote
     (0..2).for_each(|index| village.start(index, 1 - index));
     village.run(5.0);
     village.cut.clear();
-    // It hears that the round is sealed without its parcel, and is cut off before it can stamp another.
-    let is_left_out = (0..60_000).any(|_| {
-        village.run(0.001);
-        status(&mut village, 2).counters.restamped_events > 0
-    });
-    assert!(is_left_out);
-    village.isolate(&[2]);
+    // The round is sealed without its parcel, and it hears of no later round in which to stamp another.
+    village.forger = Some(Box::new(|_, to, frame| match frame {
+        Frame::Heartbeat(it) if to == 2 => it.head = Round(0),
+        _ => {}
+    }));
     village.run(30.0);
-    assert!(!village.houses[2].expired.as_ref().unwrap().contains(&ticket));
+    assert_eq!(village.houses[2].expired, Some(Vec::new()));
 }
