@@ -143,6 +143,22 @@ fn a_seat_that_is_shown_a_vote_which_its_log_lacks_no_longer_vouches_for_an_empt
 }
 
 #[test]
+fn an_old_disk_that_was_the_only_seat_does_not_take_its_successors_proof_for_a_forgery() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.add(0);
+    village.settle();
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(20.0);
+    village.houses[1].retains_from = Round(u64::MAX);
+    village.swap_disk(0, old);
+    village.start(0, 1);
+    village.run(90.0);
+    let Status { phase, counters, .. } = status(&mut village, 0);
+    assert_eq!((phase, counters.dropped_forged), (Phase::Holding, 0));
+}
+
+#[test]
 fn a_call_is_not_refused_once_seats_that_may_have_delivered_it_have_been_rebooted() {
     let mut village = Village::of(3);
     let backups = [0, 1].map(|index| backup(&village, index));
