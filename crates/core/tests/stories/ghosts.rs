@@ -1,8 +1,11 @@
 //! Worlds with named voters, whose guests have gone without leaving.
 
-use murmuration_core::wire::{Application, Change};
-use murmuration_core::{Contact, Identity, Scheme};
+use murmuration_core::wire::{
+    Application, Change, Frame, HELLO_INDEX, Header, Item, Parcel, ParcelId,
+};
+use murmuration_core::{Contact, Identity, Round, Scheme};
 
+use crate::forgery::{round_under_way, tell};
 use crate::village::{Village, identity};
 
 fn world(voters: usize, guests: usize) -> Village {
@@ -52,23 +55,62 @@ fn a_new_guest_can_publish_after_twenty_have_crashed() {
     assert_a_new_guest_can_play(&mut village);
 }
 
+/// Has a guest publish applications for so many followers that never run. Returns their keys.
+fn make_up(village: &mut Village, guest: usize, count: u32) -> Vec<Identity> {
+    let mut keys = Vec::new();
+    for number in 0..count {
+        let secret = blake3::hash(&number.to_le_bytes()).into();
+        let key = Identity::from_secret(secret).with_vote_secret(None);
+        let contact = Contact { id: key.id(), addr: ([127, 0, 0, 9], 9).into(), relay: None };
+        let head = village.with(guest, |peer, now| peer.bearings(now)).unwrap().head;
+        let rules = (&village.world.id(), Scheme::Insecure);
+        let join = Change::Join(Application::new(rules, &key, contact, head, 0).into());
+        village.with(guest, |peer, now| peer.publish_change(now, join));
+        village.run(0.004);
+        keys.push(key);
+    }
+    keys
+}
+
 /// The guest signs applications for 500 followers that never run, publishes them in 2 s, and goes away.
 #[test]
 fn a_guest_cannot_shut_out_later_guests_with_made_up_followers() {
     let mut village = world(1, 1);
-    for number in 0..500u32 {
-        let secret = blake3::hash(&number.to_le_bytes()).into();
-        let key = Identity::from_secret(secret).with_vote_secret(None);
-        let contact = Contact { id: key.id(), addr: ([127, 0, 0, 9], 9).into(), relay: None };
-        let head = village.with(1, |peer, now| peer.bearings(now)).unwrap().head;
-        let rules = (&village.world.id(), Scheme::Insecure);
-        let join = Change::Join(Application::new(rules, &key, contact, head, 0).into());
-        village.with(1, |peer, now| peer.publish_change(now, join));
-        village.run(0.004);
-    }
+    make_up(&mut village, 1, 500);
     village.run(1.0);
     village.cut_power(1);
     assert_a_new_guest_can_play(&mut village);
     village.run(240.0);
     assert_eq!(village.with(0, |peer, _| peer.members()), 2, "they are evicted in the end");
+}
+
+/// A guest of four named voters makes up some 700 followers. For 3 s each of those gives every voter
+/// another hello in each round, and the voters make ten calls.
+#[test]
+fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
+    const GUEST: usize = 4;
+    let mut village = world(4, 1);
+    village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
+    let (puppets, world) = (make_up(&mut village, GUEST, 1200), village.world.id());
+    village.run(2.0);
+    let first = round_under_way(&mut village, 0) + 1;
+    for step in 0..30 {
+        for (key, to) in puppets.iter().flat_map(|it| (0..4).map(move |to| (it, to))) {
+            let Some(slot) = village.with(0, |peer, _| peer.slot_of(key.id())) else { continue };
+            let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
+            Item::Change(Change::Hello(to as u64)).write(&mut items);
+            let header = Header { round: first + step, name, sequence: 0, fraction: 0 };
+            let hello = Parcel::sign(&world, key, header, &items);
+            tell(&mut village, GUEST, to, &Frame::Ball(0, &hello.bytes));
+        }
+        if step % 3 == 1 {
+            village.publish(step as usize % 4, "a trade").unwrap();
+        }
+        village.run(0.1);
+    }
+    village.run(4.0);
+    let rounds =
+        Vec::from_iter(village.houses[0].events.iter().map(|it| Round(it.id.timestamp.0 >> 8)));
+    let in_time = rounds.iter().filter(|&&it| it < first + 30).count();
+    assert_eq!(in_time, 10, "the hellos were from round {first}, and the events are in {rounds:?}");
 }
