@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 
 use murmuration_core::{Peer, Watermark};
 
+use crate::FileError;
+
 /// The file of one key in one world, and what it holds.
 pub(crate) struct WatermarkFile {
     path: PathBuf,
@@ -19,20 +21,25 @@ pub(crate) struct WatermarkFile {
 impl WatermarkFile {
     /// Shows a peer that has just been made the watermark of its last run, if there is one. The name
     /// follows from the key and not from the directory, so that a run from a copy counts too.
-    pub fn open(peer: &mut Peer, (world, secret): ([u8; 32], [u8; 32]), data_dir: &Path) -> Self {
+    ///
+    /// It fails if the file is there and cannot be used. The peer would otherwise vote without moving the
+    /// watermark, which would later vouch for an old log.
+    pub fn open(
+        peer: &mut Peer,
+        (world, secret): ([u8; 32], [u8; 32]),
+        data_dir: &Path,
+    ) -> Result<Self, FileError> {
         let name = blake3::derive_key("murmuration watermark", [world, secret].as_flattened());
         let name = blake3::Hash::from(name).to_hex();
         let path = PathBuf::from(format!("/dev/shm/murmuration-{}", &name[..32]));
-        let (mut file, mut bytes) = (open_own(&path, data_dir), Vec::new());
-        if let Some(file) = &mut file
-            && file.read_to_end(&mut bytes).is_ok()
-            && let Some(last) = Watermark::from_bytes(&bytes)
-        {
-            peer.check_log(last);
-        }
-        let mut this = Self { path, file, stored: None };
-        _ = this.store(peer.watermark());
-        this
+        let mut open = || {
+            let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
+            file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
+            Watermark::from_bytes(&bytes).into_iter().for_each(|last| peer.check_log(last));
+            let mut this = Self { path: path.clone(), file, stored: None };
+            this.store(peer.watermark()).map(|()| this)
+        };
+        open().map_err(FileError::at(&path))
     }
 
     /// Stores a watermark, or else removes the last, which would vouch for an old log. It fails if it
@@ -57,23 +64,41 @@ impl WatermarkFile {
     }
 }
 
-/// Opens or makes the file, unless another user has put something there.
+/// Opens or makes the file. There is none if it is not there and cannot be made.
 #[cfg(target_os = "linux")]
-fn open_own(path: &Path, data_dir: &Path) -> Option<File> {
+fn open_own(path: &Path, data_dir: &Path) -> io::Result<Option<File>> {
     use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 
     let mut options = File::options();
     options.read(true).write(true).mode(0o600);
-    if let Ok(new) = options.clone().create_new(true).open(path) {
-        return Some(new);
-    }
+    let Ok(found) = fs::symlink_metadata(path) else {
+        return Ok(options.create_new(true).open(path).ok());
+    };
     // In that directory only its owner can replace a file.
-    let (found, owner) = (fs::symlink_metadata(path).ok()?, fs::metadata(data_dir).ok()?.uid());
-    let is_own = found.is_file() && found.nlink() == 1 && [owner, 0].contains(&found.uid());
-    options.open(is_own.then_some(path)?).ok()
+    let owns = |path: &Path| fs::metadata(path).is_ok_and(|it| it.uid() == found.uid());
+    let is_own = owns(data_dir) || owns(Path::new("/proc/self"));
+    if !(is_own && found.is_file() && found.nlink() == 1) {
+        return Err(io::Error::other("it is not this user's own file; remove it, and start again"));
+    }
+    options.open(path).map(Some)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_own(_: &Path, _: &Path) -> Option<File> {
-    None
+fn open_own(_: &Path, _: &Path) -> io::Result<Option<File>> {
+    Ok(None)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_there_and_cannot_be_used_is_an_error_and_not_a_reboot() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |name| open_own(&dir.path().join(name), dir.path()).map(|it| it.is_some());
+        assert!(open("new").unwrap() && open("new").unwrap());
+        assert!(!open("nowhere/new").unwrap());
+        std::os::unix::fs::symlink("new", dir.path().join("link")).unwrap();
+        assert!(open("link").is_err());
+    }
 }
