@@ -1,0 +1,15 @@
+# 363. Every disk that had an event goes back
+
+**Open, and no fix is possible.** If every seat that signed a round goes back to before it, and no peer that knows of it is heard, the round is sealed anew and its accepted events are lost.
+
+Each disk in reach is then as it would be after a power cut at the time of the backups, and a world must go on after one of those. [The guarantees](../docs/guarantees.md#the-bound) have the argument.
+Only state that does not go back can tell: a watermark until the next reboot, or a counter file. Either can stop the world, and neither brings the event back.
+
+A virtual machine that is resumed with an old copy of its memory is the same case for one seat: its watermark and its nonce go back too. It counts as a liar.
+
+**The fuzzer** excuses a wrong answer in a small council only if old disks, with empty ones and liars, are a whole quorum. Empty disks alone used to be an excuse, and no longer are.
+
+**Test.** `old_copies::known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back`.
+
+**A change that we did not take.** In one run every disk went back, seats locked on two sets in one attempt, and the world stuck. Letting a lock yield to a certificate of its own attempt would end that, and changes nothing within the bound.
+But a seat that yields may be the last that holds a sealed set. A stall that the owner can end is better than that loss.
