@@ -10,4 +10,4 @@ The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds
 
 It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/simulator.md#the-fuzzer) now says so.
 
-**Cost.** A trial runs up to 2 simulated seconds longer.
+**Cost.** Five times as many calls in the calm, and a second pass of the checker.

@@ -192,8 +192,9 @@ impl Trial<'_> {
                     self.simulation.call(Call { number, at, peer, bytes: 32, ..Call::default() });
                     self.next_probe += 1;
                 }
-                self.run_for(LOOK_EVERY_US / Micros::from(PROBES));
+                self.run_for(LOOK_EVERY_US / 2 / Micros::from(PROBES));
             }
+            self.run_for(LOOK_EVERY_US / 2);
         }
         stranded
     }
