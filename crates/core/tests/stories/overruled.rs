@@ -186,3 +186,16 @@ fn a_live_peer_does_not_give_up_on_a_call_while_the_other_survivor_follows_the_r
     let answer = village.houses[HOST].answers.get(&ticket);
     assert!(matches!(answer, Some(Some(_))), "it ended as {answer:?}");
 }
+
+#[test]
+#[should_panic(expected = "two recoveries have one name")]
+fn known_issue_two_recoveries_that_are_signed_at_one_instant_share_a_name() {
+    let mut village = Village::of(2);
+    village.isolate(&[HOST]);
+    let date = Date(village.now.0);
+    [HOST, BOB].into_iter().for_each(|index| begin_recovery_at(&mut village, index, date));
+    village.run(20.0);
+    let [ann, bob] = [HOST, BOB].map(|index| status(&mut village, index).history);
+    assert!(ann.0 > 0, "the host has recovered");
+    assert_ne!(ann, bob, "two recoveries have one name");
+}
