@@ -616,7 +616,7 @@ namespace Murmuration
         /// </summary>
         ContactsDisagree,
         /// <summary>
-        ///  it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+        ///  it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust
         /// </summary>
         ContactsSilent,
         /// <summary>

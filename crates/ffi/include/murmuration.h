@@ -314,7 +314,7 @@ enum MurmurationCause
   MURMURATION_CAUSE_LASTING_CONTACTS_SILENT,
   // its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts
   MURMURATION_CAUSE_CONTACTS_DISAGREE,
-  // it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+  // it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust
   MURMURATION_CAUSE_CONTACTS_SILENT,
   // it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
   MURMURATION_CAUSE_CONFLICTING_PROOFS,

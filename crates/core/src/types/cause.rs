@@ -55,7 +55,7 @@ pub enum Cause {
     LastingContactsSilent,
     /// its contacts do not agree on the world's history; give it a checkpoint to trust, or other contacts
     ContactsDisagree,
-    /// it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running, or a checkpoint to trust
+    /// it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust
     ContactsSilent,
     /// it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
     ConflictingProofs,

@@ -1,7 +1,7 @@
 //! Peers that join or come back while an honest majority is within reach, and must get on.
 
 use murmuration_core::wire::{Frame, Message, Object};
-use murmuration_core::{CheckpointId, Peer, Record, Round, Status, may_drop};
+use murmuration_core::{CheckpointId, Peer, Phase, Record, Round, Status, may_drop};
 
 use crate::steps::{
     BOB, HOST, STRETCH, assert_gets_on, lost_gaps, pass_checkpoint, recover, run_to, status,
@@ -301,4 +301,76 @@ fn a_status_names_the_council_of_its_own_round_while_the_peer_catches_up() {
         let Status { round, council, .. } = status(&mut village, newcomer);
         assert!(round >= Round(32) || council.seats <= 1, "round {round}, {} seats", council.seats);
     }
+}
+
+// Running peers of which only one can dial the other.
+
+#[test]
+fn a_friend_behind_nat_calls_the_host_that_has_come_back() {
+    let mut village = Village::with_settings(2, |it| _ = it.behind_nat.insert(BOB));
+    village.with(HOST, Peer::leave);
+    village.run(120.0);
+    village.moved.insert(BOB);
+    village.start(HOST, HOST);
+    assert_gets_on(&mut village, HOST, BOB, 30.0);
+}
+
+#[test]
+fn a_live_peer_calls_the_contacts_of_a_new_ticket() {
+    let mut village = Village::of(2);
+    village.with(HOST, Peer::leave);
+    village.run(10.0);
+    village.cut_power(BOB);
+    village.moved.extend([HOST, BOB]);
+    village.start(BOB, BOB);
+    village.run(30.0);
+    village.start(HOST, HOST);
+    village.run(30.0);
+    assert_eq!([HOST, BOB].map(|it| village.phase(it)), [Phase::Holding, Phase::Live]);
+    village.renew_roots(BOB, HOST);
+    assert_gets_on(&mut village, HOST, BOB, 30.0);
+}
+
+// Peers that have nobody to believe, or nowhere to meet. Each gets on once its player gives it a ticket.
+
+/// Asserts that a peer gets on by itself. If it does not, a ticket from `issuer` must bring it in.
+#[track_caller]
+fn assert_needs_no_ticket(village: &mut Village, index: usize, issuer: usize) {
+    village.run(60.0);
+    let Status { phase, reason, .. } = status(village, index);
+    let ticket = status(village, issuer).checkpoint.unwrap();
+    village.trusts.insert(index, ticket);
+    village.renew_roots(index, issuer);
+    assert_gets_on(village, index, issuer, 15.0);
+    assert!(phase == Phase::Live, "it needed a ticket: {reason}");
+}
+
+#[test]
+#[should_panic(expected = "it needed a ticket: it needs a checkpoint to start from")]
+fn known_issue_a_newcomer_joins_while_two_of_three_lasting_contacts_are_silent() {
+    let mut village = Village::of(7).listing(&[0, 1, 2]);
+    (0..2).for_each(|index| village.cut_power(index));
+    let newcomer = village.add(5);
+    assert_needs_no_ticket(&mut village, newcomer, 5);
+}
+
+#[test]
+#[should_panic(expected = "it needed a ticket: it needs the word of more than half")]
+fn known_issue_two_newcomers_join_that_each_name_the_founder_and_the_other() {
+    let mut village = Village::of(1);
+    for other in [2, 1] {
+        village.more_contacts = vec![other];
+        village.add(HOST);
+    }
+    assert_needs_no_ticket(&mut village, 1, HOST);
+}
+
+#[test]
+#[should_panic(expected = "if they have moved, give it a fresh ticket")]
+fn known_issue_seats_that_have_all_moved_meet() {
+    let mut village = Village::of(2);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.moved.extend(0..2);
+    (0..2).for_each(|index| village.start(index, index));
+    assert_needs_no_ticket(&mut village, HOST, BOB);
 }

@@ -84,6 +84,8 @@ pub struct Village {
     pub rekeyed: BTreeSet<usize>,
     /// The peers that start at another address. Only a dial there, or theirs, opens a connection.
     pub moved: BTreeSet<usize>,
+    /// The peers that name the founder as their relay. Once anyone has moved, nobody can dial them.
+    pub behind_nat: BTreeSet<usize>,
     connections: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
@@ -133,6 +135,7 @@ impl Village {
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
+            behind_nat: BTreeSet::new(),
             connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -187,7 +190,7 @@ impl Village {
             world: self.world.clone(),
             identity,
             addr: contact(index, &self.moved).addr,
-            relay: None,
+            relay: self.behind_nat.contains(&index).then(|| contact(0, &BTreeSet::new()).addr),
             roots: self.roots(index, via),
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),

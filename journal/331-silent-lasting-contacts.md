@@ -1,0 +1,12 @@
+# 331. Nobody joins without a checkpoint while most lasting contacts are silent
+
+**How it showed.** In a simulated world that ran well, newcomers stayed `joining` for as long as two of three lasting contacts were frozen.
+
+**The cause.** A newcomer's only witnesses are the lasting contacts, and each must answer afresh.
+
+**It is open, and no fix was tried.** A ticket lets the newcomer in, and the status says so. To believe its own contacts after a wait would let whoever silences two machines lead it into a false world.
+Lasting contacts could instead sign each checkpoint as it is written, and any member could hand those signatures on. That bridges a silence as long as the logs reach. It needs a bound on a signature's age, and peers have no shared clock for one.
+
+**The test.** `known_issue_a_newcomer_joins_while_two_of_three_lasting_contacts_are_silent` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
+
+**The cost.** None.

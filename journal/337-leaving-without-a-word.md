@@ -1,0 +1,11 @@
+# 337. Friends who quit during a cut stranded the last one, and reported success
+
+**How it showed.** All but one of three real peers quit while that one's line was down. They exited with 0, and it held.
+
+**The cause.** The leavers sealed their last rounds by themselves, and took the stall that followed to mean that nobody was left. A leaver that gave up said the same as one that had left.
+
+**The fix.** They [stay until the last one has those rounds](336-the-last-proofs.md). A leaver that gives up while it has a seat, or the only copy, keeps its vote key and answers `StillNeeded`. The daemon says that the world may need it back, and exits with 1.
+
+**The test.** `a_seat_that_cannot_hand_over_says_that_the_world_needs_it_back` in [`games/catching_up.rs`](../crates/murmuration/tests/games/catching_up.rs), on real peers. The stories of handovers have the cut.
+
+**The cost.** `leave` has a new error, whose code is `holding`. A seat that quits a world that holds now gets it.
