@@ -85,11 +85,12 @@ fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
     let absence =
         "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
     let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
-    for fault in [absence, arrival] {
+    // With none listed, a member still has its last council to believe, and a newcomer has nobody.
+    for (fault, needs_none) in [(absence, true), (arrival, false)] {
         let listed = Scenario::parse(&format!("{text}{fault}")).unwrap();
         assert_eq!(trial(&listed, &Trace::default()), Outcome::Recovered);
         let unlisted = Scenario { lasting_contacts: 0, ..listed };
-        assert_ne!(trial(&unlisted, &Trace::default()), Outcome::Recovered);
+        assert_eq!(trial(&unlisted, &Trace::default()) == Outcome::Recovered, needs_none);
     }
 }
 

@@ -169,3 +169,12 @@ fn a_host_that_alone_votes_plays_on_when_its_only_guest_crashes() {
     answer(bob.stop());
     assert_eq!(answer(ann.publish("second")).unwrap().position, Position(2));
 }
+
+#[test]
+fn a_host_that_leaves_itself_out_of_the_voters_is_refused_and_can_try_again() {
+    let [dir, other] = dirs();
+    let friend = peer_id(other.path()).unwrap();
+    let refused = Options::host(dir.path(), |world, _| world.voters = vec![friend]);
+    assert_eq!(refused.err().map(|it| it.code()), Some(ErrorCode::FollowsOnly));
+    seated(host(&dir));
+}
