@@ -6,8 +6,17 @@
 
 **The fix.** In a council of 7 to 64, only seats that can be dialled add up votes. Up to 16 all still do, if the relays have declared strong lines. Relayed links always have slow heartbeats.
 Random ports show only to three peers that can be dialled, so with fewer, every link between two homes counts as relayed.
+Such a peer also gossips over three links at most, and sends no votes to a standby while the hubs answer, since those would go through the same line.
 
-**The test.** `a_slow_relay_does_not_stop_twelve_friends` in the lab's `fuzz` tests, and [`slow-relay-of-eighteen`](../scenarios/regressions/slow-relay-of-eighteen.toml). Both recovered on 12 seeds of 12.
-So did the fuzzer's seeds 77090474, 82080290, 83081211, 83081423, 5720068, 5726054, 5726062 and 5729091, which had been stuck.
+**The test.** `a_slow_relay_does_not_stop_twelve_friends` in the lab's `fuzz` tests, and [`slow-relay-of-eighteen`](../scenarios/regressions/slow-relay-of-eighteen.toml). Of 24 seeds of the first, these many recovered:
+
+| Fewer hubs and slow heartbeats, and | Recovered |
+|---|---|
+| Nothing more | 19 |
+| Three links for gossip | 22 |
+| No standbys while the hub answers | 20 |
+| **Both** | **24** |
+
+**Still open:** such a world is slow. In three runs of 40 s with both, the median event took 3.4 to 4.8 s, and 12 to 22% of the calls were not accepted. The host's line was full.
 
 **The cost.** Such friends' votes take a detour through the host, and wait for a standby if it fails. A council records its number of hubs.

@@ -34,7 +34,9 @@ pub enum RecoverError {
     )]
     NoWayIn,
     /// The founder has no vote key.
-    #[error("a world's first peer is its whole council, so it cannot be one that only follows; if voters are named, name it too")]
+    #[error(
+        "a world's first peer is its whole council, so it cannot be one that only follows; if voters are named, name it too"
+    )]
     FounderMustSit,
     /// The world's settings are out of range.
     #[error("this world file cannot be used: {0}")]
