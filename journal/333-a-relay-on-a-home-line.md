@@ -8,7 +8,7 @@
 Random ports show only to three peers that can be dialled, so with fewer, every link between two homes counts as relayed.
 Such a peer also gossips over three links at most, and sends no votes to a standby while the hubs answer, since those would go through the same line.
 
-**The test.** `a_slow_relay_does_not_stop_twelve_friends` in the lab's `fuzz` tests, and [`slow-relay-of-eighteen`](../scenarios/regressions/slow-relay-of-eighteen.toml). Of 24 seeds of the first, these many recovered:
+**The test.** `a_slow_relay_does_not_stop_twelve_friends` in the lab's `fuzz` tests. Of 24 seeds, these many recovered:
 
 | Fewer hubs and slow heartbeats, and | Recovered |
 |---|---|
@@ -17,6 +17,7 @@ Such a peer also gossips over three links at most, and sends no votes to a stand
 | No standbys while the hub answers | 20 |
 | **Both** | **24** |
 
-**Still open:** such a world is slow. In three runs of 40 s with both, the median event took 3.4 to 4.8 s, and 12 to 22% of the calls were not accepted. The host's line was full.
+**Still open:** such a world is slow. In three runs of 40 s with both, the median event took 3.4 to 4.8 s, and 12 to 22% of the calls were not accepted. Eighteen friends on 2 Mbit/s did not publish steadily on 1 seed of 12.
+`known_issue_calls_hang_among_twelve_friends_with_one_slow_relay` shows it.
 
 **The cost.** Such friends' votes take a detour through the host, and wait for a standby if it fails. A council records its number of hubs.
