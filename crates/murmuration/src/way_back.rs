@@ -20,7 +20,9 @@ const WRITE_EVERY: Duration = Duration::from_secs(60);
 
 /// Gives a peer that has no log what an earlier run kept, unless its player has said where to start.
 pub(crate) fn take(options: &mut Options) {
-    if options.join.is_empty()
+    // A guest that is told to found is refused, since it never was the founder.
+    if !(options.found && options.world.is_guests())
+        && options.join.is_empty()
         && options.trust.is_none()
         && let Ok(text) = std::fs::read_to_string(options.data_dir.join(FILE))
         && let mut lines = text.lines()
