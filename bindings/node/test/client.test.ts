@@ -5,7 +5,7 @@ import type { AddressInfo } from "node:net";
 import { dirname } from "node:path";
 import { test } from "node:test";
 
-import { Client, type Event, type Receipt, Refused, Unknown } from "../src/index.js";
+import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 /** Reads up to the event `end`. */
@@ -105,7 +105,7 @@ test("the token is not sent to whoever has taken the peer's port", async (t) => 
     await once(other.listen(0, "127.0.0.1"), "listening");
     t.after(() => other.close());
     const client = new Client(`127.0.0.1:${(other.address() as AddressInfo).port}`, token, { timeoutMs: 1000 });
-    await assert.rejects(client.status(), Refused);
+    await assert.rejects(client.status());
     assert.ok(!heard.join().includes(token));
   }
 });

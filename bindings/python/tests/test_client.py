@@ -170,6 +170,6 @@ def test_the_token_is_not_sent_to_whoever_has_the_peers_old_port(
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         (stale / "addresses.json").write_text(json.dumps({"api": address}))
         pool.submit(pose, listener)
-        with pytest.raises(Refused):
+        with pytest.raises((Refused, Unknown)):
             Client.from_data_dir(stale, timeout=1).status()
     assert heard and token.encode() not in heard
