@@ -9,4 +9,6 @@ To spare young links was rejected on paper: more keys than places would then win
 
 **Tests.** `a_guest_that_has_gone_cannot_keep_newcomers_out_for_good`, and `one_holder_of_the_invite_cannot_take_every_place_for_newcomers`.
 
-**The cost.** A crowded peer answers every stranger's heartbeat, where it ignored them. A member that stays can still add followers faster than voters evict them.
+**The cost.** A crowded peer answers every stranger's heartbeat, where it ignored them.
+
+**Still open:** a member that stays can add followers faster than voters evict them (`known_issue_a_guest_that_stays_adds_followers_faster_than_they_are_evicted`). Without certificates, any limit on joins would keep true newcomers out too.

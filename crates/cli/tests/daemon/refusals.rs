@@ -231,3 +231,27 @@ fn no_command_sends_the_token_to_whoever_has_taken_a_dead_peers_port() {
         assert!(!heard.is_empty() && !heard.contains(&peer.token), "{heard}");
     }
 }
+
+/// A client that is given an address cannot tell such a process from a tunnel.
+#[test]
+#[should_panic(expected = "the token went to a go-between")]
+fn known_issue_a_process_at_a_given_address_can_pass_the_challenge_on_to_the_peer() {
+    let world = World::new();
+    let peer = world.found("a");
+    let other_user = TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = format!("status --data a --api {}", other_user.local_addr().unwrap());
+    let heard = std::thread::scope(|scope| {
+        scope.spawn(|| world.run(&command, b""));
+        other_user.set_nonblocking(true).unwrap();
+        let (mut client, _) = eventually("the client connects", || other_user.accept().ok());
+        client.set_nonblocking(false).unwrap();
+        let (mut real, mut bytes) = (TcpStream::connect(&peer.api).unwrap(), [0; 4096]);
+        let count = client.read(&mut bytes).unwrap();
+        real.write_all(&bytes[..count]).unwrap();
+        let count = real.read(&mut bytes).unwrap();
+        client.write_all(&bytes[..count]).unwrap();
+        let count = client.read(&mut bytes).unwrap();
+        String::from_utf8_lossy(&bytes[..count]).into_owned()
+    });
+    assert!(!heard.contains(&peer.token), "the token went to a go-between");
+}

@@ -84,14 +84,14 @@ fn a_guest_cannot_shut_out_later_guests_with_made_up_followers() {
     assert_eq!(village.with(0, |peer, _| peer.members()), 2, "they are evicted in the end");
 }
 
-/// A guest of four named voters makes up some 700 followers. For 3 s each of those gives every voter
+/// A guest of four named voters makes up some 1,400 followers. For 3 s each of those gives every voter
 /// another hello in each round, and the voters make ten calls.
 #[test]
 fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
     const GUEST: usize = 4;
     let mut village = world(4, 1);
     village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
-    let (puppets, world) = (make_up(&mut village, GUEST, 1200), village.world.id());
+    let (puppets, world) = (make_up(&mut village, GUEST, 2400), village.world.id());
     village.run(2.0);
     let first = round_under_way(&mut village, 0) + 1;
     for step in 0..30 {
@@ -113,4 +113,14 @@ fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
         Vec::from_iter(village.houses[0].events.iter().map(|it| Round(it.id.timestamp.0 >> 8)));
     let in_time = rounds.iter().filter(|&&it| it < first + 30).count();
     assert_eq!(in_time, 10, "the hellos were from round {first}, and the events are in {rounds:?}");
+}
+
+/// Without certificates nothing tells a made-up follower from a player.
+#[test]
+#[should_panic(expected = "one guest has filled the roster")]
+fn known_issue_a_guest_that_stays_adds_followers_faster_than_they_are_evicted() {
+    let mut village = world(1, 1);
+    make_up(&mut village, 1, 5000);
+    let members = village.with(0, |peer, _| peer.members());
+    assert!(members < 1000, "one guest has filled the roster with {members} members in 20 s");
 }
