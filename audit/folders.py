@@ -3,6 +3,7 @@
 import shutil
 import signal
 from asyncio import sleep
+from pathlib import Path
 
 import keys
 
@@ -15,6 +16,8 @@ def back_up(peer):
     # The peer makes its stamp anew every few seconds, and a file system's snapshot brings back the old file.
     backup.with_suffix(".stamp").unlink(missing_ok=True)
     backup.with_suffix(".stamp").hardlink_to(peer.data / "stamp")
+    files = [link.resolve() for link in Path(f"/proc/{peer.process.pid}/fd").glob("*")]
+    peer.watermarks = [file for file in files if file.parent == Path("/dev/shm")]
     peer.signal(signal.SIGCONT)
     return backup
 
@@ -31,6 +34,8 @@ def roll_back(peer, backup):
     for file in list(peer.data.rglob("*")):
         if file.is_file() and not (backup / file.relative_to(peer.data)).exists():
             file.unlink()
+    for watermark in peer.watermarks:  # the machine reboots
+        watermark.unlink(missing_ok=True)
     (peer.data / "stamp").unlink()
     backup.with_suffix(".stamp").rename(peer.data / "stamp")
     shutil.copytree(backup, peer.data, dirs_exist_ok=True)
