@@ -7,6 +7,9 @@ In 184 of 209 contested rounds a quorum had agreed in the first attempt. Hubs' r
 
 **Fix.** A hub that cannot reach some other hub sends each certificate that it makes to all of them, and echoes reports to twelve in place of four. For 32 rounds after a contested round, each seat votes at two hubs.
 
+With a fifth of the links dead that still failed on 1 seed of 4: the double votes ended the contests, lapsed, and the vote stalled again. So a seat also votes twice while a quarter of its neighbours are silent.
+Seeds 1 to 8 then passed.
+
 **Cost.** More traffic while a hub is dead or out of reach: the mean upload rose by 1% in these runs. It was not measured with 2,048 seats. Sums are still not passed round a dead link.
 
 **Tests.** `an_outage_with_a_tenth_of_the_links_dead_hangs_no_call`, and the same with a fifth, in the lab's `deadline.rs`.
