@@ -6,14 +6,24 @@
 **Cause.** It asked again for chunks and parcels that were still in the modem's queue, asked several holders at once, and fetched each round both by name and by replay.
 Its only brake compared delays with those of the last 10 s, so a queue that stood for longer was not seen.
 
-**Fix, in part.** A peer whose heartbeats or answers come 100 ms late is *swamped*. It then asks one holder at a time, keeps four pieces under way, and leaves the rounds to its replay.
+**Fix.** A peer whose heartbeats or answers come 100 ms late is *swamped*. It then asks one holder at a time, keeps four pieces under way, and leaves the rounds to its replay.
 It never asks again sooner than a round trip plus the queue. The first version also took any peer over 500 ms from its sources for swamped, which narrowed a far peer's hedge for good.
 It now compares that distance with the least that it has seen.
 
-**Still open.** Simulated, on seeds 1 to 12 of `never-level`, `never-level-of-eight` and `short-pause`, 3 seeds of each fail. Two of those 36 runs have misses, and the other seven have hung calls.
-In a trace the peer kept taking pushed parcels while it fetched old ones, and swung between 12 and 39 rounds behind. Not tried: having it take no pushes until it is level.
+That still failed on 9 of 36 simulated runs (seeds 1 to 12 of `never-level`, `never-level-of-eight` and `short-pause`). In a trace the peer swung between 12 and 39 rounds behind:
+each time the queue drained it forgot the queue, and filled it again. These were tried, on 20 runs of the two smaller scenarios:
 
-**Cost.** [The bound on misses](../docs/math.md) assumes a wider hedge, so it does not cover a peer while it is swamped.
+| Option | Runs that fail |
+|---|---|
+| None | 6 |
+| Replay as soon as it is swamped and 6 rounds behind | 8 |
+| Count as swamped for 2 s more | 1 |
+| Wait longer after each needless retry | 0 |
+| **Remember the longest recent queue, halving each ten rounds** | 0 |
+
+The last is kept. It failed on none of seeds 101 to 112 of all three, and in its final form on none of seeds 1 to 12.
+
+**Cost.** [The bound on misses](../docs/math.md) assumes a wider hedge, so it does not cover a peer while it is swamped. Links that answer late on purpose can delay its retries by up to 1 s, if no other answers come.
 
 **Tests.** In the lab's `deadline.rs`: `a_pause_of_three_seconds…`, `a_peer_behind_a_long_downlink_queue…`, `one_of_eight…` and `the_weakest_of_mixed_lines…` failed before.
-`known_issue_a_peer_whose_downlink_is_twice_the_stream_is_not_always_level_in_time` shows what is left.
+`such_a_peer_is_level_in_time_on_every_seed` fails without the memory of the queue.
