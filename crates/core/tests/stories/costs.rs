@@ -65,7 +65,9 @@ fn time_per_round(item: fn(&Village, Round) -> Item<'static>) -> Duration {
             .unwrap();
         start.elapsed()
     };
-    starts.windows(2).map(replay).sum::<Duration>() / ROUNDS
+    // Other work on the machine only ever adds time, so the least of several is the cost itself.
+    let least = |bounds| (0..5).map(|_| replay(bounds)).min().unwrap();
+    starts.windows(2).map(least).sum::<Duration>() / ROUNDS
 }
 
 #[test]
