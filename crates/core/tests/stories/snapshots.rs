@@ -249,3 +249,22 @@ fn a_newcomer_to_a_long_quiet_world_gets_every_event_across_the_holes_in_its_log
         assert_eq!(village.houses[newcomer].gaps, []);
     }
 }
+
+#[test]
+fn a_peer_serves_history_within_its_upload_limit_and_even_at_a_limit_of_nothing() {
+    for (limit, most_bytes_per_s) in [(50_000, 50_000), (0, 20_000)] {
+        let mut village = Village::of(1);
+        for _ in 0..40 {
+            village.publish(0, vec![0; MAX_PAYLOAD_BYTES]).unwrap();
+            village.run(0.2);
+        }
+        village.with(0, |peer, _| peer.limit_upload(Some(limit)));
+        let guest = village.add(0);
+        let seconds = (1..120).find(|_| {
+            village.run(1.0);
+            village.houses[guest].events.len() == 40
+        });
+        let seconds = seconds.expect("the guest gets every event");
+        assert!(40 * MAX_PAYLOAD_BYTES <= seconds * most_bytes_per_s, "it took {seconds} s");
+    }
+}
