@@ -44,8 +44,6 @@ Our first judge was wrong three times. It took a repaired peer that had no log l
 And it assumed that a game goes back to the branch and no further. That last mistake showed a hole in the library by reading: a log that is cut to before the game's position is not overruled when a later recovery
 gives that position up. A repair now puts bare positions in doubt. No test has that case.
 
-RESULTS
-
 Two bugs were planted, and tried on the 250 seeds of up to 8 peers from 4000000 (`scripts/plant-bugs never-overruled later-branch` plants the same):
 
 | Bug | Broke a promise | Stuck |

@@ -6,6 +6,7 @@ Each disk in reach is then as it would be after a power cut at the time of the b
 Only state that does not go back can tell: a watermark until the next reboot, or a counter file. Either can stop the world, and neither brings the event back.
 
 A virtual machine that is resumed with an old copy of its memory is the same case for one seat: its watermark and its nonce go back too. It counts as a liar.
+`known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event` shows that.
 
 **The fuzzer** excuses a wrong answer in a small council only if old disks, with empty ones and liars, are a whole quorum. Empty disks alone used to be an excuse, and no longer are.
 

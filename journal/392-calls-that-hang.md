@@ -9,4 +9,4 @@ On a starved machine a call may also wait longer for room.
 
 **Tried, and failed.** Expiring calls sooner while rounds are slow cut 34 hung calls to 11, but refused so many that `hubs-lie` failed, and hung 20 in `stampede`. Bounding a starved peer's extra wait to 5 rounds changed nothing.
 
-**Test.** `known_issue_calls_hang_beside_an_upload`, in the lab's `deadline.rs`.
+**Tests.** `known_issue_calls_hang_beside_an_upload`, in the lab's `deadline.rs`, and `known_issue_calls_hang_while_every_peer_is_short_of_processor_time`, in `starvation.rs`.

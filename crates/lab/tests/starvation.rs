@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -180,9 +181,8 @@ fn between(history: &History, from_s: f64, to_s: f64) -> Figures {
 }
 
 /// Checks the last 20 s of the famine, and that all is as usual 5 s after it.
-fn slows_down_and_recovers(share: f64, least_accepted: f64, longest_median_ms: u32) {
-    let history = simulate(share);
-    let (during, after) = (between(&history, 15.0, 35.0), between(&history, 40.0, 50.0));
+fn slows_down_and_recovers(history: &History, least_accepted: f64, longest_median_ms: u32) {
+    let (during, after) = (between(history, 15.0, 35.0), between(history, 40.0, 50.0));
     println!("{during:?}\n{after:?}");
     assert_eq!((during.violations, during.worlds, during.never_delivered), (0, 1, 0));
     assert!(during.latency_ms.p50 > 2 * after.latency_ms.p50, "the famine is felt");
@@ -192,12 +192,20 @@ fn slows_down_and_recovers(share: f64, least_accepted: f64, longest_median_ms: u
 
 #[test]
 fn with_a_third_of_the_time_that_it_needs_a_world_is_slower_but_takes_nearly_all() {
-    slows_down_and_recovers(0.025, 0.9, 3000);
+    slows_down_and_recovers(&simulate(0.025), 0.9, 3000);
 }
+
+static WITH_A_SIXTH: LazyLock<History> = LazyLock::new(|| simulate(0.012));
 
 #[test]
 fn with_a_sixth_it_refuses_some_and_stays_within_the_time_that_callers_wait() {
-    slows_down_and_recovers(0.012, 0.3, 7000);
+    slows_down_and_recovers(&WITH_A_SIXTH, 0.3, 7000);
+}
+
+#[test]
+#[should_panic(expected = "calls hang")]
+fn known_issue_calls_hang_while_every_peer_is_short_of_processor_time() {
+    assert_eq!(between(&WITH_A_SIXTH, 15.0, 35.0).hung_calls, 0, "calls hang");
 }
 
 /// The calls that hang at the other peers of 130, while the chosen ones have this share of a core each.

@@ -72,6 +72,23 @@ fn known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back() {
     assert!(village.story(0) == ["accepted"], "the event is lost");
 }
 
+/// A village is deterministic, so the peer of its twin is a copy of the same process.
+#[test]
+#[should_panic(expected = "the event is lost")]
+fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    village.isolate(&[2]);
+    assert!(village.accepts(0, "accepted"));
+    village.cut_power(1);
+    village.run(0.1);
+    village.cut.clear();
+    village.isolate(&[0]);
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.run(10.0);
+    village.accepts(2, "other");
+    assert!(village.story(2).first().is_none_or(|it| it == "accepted"), "the event is lost");
+}
+
 #[test]
 fn four_of_five_go_on_after_all_were_killed_however_often() {
     let mut village = Village::of(5);
