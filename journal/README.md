@@ -116,3 +116,158 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [83](83-homes.md) | The internet as homes have it | Yes |
 | [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
 | [110](110-checks-that-can-fail.md) | Running every scenario, and regressions that can fail | Yes |
+
+## Bugs
+
+From entry 200 on, each file is one bug: how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are still open.
+Where these disagree with an earlier entry, they hold. [199](199-features-that-were-left-out.md) names the features that were left out to make room for them.
+
+### Disks, backups and founding
+
+- [200](200-founding-twice.md) A founder that had lost its log began a second history
+- [201](201-backup-of-this-run.md) A backup that was poured into the same files passed for the original
+- [202](202-failed-sync.md) After a failed sync, a restart built on bytes that were not on the disk
+- [203](203-snapshot-read-error.md) One read error deleted a confirmed snapshot
+- [204](204-damage-in-old-history.md) One bad bit in old history ended a lone host's world
+- [205](205-repair-drops-a-snapshot.md) A repair dropped a confirmed snapshot of a position that stood
+- [206](206-old-keys-in-a-new-folder.md) Old keys in a new folder were taken never to have run
+- [207](207-a-friends-log.md) A friend's log passed for the peer's own
+- [208](208-counter-file-fails-open.md) The counter file failed open
+- [209](209-stamp-write-error.md) One failed write of the stamp let a host found twice
+- [210](210-lock-removed.md) With `lock` removed, two peers wrote one log
+- [211](211-old-log-put-back.md) An old log that was put back was trusted
+- [212](212-no-time-of-birth.md) Where files have no time of birth, a backup passed for the original
+- [213](213-a-made-up-world.md) A newcomer's only contact can give it a made-up world
+- [214](214-failed-log-line.md) The daemon died when it could not write a log line
+- [215](215-interrupted-checkpoint.md) A checkpoint that a crash interrupted was never written
+- [216](216-stamp-read-error.md) One read error on the stamp made a folder a copy for good
+- [217](217-interrupted-first-host.md) A first `host` that was interrupted could not be run again
+- [218](218-retention-on-a-full-disk.md) Lowering the retention did not free a full disk
+- [219](219-verify-misses-a-lost-end.md) `log verify` called a log sound that had lost an accepted event
+- [220](220-live-before-founded.md) A founder was live before its founding was synced
+- [221](221-error-taken-for-absent.md) A file that could not be looked at was taken for absent
+- [222](222-id-restamps-a-folder.md) `murmuration id` stamped a restored folder as new
+- [223](223-address-written-in-place.md) A crash could erase a peer's remembered port and contacts
+- [224](224-strays-deleted-too-soon.md) Unlisted snapshots were deleted before the new one was stored
+- [225](225-log-removed-while-running.md) A peer whose log was removed went on accepting events
+
+### Answers to a game
+
+- [240](240-a-retry-was-refused.md) A retry was refused although its event was delivered
+- [241](241-never-and-then-delivered.md) A look-up said never, and the event was then delivered
+- [242](242-leavers-aged-keys.md) Friends who quit shortened the life of a key
+- [243](243-a-busy-publisher-forgot-keys.md) A busy publisher forgot young keys
+- [244](244-one-key-in-two-encodings.md) One key was sent in two encodings
+- [245](245-a-frame-loop-under-tokio.md) A frame loop under an async main got no more events
+- [246](246-a-handler-that-throws.md) A C# handler that threw cost an event
+- [247](247-two-cursors-were-one.md) Two cursors were one
+- [248](248-receipts-for-given-up-events.md) A peer confirmed an event that it knew to be given up
+- [249](249-a-late-snapshot.md) A late snapshot of given-up events was stored
+- [250](250-a-position-from-a-lost-recovery.md) A new log served a bare position from a recovery that lost
+- [251](251-a-slow-reader.md) A slow reader got given-up events after its peer had heard
+- [252](252-two-recoveries-one-name.md) Two recoveries got one name
+- [253](253-a-bookmark-in-other-events.md) A bookmark resumed among other events
+- [254](254-two-sides-never-met.md) The two sides of a recovery never met
+- [255](255-a-wrong-game-defined-the-hash.md) A game that was known to be wrong got its hash sealed
+- [256](256-a-desync-was-forgotten.md) A desync was forgotten
+- [257](257-the-time-at-a-wake-up.md) Two copies of a game had two times at one wake-up
+- [258](258-a-snapshot-of-what-was-just-read.md) A snapshot of what the stream had just given was refused
+- [259](259-a-showdown-called-given-up.md) A showdown that stood was called given up
+- [260](260-skyreach-and-word-size.md) One move split Skyreach by word size
+- [261](261-a-status-of-two-rounds.md) A status paired one round with the council of another
+- [262](262-skyreach-and-presence.md) Skyreach panicked in a world with presence
+- [263](263-waiting-to-be-live.md) The wait to be live never ended at a diverged peer
+- [264](264-a-callback-that-calls-its-peer.md) A Python callback that called its peer hung every call
+- [265](265-a-history-that-nobody-heard-of.md) A reader from an unknown history waited for ever
+- [266](266-a-reveal-over-the-limit.md) A cheater could reveal more than the limit
+- [267](267-a-recovery-took-world-time.md) A recovery added up to 64 rounds of world time
+- [268](268-an-early-unknown.md) Calls got an early 504 after a recovery
+- [269](269-a-seat-with-no-game.md) One seat with no game kept newcomers from a snapshot
+- [270](270-a-snapshot-dropped-as-it-was-stored.md) A snapshot was dropped as it was stored
+
+### Liars, guests and strangers
+
+- [280](280-empty-rounds-and-evictions.md) From empty rounds to a split
+- [281](281-hellos-in-many-versions.md) Hellos in many versions
+- [282](282-a-stream-of-hellos.md) A stream of hellos
+- [283](283-a-draft-in-other-versions.md) A draft that seats held in other versions
+- [284](284-a-guest-that-hurries-rounds.md) A guest that hurried the rounds
+- [285](285-a-jump-past-the-answer.md) A jump past the time to answer
+- [286](286-a-false-router.md) A false router
+- [287](287-records-from-strangers.md) Records from strangers
+- [288](288-suggestions-without-end.md) Suggestions without end
+- [289](289-long-names-in-a-report.md) Long names in a hub's report
+- [290](290-the-token-and-a-dead-peers-port.md) The token, and a dead peer's port
+- [291](291-followers-with-a-say.md) Followers with a say
+- [292](292-a-fifth-that-stays-behind.md) A fifth that stays behind
+- [293](293-guests-that-crash-together.md) Guests that crash together
+- [294](294-keeping-newcomers-out.md) Keeping newcomers out
+- [295](295-the-work-of-changes.md) The work of one member's changes
+- [296](296-parcels-in-the-feed.md) Parcels in the feed
+- [297](297-revoking-twice.md) Revoking a player twice
+- [298](298-what-lying-hubs-had-left.md) What lying hubs had left
+- [299](299-keys-that-cost-nothing.md) Keys that cost nothing, in the transport
+
+### Stuck peers and worlds
+
+- [320](320-a-cached-missing.md) A cached "missing" made a member skip a retained event
+- [321](321-five-ways-to-keep-a-peer-from-catching-up.md) Five ways to keep a peer from catching up
+- [322](322-an-old-checkpoint-under-a-later-round.md) One liar kept a replay from ever ending
+- [323](323-a-ticket-that-lost-events.md) A fresh ticket made a member skip events that were retained
+- [324](324-a-checkpoint-that-was-given-up.md) A checkpoint of a history that was given up kept a newcomer out
+- [325](325-a-stretch-dropped-as-it-ends.md) Three seconds away stranded a member of a quiet world
+- [326](326-one-rule-for-holes.md) Retention left holes that nobody could cross
+- [327](327-the-last-council-as-a-root.md) A member that was away past retention had nobody to believe
+- [328](328-carrying-what-a-witness-lacks.md) An old ticket failed if the witnesses were reached only through others
+- [329](329-a-way-back-beside-the-log.md) A host or a guest that lost its log could not find its friends
+- [330](330-witnesses-that-wait-for-each-other.md) Peers that were each other's witnesses waited for ever
+- [331](331-silent-lasting-contacts.md) Nobody joins without a checkpoint while most lasting contacts are silent
+- [332](332-leavers-of-a-large-world.md) In a world of over 48, polite leavers handed the council to the dead
+- [333](333-a-relay-on-a-home-line.md) A slow relay stopped twelve friends
+- [334](334-joiners-that-died.md) Joiners that died were given seats
+- [335](335-an-expired-seat.md) A seat whose certificate had run out could not restart
+- [336](336-the-last-proofs.md) A host that handed over took the last proofs with it
+- [337](337-leaving-without-a-word.md) Friends who quit during a cut stranded the last one, and reported success
+- [338](338-a-server-with-a-hole.md) A server with a hole was never asked for the rounds that it had
+- [339](339-a-ticket-for-a-dropped-checkpoint.md) A fresh ticket named a checkpoint that its issuer had dropped
+- [340](340-roots-straight-after-the-start.md) Roots that were given straight after the start were dropped
+- [341](341-a-friend-behind-nat.md) A friend who could be dialled never got back in while one behind NAT played on
+- [342](342-seats-that-have-all-moved.md) Seats that have all moved never meet
+- [343](343-a-crowd-at-a-weak-host.md) A crowd could not join a lone host on a slow line
+- [344](344-far-peers-in-a-quiet-world.md) A far peer in a quiet world never stamped its call
+- [345](345-another-worlds-ticket.md) A running peer took another world's ticket
+- [346](346-voters-without-the-host.md) Voters without the host spoiled its directory
+- [347](347-a-suspect-whose-hellos-are-lost.md) A running suspect whose hellos were lost could be evicted
+
+### Old disks and claimed heads
+
+- [360](360-an-old-disk-is-shown-its-own-votes.md) An old disk is shown its own votes
+- [361](361-two-old-disks-outvote-a-seat-that-remembers.md) Two old disks outvote a seat that remembers
+- [362](362-a-call-is-refused-after-old-disks-delivered-it.md) A call is refused after old disks had delivered it
+- [363](363-every-disk-that-had-an-event-goes-back.md) Every disk that had an event goes back
+- [364](364-one-heartbeat-holds-a-lone-seat.md) One heartbeat holds a lone seat
+- [365](365-a-claim-from-a-history-that-was-given-up.md) A claim from a history that was given up
+- [366](366-a-roll-call-never-ends.md) A roll call never ends
+- [367](367-one-proof-of-a-quiet-batch.md) One proof of a quiet batch
+- [368](368-a-draw-while-newcomers-replace-leavers.md) A draw while newcomers replace leavers
+- [369](369-seats-that-skipped-hold-the-world.md) Seats that skipped hold the world
+- [370](370-the-fuzzer-was-easier-than-it-said.md) The fuzzer was easier than it said
+
+### The deadline of 40 rounds
+
+- [380](380-one-fast-timer-of-three.md) One fast timer among three sped up world time
+- [381](381-a-swamped-downlink.md) A peer that fell behind filled its own downlink
+- [382](382-an-outage-on-stale-views.md) An outage on top of stale views stalled the vote
+- [383](383-three-near-liars.md) A publisher gave every parcel to the same three liars
+- [384](384-slow-hubs.md) Slow hubs were worse than dead ones
+- [385](385-back-to-lying-hubs.md) Peers went back to hubs that they had found to be liars
+- [386](386-a-disk-that-stands-still.md) A peer whose disk stood still said that it was live
+- [387](387-a-publisher-over-its-limit.md) A publisher that offered more than its limit got almost nothing
+- [388](388-a-far-player.md) A player far from all the others could not publish
+- [389](389-heartbeats-under-heavy-loss.md) Slow heartbeats cost the bound on misses under heavy loss
+- [390](390-more-than-the-downlinks-carry.md) The world accepts more than its weakest downlinks carry
+- [391](391-a-slow-timer.md) A slow timer pushes its own events back
+- [392](392-calls-that-hang.md) Some calls get no answer within 40 rounds
+- [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamp little
+- [394](394-catching-up-on-slow-uplinks.md) On overloaded uplinks, catching up crawls
+- [395](395-history-past-the-upload-limit.md) History was served past the upload limit
