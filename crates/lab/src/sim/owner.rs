@@ -37,7 +37,7 @@ impl Owner {
         let date = Date(now * stage.ids.len() as u64 + machine);
         let recovery = Recovery::sign(&stage.world, &key(stage.schedule), &roll, date);
         peer.enact(local, &OwnerCommand::Recovery(recovery)).ok()?;
-        let history = peer.status(local).history;
+        let history = peer.histories().latest();
         Some(What::Recovered { history, previous: roll.history, position: roll.position })
     }
 }
