@@ -10,9 +10,8 @@ use murmuration_core::{Branch, Histories, Position, Record, rewind};
 use serde::{Deserialize, Serialize};
 
 use crate::data_dir::DataDir;
-use crate::log;
 use crate::secret_file::{if_present, is_present};
-use crate::{FileError, StartError};
+use crate::{FileError, StartError, log, way_back};
 
 const PLAN: &str = "repair";
 
@@ -65,6 +64,10 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     doubts.begin(Histories::of(&notes).latest());
     dir.set_doubts(&doubts)?;
 
+    // Its checkpoint and its members may be of the history that was given up.
+    if is_present(&dir.path().join(way_back::FILE))? {
+        dir.remove(way_back::FILE)?;
+    }
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     for file in if_present(snapshots).map_err(FileError::at(&folder))?.unwrap_or_default() {

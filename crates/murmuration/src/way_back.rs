@@ -12,7 +12,8 @@ use crate::node::State;
 use crate::secret_file::write_whole;
 use crate::{NamedContact, Options, Phase};
 
-const FILE: &str = "way-back";
+/// A line for the world, one for the checkpoint, and one for each member.
+pub(crate) const FILE: &str = "way-back";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -26,6 +27,7 @@ pub(crate) fn take(options: &mut Options) {
         && options.trust.is_none()
         && let Ok(text) = std::fs::read_to_string(options.data_dir.join(FILE))
         && let mut lines = text.lines()
+        && lines.next() == Some(&hex::encode(options.world.world.id()))
         && let Some(Ok(checkpoint)) = lines.next().map(str::parse)
         && let Ok(contacts) = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>()
         && !contacts.is_empty()
@@ -36,6 +38,7 @@ pub(crate) fn take(options: &mut Options) {
 
 /// Keeps the copy in `data_dir` up to date. While the peer hears from nobody, the last one stays.
 pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
+    let world = hex::encode(state.world_file.world.id());
     let (mut written, mut due) = ((None, Vec::new()), Instant::now());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
@@ -47,7 +50,7 @@ pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
         {
             let lines = contacts.iter().map(|it| format!("{it}\n"));
             let (text, dir) =
-                (format!("{checkpoint}\n{}", String::from_iter(lines)), data_dir.clone());
+                (format!("{world}\n{checkpoint}\n{}", String::from_iter(lines)), data_dir.clone());
             (written, due) = (way_in, Instant::now() + WRITE_EVERY);
             _ = tokio::task::spawn_blocking(move || write(&dir, &text)).await;
         }

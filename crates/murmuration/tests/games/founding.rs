@@ -176,3 +176,17 @@ fn a_bookmark_of_one_founding_is_refused_in_another() {
     let got = next(&mut eve.subscribe(stream.bookmark()));
     assert!(got.is_err(), "it reads on in the other world: {got:?}");
 }
+
+#[test]
+fn a_folder_that_has_lost_its_log_does_not_look_for_its_old_friends_in_a_new_world() {
+    let mut game = Game::new(20);
+    let (ann, _bob) = game.two();
+    let folder = game.dir.path().join("ann");
+    until(|| folder.join("way-back").exists());
+    ann.stop().wait();
+    fs::remove_dir_all(folder.join("log")).unwrap();
+    game.world = WorldFile::generate().0;
+    let ann = game.start("ann", None);
+    answer(ann.live()).unwrap();
+    assert_eq!(answer(ann.publish("first")).unwrap().position, Position(1));
+}

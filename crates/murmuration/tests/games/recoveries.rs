@@ -241,3 +241,34 @@ fn a_reader_of_the_new_history_waits_at_a_live_peer_that_has_yet_to_hear_of_it()
     let _ann = game.start("ann", Some(&bob));
     assert_eq!(next(&mut stream), Err(GivenUp { stands: Position(1), needs_repair: true }));
 }
+
+#[test]
+fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted() {
+    let game = fast_world(20);
+    let (ann, bob) = game.two();
+    ann.stop().wait();
+    game.go_on_alone(&bob, &["Bob's island"]);
+    (0..5).for_each(|_| pass_checkpoint(&bob));
+    // Cat comes too late to have any round that will stand.
+    let cat = game.enter("cat", Some(&bob));
+    let folder = game.dir.path().join("cat");
+    until(|| folder.join("way-back").exists());
+    cat.stop().wait();
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let cat = game.start("cat", Some(&ann));
+    until(|| cat.status().cause == Cause::GivenUp);
+    cat.stop().wait();
+    assert!(repair(&folder).unwrap().unwrap().needs_contact);
+    let mut options = Options::new(game.world.clone(), &folder);
+    options.listen = "127.0.0.1:0".parse().unwrap();
+    (options.search_lan, options.no_port_mapping) = (false, true);
+    let outcome = Node::start(options);
+    assert!(matches!(outcome, Err(StartError::NowhereToStart)), "{outcome:?}");
+    let cat = game.enter("cat", Some(&ann));
+    assert_eq!(
+        next(&mut cat.subscribe(Bookmark::new(Position(1), HistoryId(0)))).unwrap(),
+        "Ann's island"
+    );
+}
