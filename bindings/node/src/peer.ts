@@ -268,7 +268,13 @@ export class Peer implements AsyncDisposable {
   }
 
   async [Symbol.asyncDispose](): Promise<void> {
-    if (!this.#ending && running.has(this)) await this.leave();
+    try {
+      if (!this.#ending && running.has(this)) await this.leave();
+    } catch (error) {
+      // It could not hand over its seat. It has stopped all the same, and an error would hide the outcome of the block.
+      if (!(error instanceof Stopped && error.cause === "holding")) throw error;
+      process.emitWarning(error.message);
+    }
     await this.stopped;
   }
 

@@ -197,4 +197,6 @@ test("a restarted peer that cannot publish refuses a new event", async (t) => {
   t.after(() => peer.stop());
   await assert.rejects(peer.publish("new"), { name: "Refused" });
   await assert.rejects(peer.publish("perhaps a retry", "old"), { name: "Unknown" });
+  // It cannot hand over its seat, which is no error at the end of a block.
+  await peer[Symbol.asyncDispose]();
 });
