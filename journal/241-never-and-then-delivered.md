@@ -14,7 +14,7 @@ A call with that key which had begun to arrive by then gets 504 and is not publi
 | Refuse the key on every connection that was open | Rejected on paper. A game publishes again on just such a connection |
 | **Date each call by its first byte** | Kept |
 
-We first missed a call that began in the same read as the one before it. The bytes of each call are now counted, except for a body in chunks.
+We first missed a call that began in the same read as the one before it. The bytes of each call are now counted. [Entry 417](417-a-call-that-seemed-newer-than-it-was.md) has two more such cases.
 A call of which no byte has reached the machine, as behind a proxy that buffers, cannot be told from a new one.
 
 **The test.** [`daemon/keys.rs`](../crates/cli/tests/daemon/keys.rs): half-sent heads, bodies and frames, and a frozen daemon.

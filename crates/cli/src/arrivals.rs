@@ -104,6 +104,8 @@ struct Times {
     last_read: Epoch,
     /// How many have been read that no call accounts for.
     bytes: usize,
+    /// The last four bytes that were read.
+    tail: [u8; 4],
 }
 
 struct Connection {
@@ -130,24 +132,28 @@ impl Caller {
         times.call = times.read.take().unwrap_or(times.call);
     }
 
-    /// Says that a call took so many bytes, or else all that were read. Any more are the start of the next,
+    /// Says that a call took so many bytes, or else had a body in chunks. Any more are the start of the next,
     /// and came in the last read. A count that is too low errs on the safe side.
     pub fn end_call(&self, bytes: Option<usize>) {
         let mut times = lock(&self.0.times);
-        times.bytes = bytes.map_or(0, |bytes| times.bytes.saturating_sub(bytes));
+        // Such a body ends with an empty line, so anything else belongs to the next call.
+        let chunked = if times.tail == *b"\r\n\r\n" { times.bytes } else { 0 };
+        times.bytes = times.bytes.saturating_sub(bytes.unwrap_or(chunked));
         times.read = (times.bytes > 0).then_some(times.last_read);
     }
 
     /// Says that a WebSocket's message of this length has been read.
     pub fn take_message(&self, length: usize) {
-        // The shortest header of a client's frame (RFC 6455, 5.2).
-        let header = match length {
-            0..126 => 6,
-            126..65_536 => 8,
-            _ => 14,
-        };
         self.begin_call();
-        self.end_call(Some(header + length));
+        self.end_call(Some(frame_bytes(length)));
+    }
+
+    /// Says that a WebSocket's control frame of this length has been read. It can come between the
+    /// fragments of a message, which then keeps its date.
+    pub fn take_control_frame(&self, length: usize) {
+        let times = &mut *lock(&self.0.times);
+        times.bytes = times.bytes.saturating_sub(frame_bytes(length));
+        times.read.take_if(|_| times.bytes == 0);
     }
 
     /// Whether its key was closed after the present call began to arrive.
@@ -161,6 +167,16 @@ impl Caller {
         let (done, is_done) = oneshot::channel();
         self.0.arrivals.closings.send((key.to_vec(), done)).is_ok() && is_done.await.is_ok()
     }
+}
+
+/// The least that a client's frame takes for a payload of this length (RFC 6455, 5.2).
+fn frame_bytes(length: usize) -> usize {
+    let header = match length {
+        0..126 => 6,
+        126..65_536 => 8,
+        _ => 14,
+    };
+    header + length
 }
 
 /// How many bytes a request takes as clients write it, unless its body is in chunks.
@@ -200,6 +216,9 @@ impl AsyncRead for Watched {
                 let since = times.unread.unwrap_or(book.epoch);
                 times.read.get_or_insert(since);
                 (times.last_read, times.bytes) = (since, times.bytes.saturating_add(count));
+                let newest = &buffer.filled()[buffer.filled().len() - count.min(4)..];
+                times.tail.rotate_left(newest.len());
+                times.tail[4 - newest.len()..].copy_from_slice(newest);
                 // What the sender had no room for comes in as room is made, and is as old.
                 times.unread.take_if(|_| !self.0.has_unread());
             }

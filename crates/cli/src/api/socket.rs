@@ -87,9 +87,11 @@ async fn converse(
                 let Some(message) = message.transpose()? else { return Ok(()) };
                 let is_call = matches!(message, Message::Text(_) | Message::Binary(_));
                 let data = message.into_data();
-                caller.iter().for_each(|caller| caller.take_message(data.len()));
                 if is_call {
+                    caller.iter().for_each(|caller| caller.take_message(data.len()));
                     replies.push_back(answer(&api, &caller, &data));
+                } else {
+                    caller.iter().for_each(|caller| caller.take_control_frame(data.len()));
                 }
             }
         }

@@ -140,3 +140,45 @@ fn a_key_or_a_name_that_one_route_would_change_is_refused_on_all() {
     eventually("it is accepted", || (peer.publish(b"move").status == 200).then_some(()));
     world.fails("tail --data a --cursor player#1 --after 0 -n 1", "a cursor's name");
 }
+
+#[test]
+fn neither_a_body_in_chunks_nor_a_ping_makes_a_call_seem_newer_than_it_is() {
+    let world = World::new();
+    let peer = world.found("a");
+    let Peer { api, token, .. } = &peer;
+    let chunked = format!(
+        "POST /v1/events HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\n\
+         Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"
+    );
+    let call = |key| {
+        request(&peer, "POST /v1/events", format!("Idempotency-Key: {key}\r\n").as_bytes(), "")
+    };
+    let mut stream = connect(&peer);
+    // A call that follows such a body in its own time is new.
+    stream.write_all(chunked.as_bytes()).unwrap();
+    response(&stream);
+    assert_eq!(fate(&peer, "new"), "never");
+    stream.write_all(&call("new")).unwrap();
+    assert!(response(&stream).contains(r#""position":2"#));
+    stream.write_all(&[chunked.as_bytes(), &call("k")[..9]].concat()).unwrap();
+    response(&stream);
+    assert_eq!(fate(&peer, "k"), "never");
+    stream.write_all(&call("k")[9..]).unwrap();
+    let after_chunks = response(&stream);
+
+    let url = format!("ws://{api}/v1/socket?access_token={token}");
+    let (mut socket, _) = tungstenite::client(url, connect(&peer)).unwrap();
+    let call =
+        json!({ "type": "publish", "ref": 1, "payload": "", "idempotency_key": "w" }).to_string();
+    let frame = |kind: u8, data: &str| {
+        [&[kind, 0x80 | data.len() as u8, 0, 0, 0, 0], data.as_bytes()].concat()
+    };
+    // A message in two fragments, with a ping between them.
+    socket.get_mut().write_all(&frame(0x01, &call[..9])).unwrap();
+    assert_eq!(fate(&peer, "w"), "never");
+    socket.get_mut().write_all(&frame(0x89, "")).unwrap();
+    assert!(socket.read().unwrap().is_pong());
+    socket.get_mut().write_all(&frame(0x80, &call[9..])).unwrap();
+    let answers = [after_chunks, socket.read().unwrap().to_string()];
+    assert!(answers.iter().all(|it| it.contains(r#""error":"unknown""#)), "{answers:?}");
+}
