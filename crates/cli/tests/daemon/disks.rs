@@ -216,13 +216,23 @@ fn a_world_is_founded_once() {
     world.shell("cp world shared");
     world.fails(&found("world", "b"), "already founded");
     world.fails(&found("shared", "b"), "pass --join");
-    drop(world.join("b", &founder));
+    let friend = world.join("b", &founder);
+    founder.publish(b"first").ok();
+    eventually("it notes its friend", || world.path("a/way-back").exists().then_some(()));
+    friend.process.signal("STOP");
     // A copy from before the founding cannot know, and warns.
     let stray = world.start_with("c", world.command(&found("early", "c")));
     assert!(fs::read_to_string(&stray.log).unwrap().contains("starting a new history"));
-    // The founder may keep its flag, until it loses its log.
+    // The founder may keep its flag. Without its log it waits for its friend, or is refused if it knows none.
     drop(founder);
     drop(world.start("a", "--found"));
     world.shell("rm -r a/log");
+    for _ in 0..2 {
+        let founder = world.start("a", "--found");
+        let status = founder.status();
+        assert!(status["state"] == "joining" && status["position"] == 0, "{status}");
+        assert_eq!(founder.publish(b"second").status, 503);
+    }
+    world.shell("rm a/way-back");
     (0..2).for_each(|_| world.fails(&found("world", "a"), "already founded"));
 }
