@@ -123,8 +123,8 @@ paths:
         stream ends, and asking again gets 409.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
-        item's type, `data` its JSON and `id` the place to resume after: a position, followed by
-        `@` and its history unless that is 0.
+        item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
+        A gap's has no checksum, and no history if that is 0.
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
@@ -134,7 +134,7 @@ paths:
         - name: Last-Event-ID
           in: header
           description: Overrides `after` and `cursor`. `EventSource` sends it when it reconnects.
-          schema: { type: string, pattern: "^[0-9]+(@[0-9]+)?$" }
+          schema: { type: string, pattern: "^[0-9]+(@[0-9]+(:[0-9]+)?)?$" }
       security: [token: [], query_token: []]
       responses:
         "200":

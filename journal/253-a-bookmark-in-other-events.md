@@ -7,7 +7,7 @@
 **The fix.** A bookmark has a checksum: 32 bits of the chain's hash at its position. A stream compares it with the log before it gives anything, and so does `put_snapshot`. Items carry it in every language, and the clients reconnect with it.
 A hash of the last event's ID would have been weaker, since a restored host uses the same rounds and sequence numbers again.
 
-**What is open.** A place with no checksum says nothing by which the peer could tell it from one that it has just served. The IDs of Server-Sent Events have none. Nor can a peer compare a position that it no longer retains.
+**What is open.** A place with no checksum says nothing by which the peer could tell it from one that it has just served. Server-Sent Events had none until [entry 418](418-two-places-with-no-checksum.md). Nor can a peer compare a position that it no longer retains.
 
 **The test.** `a_bookmark_from_after_a_backup…` and `known_issue_a_place_without_its_checksum…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
 

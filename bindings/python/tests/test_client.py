@@ -14,6 +14,7 @@ from conftest import Daemon, wait_until
 from murmuration_peer import (
     Client,
     Event,
+    GivenUp,
     LostGap,
     Receipt,
     Refused,
@@ -101,6 +102,19 @@ def test_a_snapshot_reaches_a_peer_that_has_none(peers: list[Daemon]) -> None:
         peer.client.put_snapshot(position, b"\x00state")
     wait_until(lambda: peers[2].client.snapshot(position) == Snapshot(position, b"\x00state"))
     assert peers[2].client.snapshot(position + 1) is None
+
+
+def test_a_cursor_keeps_its_checksum(peers: list[Daemon]) -> None:
+    client = peers[0].client
+    for move in ("first", "second"):
+        client.publish(move).result()
+    first = next(item for item in client.events() if isinstance(item, Event))
+    client.commit("reader", first.position, first.history, first.checksum)
+    resumed = client.events(*client.cursor("reader"))
+    assert next(item for item in resumed if isinstance(item, Event)).payload == b"second"
+    client.commit("reader", first.position, first.history, first.checksum ^ 2)
+    with pytest.raises(GivenUp):
+        next(client.events(*client.cursor("reader")))
 
 
 def test_the_readme_example_resumes_from_its_cursor(peers: list[Daemon]) -> None:

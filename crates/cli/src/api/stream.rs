@@ -145,21 +145,25 @@ pub(super) async fn events(
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
-/// An event's ID is `POSITION@HISTORY`, or just the position in a world's first history.
-fn event_id(Bookmark { position, history, .. }: Bookmark) -> String {
-    match history.unwrap_or_default() {
-        HistoryId(0) => position.to_string(),
-        history => format!("{position}@{history}"),
+/// An event's ID is `POSITION@HISTORY:CHECKSUM`. A gap has no checksum, and leaves out a world's first history.
+fn event_id(Bookmark { position, history, checksum }: Bookmark) -> String {
+    match (history.unwrap_or_default(), checksum) {
+        (history, Some(checksum)) => format!("{position}@{history}:{checksum}"),
+        (HistoryId(0), None) => position.to_string(),
+        (history, None) => format!("{position}@{history}"),
     }
 }
 
 fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
     let Some(id) = headers.get("last-event-id") else { return Ok(None) };
     let place = id.to_str().ok().and_then(|id| {
-        let (position, history) = id.split_once('@').unwrap_or((id, "0"));
-        Some(Bookmark::new(Position(position.parse().ok()?), HistoryId(history.parse().ok()?)))
+        let (position, rest) = id.split_once('@').unwrap_or((id, "0"));
+        let (history, checksum) = rest.split_once(':').unwrap_or((rest, "0"));
+        let place =
+            Bookmark::new(Position(position.parse().ok()?), HistoryId(history.parse().ok()?));
+        Some(Bookmark { checksum: Some(checksum.parse().ok()?).filter(|&it| it != 0), ..place })
     });
-    let advice = "Last-Event-ID must be a position, or POSITION@HISTORY";
+    let advice = "Last-Event-ID must be a position, POSITION@HISTORY or POSITION@HISTORY:CHECKSUM";
     place.map(Some).ok_or_else(|| ApiError::bad_request(advice))
 }
 

@@ -68,11 +68,12 @@ fn server_sent_events_resume_from_the_last_event_id() {
     let headers = [("accept", "text/event-stream"), ("last-event-id", "2"), ("authorization", "")];
     let lines: Vec<_> =
         peer.lines(&format!("after=0&access_token={}", peer.token), &headers).take(7).collect();
+    let event = openapi::parse("Item", &lines[2]["data: ".len()..]);
     assert_eq!(
         [&lines[0], &lines[1], &lines[3], &lines[4]],
-        ["event: event", "id: 3", "", "event: heartbeat"]
+        ["event: event", &format!("id: 3@0:{}", event["checksum"]), "", "event: heartbeat"]
     );
-    assert_eq!(payload(&openapi::parse("Item", &lines[2]["data: ".len()..])), b"2");
+    assert_eq!(payload(&event), b"2");
     assert_eq!(openapi::parse("Item", &lines[5]["data: ".len()..])["state"], "live");
 }
 

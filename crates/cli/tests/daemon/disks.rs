@@ -236,3 +236,27 @@ fn a_world_is_founded_once() {
     world.shell("rm a/way-back");
     (0..2).for_each(|_| world.fails(&found("world", "a"), "already founded"));
 }
+
+#[test]
+fn server_sent_events_do_not_resume_among_a_restored_backups_other_events() {
+    let world = World::new();
+    let field = |peer: &Peer, id: &str, name: &str| {
+        let headers = [("accept", "text/event-stream"), ("last-event-id", id)];
+        peer.lines("after=0", &headers)
+            .find_map(|it| Some(it.strip_prefix(name)?.to_owned()))
+            .unwrap()
+    };
+    world.found("a").publish(b"kept").ok();
+    world.shell("cp -a a backup");
+    let host = world.start("a", "").live();
+    host.publish(b"sold the island").ok();
+    let kept = field(&host, "0", "id: ");
+    let lost = field(&host, &kept, "id: ");
+    drop(host);
+    world.shell("rm -r a && mv backup a");
+    let host = world.start("a", "--trust-folder").live();
+    host.publish(b"kept the island").ok();
+    host.publish(b"built on the island").ok();
+    assert!(field(&host, &kept, "id: ").starts_with("2@0:"));
+    assert!(field(&host, &lost, "data: ").contains("given_up"));
+}
