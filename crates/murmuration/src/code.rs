@@ -194,7 +194,7 @@ impl Coded for Stopped {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Left => ErrorCode::Left,
-            Self::StillNeeded => ErrorCode::Holding,
+            Self::StillNeeded { .. } => ErrorCode::Holding,
             Self::Shutdown => ErrorCode::ShutDown,
             Self::WrongWorld(_) => ErrorCode::WrongWorld,
             Self::Barred(_) => ErrorCode::Barred,

@@ -220,7 +220,10 @@ pub enum Stopped {
         "this peer stopped before it could hand over its seat; \
          the world may need it back, so start it again when the others are running"
     )]
-    StillNeeded,
+    StillNeeded {
+        /// Whether its leave was sealed. If not, it was in reach of no quorum, and has changed nothing.
+        is_half_done: bool,
+    },
     /// It was stopped or dropped.
     #[error("this peer was shut down; start it again to resume")]
     Shutdown,

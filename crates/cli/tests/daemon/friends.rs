@@ -43,3 +43,13 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     drop(host);
     eventually("the stream says why", || lines.next().filter(|it| it["cause"] == "outnumbered"));
 }
+
+#[test]
+fn a_seat_whose_world_holds_stops_cleanly() {
+    let world = World::new();
+    let mut ann = world.found("ann");
+    drop(world.join("bob", &ann));
+    ann.process.signal("TERM");
+    assert!(ann.process.wait().success());
+    assert!(world.path("ann/vote-key").exists());
+}

@@ -118,6 +118,17 @@ fn four_of_five_wait_for_the_last_after_a_power_cut_and_a_restart_does_not_chang
     assert!(village.accepts(0, "on we go"));
 }
 
+/// This is the price of bearing old disks: two of the four could have one, and the fifth could know more.
+#[test]
+#[should_panic(expected = "the world waits")]
+fn known_issue_a_grown_quorum_of_rebooted_seats_waits_for_the_last() {
+    let mut village = Village::of(5);
+    (0..5).for_each(|index| village.cut_power(index));
+    (0..4).for_each(|index| village.start(index, 0));
+    village.run(90.0);
+    assert!(village.accepts(0, "on we go"), "the world waits");
+}
+
 #[test]
 fn a_holding_peer_says_that_rebooted_seats_may_all_be_needed() {
     let mut village = Village::of(5);

@@ -134,7 +134,7 @@ fn a_seat_that_cannot_hand_over_says_that_the_world_needs_it_back() {
     let (ann, bob) = game.two();
     bob.stop().wait();
     let outcome = ann.leave().wait();
-    assert!(matches!(outcome, Err(Stopped::StillNeeded)), "{outcome:?}");
+    assert!(matches!(outcome, Err(Stopped::StillNeeded { is_half_done: false })), "{outcome:?}");
     let (ann, _bob) = (game.start("ann", None), game.start("bob", None));
     assert_gets_on(&ann);
 }
