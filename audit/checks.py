@@ -260,12 +260,23 @@ def one_council(record):
 
 
 def no_crash_is_a_copy(record):
-    copied = {}
+    """A peer that was rolled back may find that out, until it starts again after having been live."""
+    copied, rolled_back, healed = {}, set(), set()
     for entry in record.entries:
-        if entry["kind"] == "start":
-            copied[entry["peer"]] = entry["copied"]
-        elif entry["kind"] == "status" and entry["is_copy"] and not copied[entry["peer"]]:
-            yield f"its folder was never copied, yet {entry}"
+        peer = entry.get("peer")
+        if entry["kind"] == "rollback":
+            rolled_back.add(peer)
+            healed.discard(peer)
+        elif entry["kind"] == "start":
+            rolled_back -= healed & {peer}
+            copied[peer] = entry["copied"] or peer in rolled_back
+        elif entry["kind"] == "status":
+            if entry["is_copy"] and not copied[peer]:
+                yield f"its folder was never copied, yet {entry}"
+            if entry["is_copy"]:
+                healed.discard(peer)
+            elif entry["state"] == "live":
+                healed.add(peer)
 
 
 def resumes(record):

@@ -30,7 +30,7 @@ def restore(peer, backup):
 
 
 def roll_back(peer, backup):
-    """Goes back as a file system does to a snapshot, which only a counter can show."""
+    """Goes back as a file system does to a snapshot, which only a counter or another peer can show."""
     for file in list(peer.data.rglob("*")):
         if file.is_file() and not (backup / file.relative_to(peer.data)).exists():
             file.unlink()
@@ -40,6 +40,7 @@ def roll_back(peer, backup):
     backup.with_suffix(".stamp").rename(peer.data / "stamp")
     shutil.copytree(backup, peer.data, dirs_exist_ok=True)
     peer.disk += 1
+    peer.world.note("rollback", peer=peer.index)
 
 
 def empty_log(peer):
@@ -47,8 +48,8 @@ def empty_log(peer):
     peer.disk, peer.copied = peer.disk + 1, True
 
 
-def says_copy(peer, why, wanted=True):
-    peer.world.expect("copies", f"peer {peer.index} says is_copy after {why}", peer.said_copy, wanted)
+def says_copy(peer, why):
+    peer.world.expect("copies", f"peer {peer.index} says is_copy after {why}", peer.said_copy, True)
 
 
 async def copies(world):
@@ -72,7 +73,9 @@ async def copies(world):
         forget(forgetful, backup)
         await forgetful.start()
         await world.powerless(world.peers, 10)
-        says_copy(forgetful, forget.__name__, forget is restore)
+        # Only a restore shows at the start. A rollback can later, by a forgotten vote in a certificate.
+        what = f"peer {forgetful.index} starts as a copy after {forget.__name__}"
+        world.expect("copies", what, forgetful.began_as_copy, forget is restore)
         world.cut()
         await world.recover(world.peers, "the witness's return")
         await world.settle()

@@ -50,6 +50,7 @@ class Peer:
         self.runs = 0
         self.copied = False  # whether the audit has ever given it cause to say `is_copy`
         self.said_copy = False  # in this run
+        self.began_as_copy = None  # by this run's first status
         self.flags = []
         self.keys = {}  # idempotency key -> (its payload's digest, a position before its first use)
         self.liar = False
@@ -92,6 +93,7 @@ class Peer:
                 stderr=log,
             )
         self.status, self.said_copy, self.runs = {}, False, self.runs + 1
+        self.began_as_copy = None
         world.note("start", peer=self.index, disk=self.disk, copied=self.copied)
         world.spawn(self.watch(self.process))
         if not self.tasks:
@@ -104,6 +106,8 @@ class Peer:
             if answer.status == 200 and process.returncode is None:
                 self.status = answer.json()
                 self.said_copy |= self.status["is_copy"]
+                if self.began_as_copy is None:
+                    self.began_as_copy = self.said_copy
                 fields = ("state", "position", "round", "members", "is_copy")
                 shown = {key: self.status[key] for key in fields}
                 fields = ("seats", "liars", "quorum", "grown_quorum", "seated")
