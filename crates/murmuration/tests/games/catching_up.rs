@@ -24,20 +24,22 @@ fn a_host_that_has_recovered_restarts_although_a_friend_played_longer_in_the_old
     ann.stop().wait();
 
     let bob = game.start("bob", None);
-    bob.live().wait().unwrap();
+    answer(bob.live()).unwrap();
     let ann = game.start("ann", None);
     assert_gets_on(&ann);
 }
 
 #[test]
 fn a_friend_steps_over_a_hole_in_which_somebody_joined() {
-    let game = Game { retention_bytes: 100_000, ..Game::new(5) };
-    let (ann, bob) = game.two();
-    bob.leave().wait().unwrap();
-    run_to(&ann, STRETCH + 100);
-    let cat = game.start("cat", Some(&ann));
-    until(|| cat.status().council.seated);
-    assert!(ann.status().round < Round(2 * STRETCH), "the machine is too slow for this story");
+    let (game, ann, _cat) = in_time(|| {
+        let game = Game { retention_bytes: 100_000, ..Game::new(5) };
+        let (ann, bob) = game.two();
+        bob.leave().wait().unwrap();
+        run_to(&ann, STRETCH + 100);
+        let cat = game.start("cat", Some(&ann));
+        until(|| cat.status().council.seated);
+        (ann.status().round < Round(2 * STRETCH)).then_some((game, ann, cat))
+    });
     run_to(&ann, 2 * STRETCH + 200);
     publish(&ann, &["good morning"]);
     run_to(&ann, 2 * STRETCH + 3000);
@@ -47,12 +49,14 @@ fn a_friend_steps_over_a_hole_in_which_somebody_joined() {
 
 #[test]
 fn a_friend_steps_over_a_hole_that_an_event_follows_closely() {
-    let game = Game { retention_bytes: 100_000, ..Game::new(5) };
-    let (ann, bob) = game.two();
-    bob.leave().wait().unwrap();
-    run_to(&ann, 5 * STRETCH);
-    publish(&ann, &["good morning"]);
-    assert!(ann.status().round < Round(5 * STRETCH + 64), "the machine is too slow for this story");
+    let (game, ann) = in_time(|| {
+        let game = Game { retention_bytes: 100_000, ..Game::new(5) };
+        let (ann, bob) = game.two();
+        bob.leave().wait().unwrap();
+        run_to(&ann, 5 * STRETCH);
+        publish(&ann, &["good morning"]);
+        (ann.status().round < Round(5 * STRETCH + 64)).then_some((game, ann))
+    });
     run_to(&ann, 5 * STRETCH + 1000);
     let LogStats { bytes_written, retained_bytes, .. } = ann.stats().log;
     assert!(retained_bytes < bytes_written, "the log has a hole");
@@ -94,9 +98,12 @@ fn roots_that_are_given_straight_after_the_start_are_taken() {
         for _ in 0..20 {
             cat.set_roots(roots.clone());
             tokio::time::sleep(Duration::from_secs(1)).await;
+            if cat.status().phase == Phase::Live {
+                return;
+            }
         }
         let Status { phase, reason, .. } = cat.status();
-        assert!(phase == Phase::Live, "given a contact 20 times, it is {phase:?}: {reason}");
+        panic!("given a contact 20 times, it is {phase:?}: {reason}");
     });
 }
 
@@ -104,17 +111,19 @@ fn roots_that_are_given_straight_after_the_start_are_taken() {
 #[test]
 fn a_world_goes_on_after_one_seat_has_lost_its_log_and_another_has_missed_a_checkpoint() {
     for retention_bytes in [1 << 30, 1000] {
-        let game = Game { retention_bytes, ..fast_world(100) };
-        let (ann, bob) = game.two();
-        let cat = game.start("cat", Some(&ann));
-        until(|| cat.status().council.seated);
-        // A checkpoint comes at a multiple of 64, which Cat's eviction cannot precede.
-        run_to(&ann, (ann.status().round.0 + 48).next_multiple_of(64) + 16);
-        cat.stop().wait();
-        pass_checkpoint(&ann);
-        publish(&ann, &["after the checkpoint"]);
-        bob.stop().wait();
-        assert_eq!(ann.status().council.seats, 3, "the machine is too slow for this story");
+        let (game, ann) = in_time(|| {
+            let game = Game { retention_bytes, ..fast_world(100) };
+            let (ann, bob) = game.two();
+            let cat = game.start("cat", Some(&ann));
+            until(|| cat.status().council.seated);
+            // A checkpoint comes at a multiple of 64, which Cat's eviction cannot precede.
+            run_to(&ann, (ann.status().round.0 + 48).next_multiple_of(64) + 16);
+            cat.stop().wait();
+            pass_checkpoint(&ann);
+            publish(&ann, &["after the checkpoint"]);
+            bob.stop().wait();
+            (ann.status().council.seats == 3).then_some((game, ann))
+        });
         fs::remove_dir_all(game.dir.path().join("bob/log")).unwrap();
 
         let mut world = game.world.clone();

@@ -84,8 +84,11 @@ fn the_wait_to_be_live_ends_if_the_peer_never_can_be() {
     let game = Game::new(20);
     let [_ann, bob] = game.overrule_bob();
     let mut live = bob.live();
-    std::thread::sleep(Duration::from_secs(10));
-    assert!(live.try_take().is_some(), "it has diverged for good, and the game still waits");
+    let has_ended = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        live.try_take().is_some()
+    });
+    assert!(has_ended, "it has diverged for good, and the game still waits");
 }
 
 #[test]

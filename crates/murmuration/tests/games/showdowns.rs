@@ -1,7 +1,7 @@
 //! Showdowns with a cheater, and after a recovery.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use murmuration::*;
 
@@ -11,6 +11,21 @@ use crate::support::*;
 fn showdown(node: &Node, after: Position, seconds: u64) -> Showdown {
     let [commit_by, reveal_by] = [1, 2].map(|it| node.time() + Duration::from_secs(it * seconds));
     Showdown { name: "lot".into(), after, commit_by, reveal_by, players: Default::default() }
+}
+
+/// An answer, and the longest that the node's time stood still before it.
+fn answer_and_pause<T>(node: &Node, mut pending: Pending<T>) -> (T, Duration) {
+    let (mut time, mut since) = (node.time(), Instant::now());
+    let (mut answer, mut pause) = (None, Duration::ZERO);
+    until(|| {
+        answer = pending.try_take();
+        pause = pause.max(since.elapsed());
+        if node.time() != time {
+            (time, since) = (node.time(), Instant::now());
+        }
+        answer.is_some()
+    });
+    (answer.unwrap(), pause)
 }
 
 /// Bob's game keeps its own save. His log is moved away, as `docs/errors.md` advises for a damaged one.
@@ -75,6 +90,11 @@ fn a_peer_with_no_room_for_more_keys_honours_its_first_and_still_takes_part() {
         is_full = waits.max() > Some(Duration::from_secs(60));
     }
     assert_eq!(answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap(), first);
-    let terms = showdown(&ann, ann.status().position, 4);
-    assert_eq!(answer(ann.commit_reveal(&terms, Some(b"70"))).unwrap().values.len(), 1);
+    let values = in_time(|| {
+        let terms = showdown(&ann, ann.status().position, 4);
+        let (result, pause) = answer_and_pause(&ann, ann.commit_reveal(&terms, Some(b"70")));
+        // A lone host's time stands still only while its machine or its disk does.
+        Some(result.unwrap().values).filter(|it| !it.is_empty() || pause < Duration::from_secs(2))
+    });
+    assert_eq!(values.len(), 1);
 }

@@ -37,6 +37,12 @@ pub fn assert_gets_on(node: &Node) {
     }
 }
 
+/// Repeats a set-up that must fit in a window of real time, and gives none if a busy machine missed that.
+#[track_caller]
+pub fn in_time<T>(mut set_up: impl FnMut() -> Option<T>) -> T {
+    (0..5).find_map(|_| set_up()).expect("the machine is too slow for this story")
+}
+
 /// The next delivery that is the same at every peer.
 #[track_caller]
 pub fn next_item(stream: &mut Subscription) -> Result<Delivery, Stopped> {
@@ -101,7 +107,7 @@ impl Game {
 
     pub fn recover(&self, node: &Node) {
         until(|| node.recover(&self.owner, &node.call_roll().wait().unwrap()).wait().is_ok());
-        node.live().wait().unwrap();
+        answer(node.live()).unwrap();
     }
 
     pub fn enter(&self, name: &str, join: Option<&Node>) -> Node {

@@ -162,7 +162,7 @@ fn one_heartbeat_cannot_keep_a_restarted_host_holding() {
 
 #[test]
 fn one_of_two_guests_cannot_stop_the_game_by_saying_that_it_is_ahead() {
-    let friends = Friends::new(1, 1);
+    let (friends, undisturbed) = (Friends::new(1, 1), Friends::new(1, 0));
     let mut guest = Guest::joined(&friends);
     guest.lie = |frame| {
         if let Frame::Heartbeat(heartbeat) = frame {
@@ -170,12 +170,19 @@ fn one_of_two_guests_cannot_stop_the_game_by_saying_that_it_is_ahead() {
         }
     };
     guest.run(5.0);
-    let mut calls = Vec::new();
-    for _ in 0..10 {
-        calls.extend(friends.nodes.iter().map(|it| it.publish("move")));
-        guest.run(2.0);
-    }
-    let answers = Vec::from_iter(calls.into_iter().map(|it| it.wait()));
+    // If a world with no liar refuses calls too, then the machine or its disk has stalled.
+    let answers = (0..5).find_map(|_| {
+        let (mut calls, mut controls) = (Vec::new(), Vec::new());
+        for _ in 0..10 {
+            calls.extend(friends.nodes.iter().map(|it| it.publish("move")));
+            controls.push(undisturbed.nodes[0].publish("move"));
+            guest.run(2.0);
+        }
+        let answers = Vec::from_iter(calls.into_iter().map(|it| it.wait()));
+        let has_stalled = controls.into_iter().any(|it| it.wait().is_err());
+        (!has_stalled || answers.iter().all(Result::is_ok)).then_some(answers)
+    });
+    let answers = answers.expect("the machine is too slow for this story");
     assert_eq!(answers.iter().flatten().count(), 20, "{:?}", answers.last());
 }
 
