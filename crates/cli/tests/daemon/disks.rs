@@ -154,7 +154,9 @@ fn three_of_four_go_on_after_all_were_killed() {
     eventually("all sit", || (a.status()["council"]["seats"] == 4).then_some(()));
     drop((a, others));
     let [a, _b, _c] = ["a", "b", "c"].map(|name| world.restart(name, "")).map(Peer::live);
-    a.publish(b"on we go").ok();
+    // A slow sync at any of the three makes the world hold for a moment.
+    eventually("it takes a call", || Some(a.publish(b"on we go")).filter(|it| it.status != 503))
+        .ok();
 }
 
 #[test]

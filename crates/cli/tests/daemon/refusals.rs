@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -245,13 +245,16 @@ fn known_issue_a_process_at_a_given_address_can_pass_the_challenge_on_to_the_pee
         other_user.set_nonblocking(true).unwrap();
         let (mut client, _) = eventually("the client connects", || other_user.accept().ok());
         client.set_nonblocking(false).unwrap();
-        let (mut real, mut bytes) = (TcpStream::connect(&peer.api).unwrap(), [0; 4096]);
-        let count = client.read(&mut bytes).unwrap();
-        real.write_all(&bytes[..count]).unwrap();
-        let count = real.read(&mut bytes).unwrap();
-        client.write_all(&bytes[..count]).unwrap();
-        let count = client.read(&mut bytes).unwrap();
-        String::from_utf8_lossy(&bytes[..count]).into_owned()
+        let mut real = TcpStream::connect(&peer.api).unwrap();
+        let [mut answers, mut back] = [&real, &client].map(|it| it.try_clone().unwrap());
+        scope.spawn(move || std::io::copy(&mut answers, &mut back));
+        let (mut heard, mut bytes) = (Vec::new(), [0; 4096]);
+        while let Ok(count @ 1..) = client.read(&mut bytes) {
+            heard.extend(&bytes[..count]);
+            _ = real.write_all(&bytes[..count]);
+        }
+        _ = real.shutdown(Shutdown::Both);
+        String::from_utf8_lossy(&heard).into_owned()
     });
     assert!(!heard.contains(&peer.token), "the token went to a go-between");
 }
