@@ -1,9 +1,9 @@
 //! What stories need to put words in a liar's mouth.
 
-use murmuration_core::Round;
 use murmuration_core::wire::{
-    Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Parcel, ParcelId,
+    Application, Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Parcel, ParcelId,
 };
+use murmuration_core::{Contact, Identity, Round, Scheme};
 
 use crate::village::{Village, identity};
 
@@ -35,4 +35,21 @@ pub fn hand_over(village: &mut Village, liar: usize, whom: &[usize], parcel: &Pa
         }
         tell(village, from, to, &Frame::Ball(0, &parcel.bytes));
     }
+}
+
+/// Has a guest publish applications for so many followers that never run. Returns their keys.
+pub fn make_up(village: &mut Village, guest: usize, count: u32) -> Vec<Identity> {
+    let mut keys = Vec::new();
+    for number in 0..count {
+        let secret = blake3::hash(&number.to_le_bytes()).into();
+        let key = Identity::from_secret(secret).with_vote_secret(None);
+        let contact = Contact { id: key.id(), addr: ([127, 0, 0, 9], 9).into(), relay: None };
+        let head = village.with(guest, |peer, now| peer.bearings(now)).unwrap().head;
+        let rules = (&village.world.id(), Scheme::Insecure);
+        let join = Change::Join(Application::new(rules, &key, contact, head, 0).into());
+        village.with(guest, |peer, now| peer.publish_change(now, join));
+        village.run(0.004);
+        keys.push(key);
+    }
+    keys
 }

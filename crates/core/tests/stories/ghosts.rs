@@ -1,11 +1,9 @@
 //! Worlds with named voters, whose guests have gone without leaving.
 
-use murmuration_core::wire::{
-    Application, Change, Frame, HELLO_INDEX, Header, Item, Parcel, ParcelId,
-};
-use murmuration_core::{Contact, Identity, Round, Scheme};
+use murmuration_core::Round;
+use murmuration_core::wire::{Change, Frame, HELLO_INDEX, Header, Item, Parcel, ParcelId};
 
-use crate::forgery::{round_under_way, tell};
+use crate::forgery::{make_up, round_under_way, tell};
 use crate::village::{Village, identity};
 
 fn world(voters: usize, guests: usize) -> Village {
@@ -53,23 +51,6 @@ fn a_new_guest_can_publish_after_twenty_have_crashed() {
     let mut village = world(3, 20);
     (3..23).for_each(|it| village.cut_power(it));
     assert_a_new_guest_can_play(&mut village);
-}
-
-/// Has a guest publish applications for so many followers that never run. Returns their keys.
-fn make_up(village: &mut Village, guest: usize, count: u32) -> Vec<Identity> {
-    let mut keys = Vec::new();
-    for number in 0..count {
-        let secret = blake3::hash(&number.to_le_bytes()).into();
-        let key = Identity::from_secret(secret).with_vote_secret(None);
-        let contact = Contact { id: key.id(), addr: ([127, 0, 0, 9], 9).into(), relay: None };
-        let head = village.with(guest, |peer, now| peer.bearings(now)).unwrap().head;
-        let rules = (&village.world.id(), Scheme::Insecure);
-        let join = Change::Join(Application::new(rules, &key, contact, head, 0).into());
-        village.with(guest, |peer, now| peer.publish_change(now, join));
-        village.run(0.004);
-        keys.push(key);
-    }
-    keys
 }
 
 /// The guest signs applications for 500 followers that never run, publishes them in 2 s, and goes away.

@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use murmuration_core::Round;
 use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Slot};
+use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Slot};
 
-use crate::forgery::{hand_over, hello, round_under_way, tell};
+use crate::forgery::{hand_over, hello, make_up, round_under_way, tell};
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;
@@ -132,6 +132,42 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
         }
     });
     assert!(swollen < 2.0 * usual, "a hub sends {swollen:.0} bytes/s, and {usual:.0} without");
+}
+
+/// Every seat loses its place, and made-up followers take all 256 at each hub before it asks again.
+#[test]
+fn a_seat_gets_drafts_although_followers_have_taken_every_place_at_every_hub() {
+    let (mut village, hubs, others) = town();
+    let (publisher, seat) = (others[0], others[1]);
+    let followers = make_up(&mut village, others[2], 400);
+    village.run(2.0);
+    let ping =
+        |subscribes| Frame::Message(Message::Ping(Ping { nonce: 0, subscribes, seeks_ms: None }));
+    let mut datagram = Vec::new();
+    ping(true).write(&mut datagram);
+    for &hub in &hubs {
+        (0..SIZE).for_each(|from| tell(&mut village, from, hub, &ping(false)));
+        for follower in &followers {
+            village.with(hub, |peer, now| peer.handle_datagram(now, follower.id(), &datagram));
+        }
+    }
+    village.run(0.1);
+    let fewest = Rc::new(RefCell::new(None::<u16>));
+    let noted = fewest.clone();
+    village.forger = Some(Box::new(move |from, to, frame| match frame {
+        Frame::Message(Message::Pong(pong)) if to == seat && hubs.contains(&from) => {
+            noted.replace_with(|it| it.iter().copied().chain([pong.subscribers]).min());
+        }
+        _ => {}
+    }));
+    village.run(7.0);
+    let drafts =
+        |it: &mut Village| it.with(seat, |it, now| it.status(now).counters.drafts_prevoted);
+    let before = drafts(&mut village);
+    assert!(village.accepts(publisher, "a trade"));
+    let fewest = fewest.take();
+    assert!(fewest >= Some(256), "a hub had only {fewest:?} subscribers");
+    assert!(drafts(&mut village) > before, "it got no draft");
 }
 
 /// A publisher's submissions are lost for 100 ms, and a seat that is no hub says that it has the parcel.

@@ -137,6 +137,14 @@ fn assert_bob_gets_every_event(mut village: Village) {
     assert_eq!(village.story(BOB), village.story(HOST));
 }
 
+/// The same, where the rule of retention must have dropped something.
+#[track_caller]
+fn assert_bob_crosses_a_hole(mut village: Village) {
+    drop_stretches_without_events(&mut village);
+    assert!(!village.houses[HOST].holes.is_empty(), "the log has no hole");
+    assert_bob_gets_every_event(village);
+}
+
 #[test]
 fn a_hole_is_stepped_over_although_somebody_joined_in_it() {
     let mut village = bob_quits_at(100);
@@ -153,7 +161,7 @@ fn a_hole_is_stepped_over_although_an_event_came_just_after_it() {
     run_to(&mut village, HOST, 6 * STRETCH + 16);
     assert!(village.accepts(HOST, "good morning"));
     village.run(60.0);
-    assert_bob_gets_every_event(village);
+    assert_bob_crosses_a_hole(village);
 }
 
 #[test]
@@ -174,7 +182,7 @@ fn a_hole_is_stepped_over_from_its_last_rounds() {
     village.cut_power(BOB);
     run_to(&mut village, HOST, 2 * STRETCH + 400);
     assert!(village.accepts(HOST, "good morning"));
-    assert_bob_gets_every_event(village);
+    assert_bob_crosses_a_hole(village);
 }
 
 /// After the hole the council changes, and the world stays quiet for hours.
@@ -185,7 +193,7 @@ fn a_hole_is_stepped_over_although_many_later_checkpoints_cannot_be_proved() {
     village.add(HOST);
     run_to(&mut village, HOST, 60 * STRETCH);
     assert!(village.accepts(HOST, "good morning"));
-    assert_bob_gets_every_event(village);
+    assert_bob_crosses_a_hole(village);
 }
 
 /// A game passes its ticket at each start. That of a long history names a late checkpoint.
@@ -220,7 +228,7 @@ fn a_ticket_does_not_make_a_member_lose_events_while_it_steps_over_a_hole() {
         village.trusts.extend(ticket.map(|it| (BOB, it)));
         village.lasting_contacts = vec![HOST];
         println!("with the ticket: {has_ticket}");
-        assert_bob_gets_every_event(village);
+        assert_bob_crosses_a_hole(village);
     }
 }
 

@@ -379,11 +379,10 @@ impl Village {
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
                 Output::Send { to, route, mut datagram } => {
-                    if let Some(forger) = &mut self.forger {
-                        datagram =
-                            rewrite(&datagram, |frame| forger(index, self.addresses[&to], frame));
-                    }
                     let Some(&to) = self.addresses.get(&to) else { continue };
+                    if let Some(forger) = &mut self.forger {
+                        datagram = rewrite(&datagram, |frame| forger(index, to, frame));
+                    }
                     if self.wiretap == Some(index) {
                         self.tapped.push((index, to, datagram));
                         continue;
