@@ -53,6 +53,22 @@ fn where_only_the_host_votes_a_guest_that_lies_about_its_clock_cannot_hold_it_up
     assert_the_host_goes_on(&mut village);
 }
 
+/// Until its hello is sealed, a voter that has restarted listens to followers too.
+#[test]
+fn guests_whose_clocks_stand_still_cannot_keep_restarted_voters_from_resuming() {
+    for (voters, restarted) in [(1, 1), (2, 1), (3, 3)] {
+        let mut village = Village::with_settings(2 * voters, |it| it.followers.extend(voters..6));
+        village.forger = Some(Box::new(move |from, _, frame| match frame {
+            Frame::Heartbeat(it) if from >= voters => (it.clock, it.flags.on_time) = (0, true),
+            _ => {}
+        }));
+        (0..restarted).for_each(|index| village.cut_power(index));
+        (0..restarted).for_each(|index| village.start(index, voters));
+        village.run(30.0);
+        assert!(village.accepts(0, "again"), "{restarted} of {voters} voters restarted");
+    }
+}
+
 #[test]
 fn where_only_the_host_votes_a_guest_that_lies_about_its_head_cannot_hold_it_up() {
     let mut village = host_and_guest();
