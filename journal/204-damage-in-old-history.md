@@ -8,4 +8,4 @@
 
 **Tests.** `a_friend_skips_nothing_because_its_witness_failed_to_read_old_history`, `log/tests/damage.rs`, and `scripts/disk-faults/faults.py old-bit-at-a-start old-bit-under-a-reader history-read-error`.
 
-**Cost.** The gap also covers sound history before the damage, since the log has no holes with events in them. Files that are set aside do not count toward the retention, and only a person deletes them.
+**Cost.** The gap also covers sound history before the damage, since the log has no holes with events in them. [Entry 419](419-damage-among-empty-rounds.md) spares it where the damage took no event. Files that are set aside do not count toward the retention, and only a person deletes them.

@@ -77,7 +77,7 @@ pub enum LogError {
     /// Only a check reports this. The peer sets such damage aside, and goes on.
     #[error(
         "the log's old history is damaged, up to segment {through}; start the peer, which sets that aside \
-         and gives its readers a gap"
+         and gives its readers a gap if it held events"
     )]
     OldHistoryDamaged {
         /// The last segment that will be set aside.

@@ -18,7 +18,7 @@ pub struct Scan {
     pub torn_bytes: u64,
     /// The sound bytes of the last file, as they were checked.
     pub last_bytes: Vec<u8>,
-    /// The files before `segments` that damage has cut off from them, oldest first.
+    /// The files that damage has cut off from `segments`, oldest first.
     pub cut_off: Vec<u64>,
 }
 
@@ -30,15 +30,17 @@ impl Scan {
         Self::of(disk, &files)
     }
 
-    /// Goes past damage that has a sound checkpoint after it, and only sound segments after that.
+    /// Goes past damage that has a sound checkpoint after it, and only sound segments after that. What
+    /// precedes the damage stays only if no event lies between it and that checkpoint.
     pub fn lenient(disk: &mut dyn Disk) -> Result<Self, LogError> {
         let mut files = disk.segments()?;
         files.sort_unstable();
-        let (mut first, mut last_damage) = (0, None);
+        let (mut first, mut sound, mut last_damage) = (0, files.len(), None);
         let mut scan = loop {
             match Self::of(disk, &files[first..]) {
                 Err(error @ LogError::Damaged { segment, .. }) => {
                     first = files.partition_point(|&(number, _)| number <= segment);
+                    sound = sound.min(files.partition_point(|&(number, _)| number < segment));
                     last_damage = Some(error);
                 }
                 scan => break scan?,
@@ -49,7 +51,19 @@ impl Scan {
             return Err(error);
         };
         scan.segments.drain(..start);
-        scan.cut_off = files[..first + start].iter().map(|&(number, _)| number).collect();
+        let (before, later) = files.split_at(first + start);
+        let mut cut_off = before;
+        match Self::of(disk, &[&before[..sound], later].concat()) {
+            Ok(mut whole) => {
+                let (earlier, later) = whole.segments.make_contiguous().split_at(sound);
+                if retention::outlast_damage(earlier, later) {
+                    (scan, cut_off) = (whole, &before[sound..]);
+                }
+            }
+            Err(LogError::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        scan.cut_off = cut_off.iter().map(|&(number, _)| number).collect();
         Ok(scan)
     }
 

@@ -37,6 +37,28 @@ fn any_flipped_bit_before_the_last_checkpoint_costs_a_gap_through_the_next_and_d
 }
 
 #[test]
+fn damage_in_a_stretch_with_no_event_costs_none() {
+    for is_found_by_a_read in [false, true] {
+        let mut growing = Growing::new();
+        growing.log.retention_bytes = 1 << 20;
+        for (rounds, events) in [(5, 2), (20, 0), (6, 2)] {
+            growing.grow(rounds, events);
+        }
+        let whole = growing.stream();
+        assert_eq!((whole.len(), growing.log.segments.len()), (22, 4));
+        let from = growing.log.segments[1].first_block.unwrap().round;
+        lock(&growing.disk.0).files.get_mut(&2).unwrap().0[60] ^= 1;
+        if is_found_by_a_read {
+            growing.log.look(|log| log.read(Read::Blocks { from, count: 1 })).unwrap().unwrap();
+            assert_eq!(lock(&growing.disk.0).aside, [2]);
+        }
+        assert_eq!([growing.stream(), growing.stream()], [whole.clone(), whole]);
+        assert_eq!(lock(&growing.disk.0).aside, [2]);
+        assert_eq!(verify(&mut growing.disk).unwrap().events, 22);
+    }
+}
+
+#[test]
 fn a_missing_segment_of_old_history_costs_a_gap() {
     let mut growing = four_stretches();
     growing.disk.remove(2).unwrap();
