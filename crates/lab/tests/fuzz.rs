@@ -37,30 +37,68 @@ fn try_all(seeds: impl Iterator<Item = u64> + Send) -> usize {
 
 /// The same, for the worse of two tries: with lasting contacts, and with none, as in a new world's file.
 fn try_listed_and_not(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
-    let unlisted = |seed| Scenario { lasting_contacts: 0, ..scenario(seed) };
     try_drawn(unlisted, seeds.clone()).min(try_all(seeds))
 }
 
+/// The same. A world that holds for want of a quorum is also tried where a grown quorum must go on.
+fn try_both_quorums(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
+    let listed = outcomes(scenario, seeds.clone());
+    let held = listed.iter().filter(|it| it.1 == Outcome::Excused(Excuse::NoQuorum));
+    try_drawn(bearing_one_rollback, held.map(|it| it.0));
+    try_drawn(unlisted, seeds).min(count_recovered(&listed))
+}
+
+fn unlisted(seed: u64) -> Scenario {
+    Scenario { lasting_contacts: 0, ..scenario(seed) }
+}
+
+/// By default a council of 4 to 8 seats may wait for all of them after reboots. With this setting it may not.
+fn bearing_one_rollback(seed: u64) -> Scenario {
+    let mut scenario = scenario(seed);
+    scenario.world.council.rollbacks = Some(1);
+    scenario
+}
+
 fn try_drawn(draw: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send) -> usize {
+    count_recovered(&outcomes(draw, seeds))
+}
+
+/// Asserts that none has failed or got stuck.
+fn outcomes(
+    draw: fn(u64) -> Scenario,
+    seeds: impl Iterator<Item = u64> + Send,
+) -> Vec<(u64, Outcome)> {
     let outcome = |seed| (seed, trial(&draw(seed), &Trace::default()));
     let outcomes: Vec<_> =
         seeds.filter(|&seed| !known::fails(seed)).par_bridge().map(outcome).collect();
     let failed = |(_, outcome): &&_| matches!(outcome, Outcome::Failed(..) | Outcome::Stuck(_));
     let failures: Vec<_> = outcomes.iter().filter(failed).collect();
     assert!(failures.is_empty(), "{failures:#?}");
+    outcomes
+}
+
+fn count_recovered(outcomes: &[(u64, Outcome)]) -> usize {
     outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Recovered).count()
 }
 
 #[test]
 fn small_worlds_stay_safe_through_any_faults_and_then_recover() {
-    let recovered = try_listed_and_not((0..).filter(|&seed| scenario(seed).peers <= 12).take(200));
+    let seeds = (0..).filter(|&seed| scenario(seed).peers <= 12).take(200);
+    let recovered = try_both_quorums(seeds);
     assert!(recovered >= 150, "only {recovered} recovered: the rest were excused");
 }
 
 #[test]
 fn several_faults_in_one_second_do_not_split_a_vote() {
-    let recovered = try_listed_and_not(FIRST_AMBUSH..FIRST_AMBUSH + 150);
+    let seeds = FIRST_AMBUSH..FIRST_AMBUSH + 150;
+    let recovered = try_both_quorums(seeds);
     assert!(recovered >= 140, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
+fn several_faults_in_one_second_do_not_split_or_stop_a_world_that_bears_one_rollback() {
+    let recovered = try_drawn(bearing_one_rollback, FIRST_AMBUSH..FIRST_AMBUSH + 45);
+    assert!(recovered >= 42, "only {recovered} recovered: the rest were excused");
 }
 
 /// These need their lasting contacts. Without, a newcomer stays out if half of its contacts are stale.
@@ -152,15 +190,10 @@ fn seeds_that_found_bugs_pass() {
 
 #[test]
 fn a_lone_seat_that_finds_its_disk_old_goes_on_only_if_the_owner_has_chosen_to_bear_that() {
-    let bearing = |seed| {
-        let mut scenario = scenario(seed);
-        scenario.world.council.rollbacks = Some(1);
-        scenario
-    };
     for seed in ONCE_STUCK_ALONE {
         for lasting_contacts in [0, scenario(seed).lasting_contacts] {
             let outcome = |it| trial(&Scenario { lasting_contacts, ..it }, &Trace::default());
-            assert_eq!(outcome(bearing(seed)), Outcome::Recovered, "{seed}");
+            assert_eq!(outcome(bearing_one_rollback(seed)), Outcome::Recovered, "{seed}");
             let safe = [Outcome::Recovered, Outcome::Excused(Excuse::NoQuorum)];
             assert!(safe.contains(&outcome(scenario(seed))), "{seed}");
         }
@@ -171,8 +204,12 @@ fn a_lone_seat_that_finds_its_disk_old_goes_on_only_if_the_owner_has_chosen_to_b
 #[test]
 #[should_panic(expected = "healthy peers waited over 40 rounds")]
 fn known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way() {
-    for seed in [5_720_039, 893_055, 891_942, 891_724] {
-        let (_, late) = timed_trial(&scenario(seed), &Trace::default());
+    let run = |&seed: &u64| (seed, timed_trial(&scenario(seed), &Trace::default()));
+    let runs: Vec<_> = [5_720_039, 893_055, 891_942, 891_724].par_iter().map(run).collect();
+    for (seed, (outcome, _)) in &runs {
+        assert!(!matches!(outcome, Outcome::Failed(..) | Outcome::Stuck(_)), "{seed}: {outcome:?}");
+    }
+    for (seed, (_, late)) in runs {
         assert_eq!(late, Lateness::default(), "{seed}: healthy peers waited over 40 rounds");
     }
 }

@@ -20,6 +20,10 @@ fn assert_recover(scenarios: Vec<Scenario>) {
     let outcome = |it: &Scenario| (it.seed, trial(it, &Trace::default()));
     let failed: Vec<_> =
         scenarios.par_iter().map(outcome).filter(|it| it.1 != Outcome::Recovered).collect();
+    // This message names no outcome, so that no known issue can hide a breach.
+    let broken = failed.iter().filter(|it| matches!(it.1, Outcome::Failed(..)));
+    let broken = Vec::from_iter(broken.inspect(|it| println!("{it:?}")).map(|it| it.0));
+    assert!(broken.is_empty(), "a promise was broken on seeds {broken:?}");
     assert!(failed.is_empty(), "{} of {}: {failed:?}", failed.len(), scenarios.len());
 }
 
