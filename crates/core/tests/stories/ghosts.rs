@@ -1,7 +1,7 @@
 //! Worlds with named voters, whose guests have gone without leaving.
 
-use murmuration_core::Round;
 use murmuration_core::wire::{Change, Frame, HELLO_INDEX, Header, Item, Parcel, ParcelId};
+use murmuration_core::{Identity, Phase, Round};
 
 use crate::forgery::{make_up, round_under_way, tell};
 use crate::village::{Village, identity};
@@ -65,25 +65,32 @@ fn a_guest_cannot_shut_out_later_guests_with_made_up_followers() {
     assert_eq!(village.with(0, |peer, _| peer.members()), 2, "they are evicted in the end");
 }
 
+/// The only guest of four named voters.
+const GUEST: usize = 4;
+
+/// Each of the guest's made-up followers gives every voter another hello.
+fn say_two_faced_hellos(village: &mut Village, puppets: &[Identity], round: Round) {
+    for (key, to) in puppets.iter().flat_map(|it| (0..GUEST).map(move |to| (it, to))) {
+        let Some(slot) = village.with(0, |peer, _| peer.slot_of(key.id())) else { continue };
+        let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
+        Item::Change(Change::Hello(to as u64)).write(&mut items);
+        let header = Header { round, name, sequence: 0, fraction: 0 };
+        let hello = Parcel::sign(&village.world.id(), key, header, &items);
+        tell(village, GUEST, to, &Frame::Ball(0, &hello.bytes));
+    }
+}
+
 /// A guest of four named voters makes up some 1,400 followers. For 3 s each of those gives every voter
 /// another hello in each round, and the voters make ten calls.
 #[test]
 fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
-    const GUEST: usize = 4;
     let mut village = world(4, 1);
     village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
-    let (puppets, world) = (make_up(&mut village, GUEST, 2400), village.world.id());
+    let puppets = make_up(&mut village, GUEST, 2400);
     village.run(2.0);
     let first = round_under_way(&mut village, 0) + 1;
     for step in 0..30 {
-        for (key, to) in puppets.iter().flat_map(|it| (0..4).map(move |to| (it, to))) {
-            let Some(slot) = village.with(0, |peer, _| peer.slot_of(key.id())) else { continue };
-            let (name, mut items) = (ParcelId { slot, index: HELLO_INDEX }, Vec::new());
-            Item::Change(Change::Hello(to as u64)).write(&mut items);
-            let header = Header { round: first + step, name, sequence: 0, fraction: 0 };
-            let hello = Parcel::sign(&world, key, header, &items);
-            tell(&mut village, GUEST, to, &Frame::Ball(0, &hello.bytes));
-        }
+        say_two_faced_hellos(&mut village, &puppets, first + step);
         if step % 3 == 1 {
             village.publish(step as usize % 4, "a trade").unwrap();
         }
@@ -94,6 +101,24 @@ fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
         Vec::from_iter(village.houses[0].events.iter().map(|it| Round(it.id.timestamp.0 >> 8)));
     let in_time = rounds.iter().filter(|&&it| it < first + 30).count();
     assert_eq!(in_time, 10, "the hellos were from round {first}, and the events are in {rounds:?}");
+}
+
+/// A voter publishes only once its hello is sealed.
+#[test]
+fn a_crowd_of_followers_hellos_does_not_keep_a_restarted_voter_from_publishing() {
+    let mut village = world(4, 1);
+    let puppets = make_up(&mut village, GUEST, 400);
+    village.run(4.0);
+    let first = round_under_way(&mut village, 0) + 1;
+    for step in 0..150 {
+        if step == 10 {
+            village.cut_power(1);
+            village.start(1, 0);
+        }
+        say_two_faced_hellos(&mut village, &puppets, first + step);
+        village.run(0.1);
+    }
+    assert_eq!(village.phase(1), Phase::Live, "14 s after it restarted");
 }
 
 /// Without certificates nothing tells a made-up follower from a player.
