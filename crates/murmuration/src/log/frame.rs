@@ -62,6 +62,16 @@ pub struct Header {
 }
 
 impl Header {
+    /// A new lineage for the next segment. It names this one by its salt.
+    pub fn branch(self, random: u32) -> u64 {
+        u64::from(random) << 32 | u64::from(self.salt)
+    }
+
+    /// Whether this can be the segment after another, and not that of a different run.
+    pub fn may_follow(self, earlier: Self) -> bool {
+        self.lineage == earlier.lineage || self.lineage as u32 == earlier.salt
+    }
+
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &self.salt.to_le_bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());

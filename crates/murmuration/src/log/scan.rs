@@ -96,6 +96,11 @@ impl Scan {
             if next > Some(segment.number + 1) && !retention::is_quiet_between(segment, later) {
                 return Err(damage(segment.number + 1, 0, "the segment is missing"));
             }
+            if let Some(next) = later.first().filter(|it| it.number == segment.number + 1)
+                && !next.header.may_follow(segment.header)
+            {
+                return Err(damage(segment.number, 0, "it is of another run than the next"));
+            }
         }
         Ok(scan)
     }

@@ -58,6 +58,30 @@ fn damage_in_a_stretch_with_no_event_costs_none() {
     }
 }
 
+/// A backup was restored and played on. A later backup of the first run is then poured over that log.
+#[test]
+fn the_events_of_a_run_that_a_restore_gave_up_do_not_come_back_with_its_segments() {
+    for rounds in [5, 15] {
+        let (mut first, mut second) = (Growing::new(), Growing::new());
+        (first.log.retention_bytes, second.log.retention_bytes) = (1 << 20, 1 << 20);
+        first.grow(2, 1);
+        second.disk = first.disk.altered(|_, _, _| {});
+        (second.log, second.round) =
+            (Log::open(Box::new(second.disk.clone()), ME, 1 << 20).unwrap().0, 2);
+        second.log.branch().unwrap();
+        second.log.commit(&[Record::copied(false)]).unwrap();
+        first.grow(1, 1);
+        first.grow(rounds - 3, 0);
+        // The other event at position 3, and enough rounds that the last segment is its own.
+        second.grow(1, 1);
+        second.grow(20, 0);
+        second.grow(1, 1);
+        assert_eq!(second.stream().len(), 4);
+        lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
+        assert_eq!(second.stream()[0], lost(3), "{rounds}");
+    }
+}
+
 #[test]
 fn a_missing_segment_of_old_history_costs_a_gap() {
     let mut growing = four_stretches();
