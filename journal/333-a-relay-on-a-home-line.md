@@ -6,7 +6,7 @@
 
 **The fix.** In a council of 7 to 64, only seats that can be dialled add up votes. Up to 16 all still do, if the relays have declared strong lines. Relayed links always have slow heartbeats.
 Random ports show only to three peers that can be dialled, so with fewer, every link between two homes counts as relayed.
-Such a peer also gossips over three links at most, and sends no votes to a standby while the hubs answer, since those would go through the same line.
+Such a peer also listens to three links at most ([452](452-far-friends-could-not-publish.md)), and sends no votes to a standby while the hubs answer, since those would go through the same line.
 
 **The test.** `a_slow_relay_does_not_stop_twelve_friends` in the lab's `fuzz` tests. Of 24 seeds, these many recovered:
 

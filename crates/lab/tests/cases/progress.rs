@@ -49,6 +49,11 @@ fn a_slow_relay_does_not_stop_twelve_friends() {
 }
 
 #[test]
+fn far_friends_can_publish_in_a_world_with_one_relay() {
+    assert_recover((0..8).map(|seed| file("far-friends-one-relay", seed)).collect());
+}
+
+#[test]
 fn two_lasting_contacts_that_were_away_together_come_back() {
     assert_recover([0, 3, 6].map(|seed| file("two-lasting-contacts-behind", seed)).into());
 }
