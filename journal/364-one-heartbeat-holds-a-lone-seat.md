@@ -10,6 +10,6 @@ The first form banned whoever sent a proof that was not the seat's own. The fuzz
 
 **Tests.** `guests::one_heartbeat_cannot_keep…`, `guests::the_last_friend_holds_for_good…`, and `old_copies::an_old_disk_that_was_the_only_seat…`.
 
-**Cost.** Friends who are truly ahead in a later council, and no longer retain the old disk's next round, hold it only while they stay in reach and for a minute more.
+**Cost.** Friends who are truly ahead in a later council, and no longer retain the old disk's next round, hold it only while they stay in reach and for a minute more. That could lose events, and [450](450-an-old-disk-outwaits-its-friends.md) took it back.
 
 **Open.** A peer that keeps lying holds a lone seat that is not the only named voter: `guests::known_issue_a_peer_that_keeps_lying…`. Those true friends have nothing more to show than the liar, so a limit on that wait would lose their events.

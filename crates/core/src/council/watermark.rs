@@ -7,6 +7,9 @@
 use crate::store::record::NoteKind;
 use crate::types::Round;
 
+/// These bits of a series count the series of its log so far. The rest are random.
+const GENERATION: u64 = (1 << 24) - 1;
+
 /// How far a seat has voted. See [`Peer::watermark`](crate::Peer::watermark).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(PartialOrd, Ord))]
@@ -39,7 +42,7 @@ impl Watermark {
 pub(crate) enum Finding {
     Current,
     Old,
-    /// They are of different series.
+    /// They are of different series, and the log's may be the later.
     Nothing,
 }
 
@@ -54,18 +57,23 @@ pub(crate) struct VoteCount {
     is_noted: bool,
     /// The series and the count with which the log was found.
     found: Option<(u64, u64)>,
+    /// The watermark that showed the log to be old. It stands until this run has voted or found its fence.
+    missed: Option<Watermark>,
 }
 
 impl VoteCount {
     /// Begins a new series.
-    pub fn new(series: u64) -> Self {
-        Self { series, ..Self::default() }
+    pub fn new(random: u64) -> Self {
+        Self { series: random & !GENERATION, ..Self::default() }
     }
 
     /// Takes back a note from the log. A checkpoint's count comes after the votes that it repeats.
     pub fn recover(&mut self, note: &NoteKind) {
         match (note, &mut self.found) {
-            (&NoteKind::VoteCount(series, votes), _) => self.found = Some((series, votes)),
+            (&NoteKind::VoteCount(series, votes), _) => {
+                self.found = Some((series, votes));
+                self.series = (self.series & !GENERATION) | (series.wrapping_add(1) & GENERATION);
+            }
             (NoteKind::Votes(_), Some((_, votes))) => *votes += 1,
             _ => {}
         }
@@ -76,7 +84,10 @@ impl VoteCount {
         let found = self.found.filter(|&(series, _)| series == watermark.series);
         let votes = found.map_or(0, |(_, votes)| votes);
         if votes < watermark.votes {
-            return if found.is_some() { Finding::Old } else { Finding::Nothing };
+            let is_earlier = |(series, _)| series & GENERATION < watermark.series & GENERATION;
+            let is_old = found.is_some() || self.found.is_some_and(is_earlier);
+            self.missed = is_old.then_some(watermark);
+            return if is_old { Finding::Old } else { Finding::Nothing };
         }
         (self.series, self.appended, self.synced) = (watermark.series, votes, votes);
         Finding::Current
@@ -99,6 +110,7 @@ impl VoteCount {
     }
 
     pub fn watermark(&self, whole_from: Option<Round>) -> Watermark {
-        Watermark { series: self.series, votes: self.synced, whole_from }
+        let own = Watermark { series: self.series, votes: self.synced, whole_from };
+        self.missed.filter(|_| self.synced == 0 && whole_from.is_none()).unwrap_or(own)
     }
 }

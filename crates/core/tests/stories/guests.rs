@@ -1,6 +1,7 @@
 //! What one member with no vote can do. The bound on liars does not count such members, so a world must
 //! bear any number of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use murmuration_core::wire::{Application, Change, Flags, Frame, Heartbeat, Message, Slot};
@@ -141,6 +142,38 @@ fn known_issue_a_peer_that_keeps_lying_about_its_head_keeps_the_last_friend_hold
     village.start(HOST, 1);
     village.run(180.0);
     assert!(status(&mut village, HOST).phase == Phase::Live, "a claim with no proof holds it");
+}
+
+/// Restarts the only seat, and has a peer claim to be ahead, with a made-up proof, and go. Returns whether
+/// the seat then goes on.
+fn outlasts_a_made_up_proof(stop: fn(&mut Village, usize)) -> bool {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    stop(&mut village, HOST);
+    village.forger = Some(Box::new(|from, _, frame| match frame {
+        Frame::Heartbeat(it) if from == 1 => it.head = it.head + 1000,
+        Frame::Message(Message::AskProofs(round, _)) if round.0 > 1000 => round.0 -= 1000,
+        Frame::Message(Message::Proof(it)) if from == 1 => {
+            let statement = &mut Arc::make_mut(it).statement;
+            statement.round = statement.round + 1024;
+        }
+        _ => {}
+    }));
+    village.start(HOST, 1);
+    village.run(5.0);
+    village.cut_power(1);
+    village.run(120.0);
+    village.accepts(HOST, "tonight")
+}
+
+#[test]
+fn a_made_up_proof_cannot_keep_a_last_friend_holding_that_was_only_killed() {
+    assert!(outlasts_a_made_up_proof(Village::kill));
+}
+
+#[test]
+#[should_panic(expected = "it holds until it is restarted")]
+fn known_issue_a_made_up_proof_keeps_a_rebooted_last_friend_holding() {
+    assert!(outlasts_a_made_up_proof(Village::cut_power), "it holds until it is restarted");
 }
 
 #[test]

@@ -208,3 +208,65 @@ fn a_call_is_not_refused_once_seats_that_may_have_delivered_it_have_been_reboote
     village.run(30.0);
     assert_eq!(village.houses[2].expired, Some(Vec::new()));
 }
+
+/// The friends sit in a council that the backup does not know, so they cannot prove to it that they are ahead.
+#[test]
+fn an_old_disk_that_was_the_only_seat_still_holds_once_the_friends_that_are_ahead_have_gone() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    let friend = village.add(0);
+    village.settle();
+    assert!(village.accepts(friend, "accepted"));
+    village.houses[friend].retains_from = Round(u64::MAX);
+    village.swap_disk(0, old);
+    village.start(0, friend);
+    village.run(30.0);
+    village.cut_power(friend);
+    village.run(180.0);
+    assert!(!village.accepts(0, "in its place"));
+    assert_eq!(status(&mut village, 0).cause, Cause::FolderIsBehind);
+}
+
+#[test]
+fn a_log_that_goes_back_twice_is_known_for_a_copy_both_times() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    assert!(village.accepts(0, "accepted"));
+    for _ in 0..2 {
+        village.kill(0);
+        village.houses[0].disk = old.clone();
+        village.start(0, 0);
+        village.run(30.0);
+        assert_eq!(status(&mut village, 0).cause, Cause::FolderIsCopy);
+    }
+}
+
+/// Such as a snapshot from before the machine's last reboot.
+#[test]
+fn a_log_from_before_the_count_of_votes_began_is_known_for_a_copy() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.cut_power(0);
+    village.start(0, 0);
+    village.settle();
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk = old;
+    village.start(0, 0);
+    village.run(30.0);
+    assert_eq!(status(&mut village, 0).cause, Cause::FolderIsCopy);
+}
+
+#[test]
+fn an_old_log_is_still_known_for_a_copy_after_a_run_that_was_killed_before_it_could_note_that() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk = old;
+    village.start(0, 0);
+    village.kill(0);
+    village.start(0, 0);
+    village.run(30.0);
+    assert_eq!(status(&mut village, 0).cause, Cause::FolderIsCopy);
+}
