@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use murmuration_core::wire::{Application, Change, Flags, Frame, Heartbeat, Message, Slot};
 use murmuration_core::{
-    Cause, Certificate, Contact, Date, Identity, OwnerCommand, Peer, Phase, Revocation, Round,
-    Scheme, Status,
+    Cause, Certificate, Contact, Date, Identity, OwnerCommand, Peer, PeerId, Phase, Revocation,
+    Round, Scheme, Status,
 };
 
 use crate::village::{Village, identity};
@@ -494,4 +494,31 @@ fn a_flood_of_applications_does_not_hold_up_a_members_own_changes() {
         slot(&mut village, 1).is_none()
     });
     assert!(has_gone);
+}
+
+/// Each round ten new keys say that they are ahead, near and on fast lines. None of them serves anything.
+#[test]
+#[should_panic(expected = "it has asked only strangers")]
+fn known_issue_strangers_that_claim_to_have_history_keep_a_member_from_catching_up() {
+    let mut village = Village::of(4);
+    village.cut_power(3);
+    for _ in 0..100 {
+        village.publish(HOST, "a trade").unwrap();
+        village.run(0.1);
+    }
+    village.start(3, HOST);
+    let flags = Flags { needs_you: true, serving: true, ..Flags::default() };
+    for step in 0..600_u32 {
+        let (mut datagram, head) = (Vec::new(), status(&mut village, HOST).round);
+        let (sent, number) = ((village.now.0 / 250) as u16, step as u8);
+        let (echo, uplink) = (Some(sent.wrapping_sub(4)), u8::MAX);
+        let claim = Heartbeat { flags, number, sent, echo, head, uplink, ..Heartbeat::default() };
+        Frame::Heartbeat(claim).write(&mut datagram);
+        for number in 10 * step..10 * step + 50 {
+            let key = PeerId(blake3::hash(&number.to_le_bytes()).into());
+            village.with(3, |peer, now| peer.handle_datagram(now, key, &datagram));
+        }
+        village.run(0.1);
+    }
+    assert!(village.phase(3) == Phase::Live, "for a minute it has asked only strangers");
 }
