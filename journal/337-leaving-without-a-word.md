@@ -12,3 +12,6 @@ The daemon's `a_seat_whose_world_holds_stops_cleanly` shows that. The exit with 
 **The test.** `a_seat_that_cannot_hand_over_says_that_the_world_needs_it_back` in [`games/catching_up.rs`](../crates/murmuration/tests/games/catching_up.rs), on real peers. The stories of handovers have the cut.
 
 **The cost.** `leave` has a new error, whose code is `holding`. A seat that quits a world that holds now gets it.
+
+**What is left.** A leaver whose own line dies after its leave was sealed also exits with 1, although the rest may have gone on. It sees just what it would see if their lines had died, so it cannot know, and it errs toward
+asking to be started again. `known_issue_a_leaver_that_is_cut_off_halfway_does_not_know_that_the_rest_went_on` shows that.

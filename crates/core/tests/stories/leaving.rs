@@ -100,3 +100,18 @@ fn nine_that_die_while_joining_are_never_seated() {
 fn a_host_that_quits_just_after_nine_died_while_joining_does_not_hand_over_to_them() {
     a_friend_takes_over_after_joiners_died(9, 8.0);
 }
+
+/// The daemon then exits with 1. The leaver cannot tell this from a cut that struck the others.
+#[test]
+#[should_panic(expected = "it takes itself to be needed")]
+fn known_issue_a_leaver_that_is_cut_off_halfway_does_not_know_that_the_rest_went_on() {
+    let mut village = Village::of(4);
+    village.with(3, |peer, now| peer.leave(now));
+    while !village.with(3, |peer, _| peer.is_dismissed()) {
+        village.run(0.001);
+    }
+    village.isolate(&[3]);
+    village.run(10.0);
+    assert!(village.accepts(0, "on we go"));
+    assert!(!village.with(3, |peer, _| peer.is_needed()), "it takes itself to be needed");
+}
