@@ -54,6 +54,12 @@ fn far_friends_can_publish_in_a_world_with_one_relay() {
 }
 
 #[test]
+fn three_dozen_far_friends_can_play_with_one_relay() {
+    let world = |seed| Scenario { peers: 36, ..file("far-friends-one-relay", seed) };
+    assert_recover((0..6).map(world).collect());
+}
+
+#[test]
 fn two_lasting_contacts_that_were_away_together_come_back() {
     assert_recover([0, 3, 6].map(|seed| file("two-lasting-contacts-behind", seed)).into());
 }
