@@ -6,7 +6,7 @@
 An old disk stops counting toward progress only once it says that it is a copy.
 
 **Open.** 16 of 1,200 simulated worlds with old disks, empty disks or power losses recovered but were late, nearly all by hung calls. They were not traced. Some may be stalls that the terms of progress allow, since the checker's idea of health knows nothing of grown quorums.
-The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds_recover_but_miss_deadlines…` shows it.
+The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way` shows it.
 
 It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/simulator.md#the-fuzzer) now says so.
 

@@ -8,4 +8,4 @@
 
 **Not tried.** Admission could heed downlinks, by a measure that a tenth of liars cannot move. The weakest line must not set the pace, or any cheater could. [381](381-a-swamped-downlink.md) halved the misses, and did not end them.
 
-**Test.** `known_issue_a_burst_that_is_accepted_reaches_the_weakest_downlinks_late`, in the lab's `deadline.rs`.
+**Tests.** `known_issue_a_burst_that_is_accepted_reaches_the_weakest_downlinks_late` and `known_issue_a_weak_downlink_is_still_behind_at_the_end_of_a_burst`, in the lab's `deadline.rs`.

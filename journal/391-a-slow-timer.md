@@ -10,4 +10,4 @@
 
 **Not tried.** Correcting small errors of pace over a longer span.
 
-**Tests.** `known_issue_a_timer_at_half_speed…` and `known_issue_a_timer_that_is_too_little_off…`, in the lab's `deadline.rs`.
+**Tests.** `known_issue_a_timer_at_half_speed_pushes_its_events_back` and `known_issue_a_timer_that_is_too_little_off_to_be_corrected_pushes_its_events_back`, in the lab's `deadline.rs`.

@@ -8,6 +8,6 @@
 
 **Tests.** `old_copies::an_old_disk_that_was_the_only_seat_still_holds…`, and `guests::a_made_up_proof_cannot_keep…`.
 
-**Cost.** The seat cannot tell that proof from a made-up one. So a holder of the invite can keep a lone seat that was just rebooted holding until it is restarted, as before 364, unless it is the only named voter: `guests::known_issue_a_made_up_proof…`.
+**Cost.** The seat cannot tell that proof from a made-up one. So a holder of the invite can keep a lone seat that was just rebooted holding until it is restarted, as before 364, unless it is the only named voter: `guests::known_issue_a_made_up_proof_keeps_a_rebooted_last_friend_holding`.
 
 **Open.** The claim is not written to the log, which would let that liar stop the seat for good. An old disk that is restarted with no friend in reach goes on, like one that never met any ([363](363-every-disk-that-had-an-event-goes-back.md)).

@@ -271,3 +271,18 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamp little
 - [394](394-catching-up-on-slow-uplinks.md) On overloaded uplinks, catching up crawls
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
+
+### Found while checking the fixes
+
+- [415](415-a-way-back-into-another-world.md) The way back led into another world, or into a history that was given up
+- [416](416-an-error-at-the-end-of-a-block.md) A `with` block ended in an error if the peer could not hand over its seat
+- [417](417-a-call-that-seemed-newer-than-it-was.md) A look-up said never, and a call behind a chunked body or a ping was then delivered
+- [418](418-two-places-with-no-checksum.md) Server-Sent Events and Python's cursors resumed among other events
+- [419](419-damage-among-empty-rounds.md) One bad bit among empty rounds cost every earlier event
+- [420](420-segments-of-two-runs.md) A backup that was poured over the log brought back events that a restore had given up
+- [435](435-guests-that-stop-a-restarted-clock.md) Guests stopped the clocks of restarted voters
+- [436](436-followers-hellos-and-a-restarted-voter.md) Followers' hellos kept a restarted voter from publishing
+- [437](437-strangers-that-claim-to-have-history.md) Strangers that claim to have history
+- [450](450-an-old-disk-outwaits-its-friends.md) An old disk outwaits its friends
+- [451](451-old-logs-that-the-watermark-missed.md) Old logs that the watermark missed
+- [452](452-far-friends-could-not-publish.md) Far friends could not publish
