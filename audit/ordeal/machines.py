@@ -1,4 +1,4 @@
-"""Trials of machines that go wrong: their disks fail or go back, their addresses change, their clocks err."""
+"""Trials of machines that go wrong: their disks fail or go back, their lines die, their addresses change, their clocks err."""
 
 import struct
 from asyncio import sleep
@@ -84,6 +84,22 @@ async def old_majority(w):
         await w.heal()
         w.mend("outage", peers)
         await w.settle("P29", "the only peer with the latest rounds came back")
+
+
+@trial(cores=1, seconds=90)
+async def cut_leaver(w):
+    """One of four quits, and its line goes dead at once, or just as it has seen its leave sealed."""
+    peers = await busy_world(w, 4, "--presence", rate=25)
+    for is_sealed in (False, True, True):
+        leaving = w.spawn(w.leave(peer := w.dice.choice(peers)))
+        while is_sealed and (await w.clients.status(peer)).get("members") == 4:
+            await sleep(0.01)
+        await w.cut([peer])
+        await leaving
+        await w.owe("P33", "a friend left", w.running, 30)
+        await w.heal()
+        await w.start(peer, join=w.guides(peer))
+        await w.settle("P30", "a friend came back")
 
 
 @trial(cores=1, seconds=120)
