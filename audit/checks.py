@@ -23,6 +23,10 @@ class Record:
             self.of[entry["kind"]].append(entry)
             if entry["kind"] in ("event", "gap"):
                 self.streams[entry["reader"]].append(entry)
+        self.whole_streams = defaultdict(list)  # with what was later forfeited
+        for entry in entries:
+            if entry["kind"] in ("event", "gap"):
+                self.whole_streams[entry["reader"]].append(entry)
         self.opens = {entry["reader"]: entry for entry in self.of["open"]}
         answers = {entry["call"]: entry for entry in self.of["answer"]}
         self.calls = []
@@ -143,7 +147,7 @@ def never_backwards(record):
 
 def no_quiet_skip(record):
     """Every connection starts where it was asked to, and has no hole that a gap does not name."""
-    for reader, items in record.streams.items():
+    for reader, items in record.whole_streams.items():
         at = record.opens[reader]["after"]
         for item in items:
             if item.get("after", item.get("position", 0) - 1) != at or item.get("through", at) < at:

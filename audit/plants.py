@@ -133,6 +133,7 @@ def is_caught(name, records):
             PLANTS[name](planted)
         except LookupError:
             continue
-        if len(list(CHECKS[name](Record(planted.entries)))) > len(list(CHECKS[name](record))):
+        lying, honest = (list(CHECKS[name](Record(it.entries))) for it in (planted, record))
+        if len(lying) > len(honest):
             return True
     return False
