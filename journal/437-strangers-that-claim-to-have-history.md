@@ -6,7 +6,13 @@ It was first seen with 200 such keys added to the hostile member's test. It was 
 **The cause.** A peer asks the 16 links that seem best, whoever they are. It drops a server that fails, but keys cost nothing, and a stranger takes the oldest stranger's place.
 A fixed set of 120 silent keys that claimed no short round trip cost only 5 s.
 
-**Still open.** To rank links that are not on the peer's roster last, in `Catchup::sources`, makes the test pass. That also changes whom honest peers ask after churn, and it has not been through the lab's scenarios yet.
-It would not cover made-up followers, nor strangers that sway the median of the heads.
+**The fix.** Links are asked in the order of voters, followers and strangers, by the peer's own roster. Within each, the best line is still first. A server that fails or lacks the rounds gives up its place, as before.
 
-**Test.** `known_issue_strangers_that_claim_to_have_history_keep_a_member_from_catching_up`.
+Our first cure only put strangers last, and 1,200 made-up followers then did the same harm. It also changed who is asked where a hole ends, which is only ever the first 16, so old members could have hidden a newer one that knew.
+Only the order of downloads changes now.
+
+**Tests.** `guests::strangers_that_claim_to_have_history_cannot_keep…` and `ghosts::made_up_followers_that_claim_to_have_history_cannot_keep…`.
+
+**Cost.** A peer that was long away may fetch from slow old members rather than fast new ones.
+
+**Not tried.** Strangers still count in the median of the heads. A newcomer has no roster to rank by, and neither has a peer whose every old member has gone.

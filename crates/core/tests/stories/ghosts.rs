@@ -1,6 +1,8 @@
 //! Worlds with named voters, whose guests have gone without leaving.
 
-use murmuration_core::wire::{Change, Frame, HELLO_INDEX, Header, Item, Parcel, ParcelId};
+use murmuration_core::wire::{
+    Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Parcel, ParcelId,
+};
 use murmuration_core::{Identity, Phase, Round};
 
 use crate::forgery::{make_up, round_under_way, tell};
@@ -129,4 +131,35 @@ fn known_issue_a_guest_that_stays_adds_followers_faster_than_they_are_evicted() 
     make_up(&mut village, 1, 5000);
     let members = village.with(0, |peer, _| peer.members());
     assert!(members < 1000, "one guest has filled the roster with {members} members in 20 s");
+}
+
+/// They say that they are ahead, near and on fast lines. None of them serves anything.
+#[test]
+fn made_up_followers_that_claim_to_have_history_cannot_keep_a_member_from_catching_up() {
+    let mut village = world(4, 1);
+    let puppets = make_up(&mut village, GUEST, 1200);
+    village.run(2.0);
+    village.cut_power(3);
+    for _ in 0..100 {
+        village.publish(0, "a trade").unwrap();
+        village.run(0.1);
+    }
+    village.start(3, 0);
+    let flags = Flags { needs_you: true, serving: true, ..Flags::default() };
+    for step in 0..600 {
+        let (mut datagram, head) =
+            (Vec::new(), village.with(0, |peer, now| peer.status(now).round));
+        let (sent, number) = ((village.now.0 / 250) as u16, step as u8);
+        let (echo, uplink) = (Some(sent.wrapping_sub(4)), u8::MAX);
+        let claim = Heartbeat { flags, number, sent, echo, head, uplink, ..Heartbeat::default() };
+        Frame::Heartbeat(claim).write(&mut datagram);
+        for key in puppets.iter().cycle().skip(10 * step).take(50) {
+            village.with(3, |peer, now| peer.handle_datagram(now, key.id(), &datagram));
+        }
+        village.run(0.1);
+        if village.phase(3) == Phase::Live {
+            return;
+        }
+    }
+    panic!("for a minute it has asked only made-up followers");
 }

@@ -498,8 +498,7 @@ fn a_flood_of_applications_does_not_hold_up_a_members_own_changes() {
 
 /// Each round ten new keys say that they are ahead, near and on fast lines. None of them serves anything.
 #[test]
-#[should_panic(expected = "it has asked only strangers")]
-fn known_issue_strangers_that_claim_to_have_history_keep_a_member_from_catching_up() {
+fn strangers_that_claim_to_have_history_cannot_keep_a_member_from_catching_up() {
     let mut village = Village::of(4);
     village.cut_power(3);
     for _ in 0..100 {
