@@ -154,9 +154,7 @@ fn three_of_four_go_on_after_all_were_killed() {
     eventually("all sit", || (a.status()["council"]["seats"] == 4).then_some(()));
     drop((a, others));
     let [a, _b, _c] = ["a", "b", "c"].map(|name| world.restart(name, "")).map(Peer::live);
-    // A slow sync at any of the three makes the world hold for a moment.
-    eventually("it takes a call", || Some(a.publish(b"on we go")).filter(|it| it.status != 503))
-        .ok();
+    a.publish(b"on we go").ok();
 }
 
 #[test]
@@ -231,6 +229,7 @@ fn a_world_is_founded_once() {
     world.shell("rm -r a/log");
     for _ in 0..2 {
         let founder = world.start("a", "--found");
+        std::thread::sleep(std::time::Duration::from_secs(5));
         let status = founder.status();
         assert!(status["state"] == "joining" && status["position"] == 0, "{status}");
         assert_eq!(founder.publish(b"second").status, 503);

@@ -90,10 +90,12 @@ fn a_peer_with_no_room_for_more_keys_honours_its_first_and_still_takes_part() {
         is_full = waits.max() > Some(Duration::from_secs(60));
     }
     assert_eq!(answer(ann.publish_with_key("buy ore", b"trade 7")).unwrap(), first);
+    let elsewhere = Game::new(20);
+    let idle = elsewhere.enter("ann", None);
     let values = in_time(|| {
         let terms = showdown(&ann, ann.status().position, 4);
-        let (result, pause) = answer_and_pause(&ann, ann.commit_reveal(&terms, Some(b"70")));
-        // A lone host's time stands still only while its machine or its disk does.
+        let (result, pause) = answer_and_pause(&idle, ann.commit_reveal(&terms, Some(b"70")));
+        // An idle host's time stands still only while its machine or its disk does.
         Some(result.unwrap().values).filter(|it| !it.is_empty() || pause < Duration::from_secs(2))
     });
     assert_eq!(values.len(), 1);
