@@ -21,7 +21,7 @@ async def recover_by_command(world, host, dead):
 
 async def owner(world):
     """The API's walls. Then a majority dies for good, and the owner recovers the world."""
-    world.certified = True
+    world.needs_permit = True
     await world.form(5)
     await walls.probe(world, world.some(1)[0])
     await sleep(4)

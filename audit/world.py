@@ -75,11 +75,11 @@ class Peer:
 
     async def start(self, *flags):
         world = self.world
-        if world.certified and not (self.data / "certificate").exists():
+        if world.needs_permit and not (self.data / "permit").exists():
             key = (await world.command("id", "--data", self.data))[1].strip()
-            certify = ("world", "certify", "--world", world.file, "--player", key, "--days", "1")
-            output = (await world.command(*certify))[1]
-            (self.data / "certificate").write_text(re.search(r"murmuration-cert\S+", output)[0])
+            arguments = ("world", "permit", "--world", world.file, "--player", key, "--days", "1")
+            output = (await world.command(*arguments))[1]
+            (self.data / "permit").write_text(re.search(r"murmuration-permit\S+", output)[0])
         with open(world.folder / f"peer{self.index}.log", "ab") as log:
             self.process = await asyncio.create_subprocess_exec(
                 *("nice", "-n", "10"),  # the audit times the peers, so it must not wait behind them
@@ -144,7 +144,7 @@ class World:
         self.tasks, self.calls = set(), set()
         self.loaded = True
         self.flags, self.settings = [], []  # for `run`, and for `world new`
-        self.certified = False
+        self.needs_permit = False
         self.seats = None  # of a council that is drawn by lot, in a world that bears no liars
         self.rate = 12  # calls a second at each peer
         self.large = 0.05  # the share of payloads that are several packets long
@@ -192,7 +192,7 @@ class World:
                 self.note("stall", seconds=round(late, 2))
 
     async def form(self, count, round_ms=100):
-        settings = ["--round-ms", str(round_ms)] + ["--certified"] * self.certified
+        settings = ["--round-ms", str(round_ms)] + ["--needs-permit"] * self.needs_permit
         settings += ["--seats", str(self.seats), "--liars-percent", "0"] if self.seats else []
         code, said = await self.command("world", "new", "--out", self.file, *settings, *self.settings)
         self.note("world", round_ms=round_ms, seats=self.seats)

@@ -7,7 +7,7 @@ info:
     How a game talks to the peer on its own machine. The peer serves this file at `/openapi.yaml`.
 
     Every request but `/healthz` carries `Authorization: Bearer TOKEN`, with the token from
-    `DIR/api-token`. A browser's `EventSource` and `WebSocket` cannot set headers, so the two
+    `DIR/api-token`. A browser's `EventSource` and `WebSocket` cannot set headers, so the three
     streams also take `?access_token=TOKEN`. `DIR/addresses.json` holds the address of a running
     peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1}`. The token survives restarts.
 
@@ -88,7 +88,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`key_reused`: the key was used for another payload."
+          description: "`key_reused`: the key was used for another payload. `too_old`: the world has been updated, and this program has not."
           content: &error
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
@@ -145,8 +145,36 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": &given_up
-          description: "`given_up`: the owner's recovery gave up the events after `stands`."
+          description: |
+            `given_up`: the owner's recovery gave up the events after `stands`. `too_old`: the world has been
+            updated, and this program can deliver nothing after that position.
           content: *error
+
+  /v1/tentative:
+    get:
+      operationId: tentative
+      summary: Follow guesses at events that are not final yet
+      description: |
+        An endless stream that shows each event as soon as it reaches this peer, as `likely`. Exactly one
+        `confirmed` or `withdrawn` with the same `id` follows. Nothing else is promised: guesses differ from
+        peer to peer, a cheater can cause wrong ones, and an event may be delivered without one. Show them to
+        the player, and keep them out of the game's rules.
+
+        It starts when the answer's headers come, and cannot be resumed. If the connection breaks, forget the guesses that are
+        still open. A slow reader misses guesses, but never the outcome of one that it has had.
+
+        With `Accept: text/event-stream` the same items come as Server-Sent Events, named by their types.
+      security: [token: [], query_token: []]
+      responses:
+        "200":
+          description: One item a line, or one item a Server-Sent Event.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/TentativeItem" }
+            text/event-stream:
+              schema: { $ref: "#/components/schemas/TentativeItem" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
 
   /v1/batch:
     post:
@@ -490,6 +518,27 @@ paths:
                   ticket: { type: string }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+    post:
+      operationId: useTicket
+      summary: Have the peer go by a fresh ticket
+      description: That is the cure when it cannot find its world.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ticket]
+              properties:
+                ticket: { type: string }
+      responses:
+        "204":
+          description: The peer has taken its contacts and its checkpoint.
+        "400":
+          description: "`bad_request`: it is no ticket. `other_world`."
+          content: *error
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
 
   /v1/roots:
     post:
@@ -716,7 +765,7 @@ components:
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
-      enum: [joining, catching_up, live, holding, diverged, stopped]
+      enum: [joining, catching_up, live, holding, diverged, stopped, too_old]
 
     Error:
       type: object
@@ -892,6 +941,33 @@ components:
         cause: { $ref: "#/components/schemas/Cause" }
         state: { $ref: "#/components/schemas/State" }
 
+    TentativeItem:
+      type: object
+      oneOf:
+        - description: This event will most likely be delivered. Guesses come in no order.
+          required: [type, id, timestamp, broadcaster, payload]
+          properties:
+            type: { const: likely }
+            id: { $ref: "#/components/schemas/EventId" }
+            timestamp: { type: integer, minimum: 0, description: "Events sort by this, then by `broadcaster`, and then by the end of `id`." }
+            broadcaster: { $ref: "#/components/schemas/PeerId" }
+            payload: { $ref: "#/components/schemas/Payload" }
+        - description: The guess was right, and the event is now in the real stream at this position.
+          required: [type, id, position]
+          properties:
+            type: { const: confirmed }
+            id: { $ref: "#/components/schemas/EventId" }
+            position: { $ref: "#/components/schemas/Position" }
+        - description: Forget the guess. If the event missed its round, its publisher sends it again under a new ID.
+          required: [type, id]
+          properties:
+            type: { const: withdrawn }
+            id: { $ref: "#/components/schemas/EventId" }
+        - description: Sent after 5 s of silence.
+          required: [type]
+          properties:
+            type: { const: heartbeat }
+
     Cursor:
       type: object
       required: [name, position]
@@ -914,14 +990,16 @@ components:
         publishing, awaiting_seat, suspended, keys_unknown, throttled, outnumbered, stalled, resuming,
         folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
         checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
-        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped]
+        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, world_updated,
+        world_said_to_be_updated]
 
     Status:
       type: object
       required: [state, cause, reason, reach, reach_reason,
         is_copy, contact, members, council, shortfall, checkpoint, position,
         retained_after, retained_bytes, round, rounds_behind, round_ms, time_ms, rules, clock_error_us,
-        uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
+        uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version,
+        protocol_version, newest_protocol_version, updated_voters]
       properties:
         state: { $ref: "#/components/schemas/State" }
         cause: { $ref: "#/components/schemas/Cause" }
@@ -936,6 +1014,11 @@ components:
         contact: { type: string, description: What `--join` takes. }
         members: { type: integer, description: This peer included. }
         council: { $ref: "#/components/schemas/Council" }
+        protocol_version: { type: integer, description: "The world's, as far as this peer has followed. 0 until it has a history." }
+        newest_protocol_version: { type: integer, description: The newest that this program speaks. }
+        updated_voters:
+          type: integer
+          description: How many voters are ready for a later version than the world's. It moves on once four in five are.
         shortfall:
           description: |
             Who is needed, while it is holding. A peer with more than 48 members knows only after a
@@ -1042,7 +1125,9 @@ components:
           type: [integer, "null"]
 
     Council:
-      description: The members that vote on the next round. All is zero until the peer has the roster.
+      description: |
+        The members that vote on the next round. All is zero until the peer has the roster, and while
+        a replay is a term ahead of its deliveries.
       type: object
       required: [seats, liars, quorum, grown_quorum, seated, liars_percent, equivocators]
       additionalProperties: false

@@ -28,7 +28,7 @@ calls go back to the queue only once the last round of the first flight is seale
 
 ## What is left
 
-These cost time or traffic. Only the first was measured.
+These cost time or traffic. Only the first was measured. [Entry 115](115-a-second-attack.md) cures the others, and a hole in the second cure above.
 
 - An early parcel that reaches half of the seats and no draft divides attempt 0, and locks then divide the next ones. With one such parcel in every round, kept from the hubs by the
   network, the head was 12 rounds behind the clock instead of 3. If it reached all seats, 5. No call was refused. A liar can also grind a parcel that no hub watches.

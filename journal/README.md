@@ -58,7 +58,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | Entry | About | Holds? |
 |---|---|---|
 | [16](16-catch-up.md) | How fast a returning peer catches up | **No.** 20 replaced it |
-| [20](20-joining.md) | Fetching history from many servers | **In part.** The fetching does. History is now believed on its proofs, without stages or guides |
+| [20](20-joining.md) | Fetching history from many servers | **In part.** Fetching ahead from many peers does, as 117 simplified it. History is now believed on its proofs, without stages or guides |
+| [117](117-one-downloader.md) | Catching up as one state machine, with one downloader and one retry timer | Yes |
 | [100](100-roots-of-trust.md) | Three roots of trust, in place of members' vouching | Yes |
 | [101](101-finding-the-world.md) | Stale contacts, meeting points and host names | Yes |
 | [40](40-log.md) | Our own log, or an embedded store | Yes |
@@ -81,15 +82,21 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [41](41-transport.md) | From iroh to plain QUIC | Yes |
 | [42](42-home-routers.md) | Getting through home routers | **In part.** Since 107 a relay no longer tells a peer its address |
 | [107](107-knocks-and-witnesses.md) | Knocks and witnesses: what one member could do to the transport | Yes |
-| [108](108-no-hidden-server.md) | Port mapping, IPv6, and keeping traffic off relays | Yes |
+| [108](108-no-hidden-server.md) | Port mapping, IPv6, and keeping traffic off relays | Yes, but 126 replaces its library |
 | [43](43-one-peer.md) | What one peer costs | **In part.** The method does. 44 overturns its verdict on timers |
 | [44](44-waking-less.md) | Waking once a tick | Yes |
 | [45](45-local-api.md) | The local API | Yes |
+| [118](118-heuristics-of-links-and-publishing.md) | Switching off each heuristic of the links and of publishing, and why all stay | Yes |
+| [115](115-a-second-attack.md) | A second attack, on catching up, the transport and the hubs | Yes |
 | [119](119-attacking-the-hubs.md) | Attacks on hubs and drafts, two of which stopped a world for good | Yes |
 | [120](120-world-time.md) | World time, joins and leaves, and commit and reveal | Yes |
-| [121](121-tickets.md) | Tickets, UPnP and finding peers on a LAN | Yes |
+| [121](121-tickets.md) | Tickets, UPnP and finding peers on a LAN | Yes. 126 adds NAT-PMP |
 | [122](122-codes.md) | Codes for errors and states, in every language | Yes |
-| [123](123-quitting-among-friends.md) | Quitting in two seconds among up to eight, and naming the voters | Yes |
+| [123](123-quitting-among-friends.md) | Quitting in two seconds among up to eight, and naming the voters | Yes. 126 cures the case of all but one |
+| [126](126-the-first-evening.md) | When all but one quit; one way to ask a router; the upload limit | Yes |
+| [127](127-a-strangers-game.md) | A game in two languages, from the guides alone | Yes |
+| [124](124-the-tentative-stream.md) | The tentative stream, and three rules for its guess | Yes |
+| [125](125-updating.md) | Moving a running world to a new version | Yes |
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
 | [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |
@@ -116,3 +123,4 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [83](83-homes.md) | The internet as homes have it | Yes |
 | [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
 | [110](110-checks-that-can-fail.md) | Running every scenario, and regressions that can fail | Yes |
+| [116](116-what-was-left-stuck.md) | Slow relays, a crowd at a weak host, and the other causes of stuck seeds | Yes |

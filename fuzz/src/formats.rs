@@ -3,9 +3,11 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Contact, Event, EventId, PeerId, Timestamp, World, WorldFile};
+use murmuration::{
+    Contact, Event, EventId, PeerId, Presence, Revealed, Timestamp, World, WorldFile,
+};
 use murmuration_core::wire::{Frame, Parcel};
-use murmuration_core::{Certificate, Date, Identity, OwnerCommand, Record, Revocation};
+use murmuration_core::{Date, Identity, OwnerCommand, Permit, Record, Revocation};
 use skyreach::{Action, Bot, Economy};
 
 use crate::edit::{Blob, Edit, steps};
@@ -27,17 +29,17 @@ pub fn frames(input: &[u8]) {
     }
 }
 
-/// What people paste: world files, contacts, event IDs, certificates and the owner's commands. Each is a real one, edited.
+/// What people paste: world files, contacts, permits and the owner's commands. Each is a real one, edited.
 pub fn text(input: &[u8]) {
     let id = PeerId([7; 32]);
     let world = murmuration::lab::world_file(World::new(id), [9; 32]).to_text();
     let contact = format!("{id}@127.0.0.1:7700~[::1]:7700");
     let (settings, owner) = (World::new(id), Identity::from_secret([8; 32]));
-    let certificate = Certificate::sign(&settings, &owner, id, Date(1), Duration::MAX).to_string();
+    let permit = Permit::sign(&settings, &owner, id, Date(1), Duration::MAX).to_string();
     let command =
         OwnerCommand::Revoke(Revocation::sign(&settings, &owner, id, Date(1))).to_string();
-    let texts = [world, contact, format!("12-{id}-3"), certificate, command];
-    let [world, contact, event, certificate, command] = texts.map(|text| {
+    let texts = [world, contact, permit, command];
+    let [world, contact, permit, command] = texts.map(|text| {
         let mut bytes = text.into_bytes();
         steps::<Edit>(input, 16).for_each(|edit| edit.apply(&mut bytes));
         String::from_utf8_lossy(&bytes).into_owned()
@@ -46,8 +48,7 @@ pub fn text(input: &[u8]) {
         assert_eq!(WorldFile::from_text(&file.to_text()).map(|it| it.world), Ok(file.world));
     }
     round_trip::<Contact>(&contact);
-    round_trip::<EventId>(&event);
-    round_trip::<Certificate>(&certificate);
+    round_trip::<Permit>(&permit);
     round_trip::<OwnerCommand>(&command);
 }
 
@@ -76,8 +77,21 @@ pub fn skyreach(input: &[u8]) {
         let _ =
             economy.apply(&Event { position: economy.position() + 1, id, payload: payload.into() });
     };
+    let greet = |economy: &mut Economy, who: u8, joined: bool| {
+        let (position, timestamp) = (economy.position() + 1, Timestamp(0));
+        economy.greet(&Presence { position, timestamp, peer: player(who), joined });
+    };
     let mut economy = Economy::default();
+    (0..3).for_each(|who| greet(&mut economy, who, true));
     for turn in steps(input, 32) {
+        // The position stands in for the dice, and for who comes or goes.
+        let number = economy.position().0 as u8;
+        greet(&mut economy, number, !number.is_multiple_of(3));
+        economy.dawn();
+        if economy.storm().is_some_and(|storm| storm.is_due(economy.day())) {
+            let (withheld, seed) = ([player(number)].into(), Some([number; 32]));
+            economy.strike(&Revealed { values: [].into(), withheld, seed });
+        }
         match turn {
             Turn::Payload(who, Blob(payload)) => play(&mut economy, who, payload.to_vec()),
             Turn::Bots(turns) => (0..turns).for_each(|who| {

@@ -62,7 +62,7 @@ pub fn segments(input: &[u8]) {
 }
 
 fn header() -> Vec<u8> {
-    let fields = [&b"MRMRLOG\n"[..], &6u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
+    let fields = [&b"MRMRLOG\n"[..], &7u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
     [&fields[..], &crc32fast::hash(&fields).to_le_bytes()].concat()
 }
 

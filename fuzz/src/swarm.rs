@@ -5,8 +5,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use murmuration::lab::{abridge, restore};
+use murmuration_core::internals::Signatures;
 use murmuration_core::wire::Line;
 use murmuration_core::*;
+use murmuration_hooks::{Insecure, genesis, keyed, note_holding, signing_with};
 
 use crate::edit::{Edit, steps};
 
@@ -35,7 +38,7 @@ struct Swarm {
 pub fn from_edited_records(input: &[u8]) {
     let mut swarm = Swarm::live();
     let now = swarm.now;
-    swarm.drive(1, |peer| _ = peer.broadcast(now, vec![1; 100].into(), Some(&[1])));
+    swarm.drive(1, |peer| _ = peer.broadcast(now, vec![1; 100].into(), keyed(&[1])));
     swarm.wait(20);
     let log = &mut swarm.hosts[1].log;
     for (which, edit) in steps::<(u8, Edit)>(input, 4) {
@@ -54,11 +57,11 @@ pub fn from_edited_records(input: &[u8]) {
 
 /// The log abridges a block whose parcels a note holds.
 fn restore_edited(block: &Block, edit: Edit) {
-    let (note, mut bytes) = (Note::holding(block), Vec::new());
-    block.abridge(&note, &mut bytes);
-    Block::restore(&bytes, &note).expect("what was written can be read");
+    let (note, mut bytes) = (note_holding(block), Vec::new());
+    abridge(block, &note, &mut bytes);
+    restore(&bytes, &note).expect("what was written can be read");
     edit.apply(&mut bytes);
-    let _ = Block::restore(&bytes, &note);
+    let _ = restore(&bytes, &note).map(|block| block.through());
 }
 
 fn owner() -> Identity {
@@ -75,11 +78,11 @@ impl Swarm {
         };
         let contacts: Vec<_> = (7000..).zip(&identities).map(contact).collect();
         let world = World::new(owner().id());
-        let key = |it: &Identity| Scheme::Insecure.key(it.vote_secret().expect("each has one"));
+        let key = |it: &Identity| Insecure.key(it.vote_secret().expect("each has one"));
         let members = contacts.iter().zip(&identities).map(|(&at, it)| (at, key(it), Line::Strong));
-        let logs = Peer::genesis(&world, &Vec::from_iter(members), [0; 32]);
+        let logs = genesis(&world, &Vec::from_iter(members), [0; 32]);
         let hosts = logs.into_iter().map(|log| Host { log, ..Host::default() });
-        let (hosts, shared) = (hosts.collect(), Shared::unshared(Scheme::Insecure));
+        let (hosts, shared) = (hosts.collect(), signing_with(&Insecure));
         let (now, in_flight) = Default::default();
         let mut swarm = Self { now, world, shared, identities, contacts, hosts, in_flight };
         (0..MEMBERS).for_each(|it| swarm.restart(it.into()).expect("its own log is good"));
@@ -99,7 +102,9 @@ impl Swarm {
 
     fn restart(&mut self, index: usize) -> Result<(), RecoverError> {
         let config = Config {
+            shared: self.shared.clone(),
             never_ran: false,
+            speaks: murmuration_core::params::VERSION,
             world: self.world.clone(),
             identity: self.identities[index].clone(),
             addr: self.contacts[index].addr,
@@ -114,13 +119,7 @@ impl Swarm {
             record.encode(&mut bytes);
             Record::decode(&bytes).expect("a peer can read whatever it was led to write")
         });
-        let peer = Peer::simulated(
-            config,
-            self.shared.clone(),
-            recovered.collect(),
-            [index as u8; 32],
-            self.now,
-        )?;
+        let peer = Peer::new(config, recovered.collect(), [index as u8; 32], self.now)?;
         (host.peer, host.appended) = (Some(peer), LogIndex(0));
         Ok(())
     }

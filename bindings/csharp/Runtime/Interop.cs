@@ -70,7 +70,7 @@ namespace Murmuration
             voters = voters,
             round_ms = settings.RoundMs,
             presence = settings.Presence,
-            certified = settings.Certified,
+            needs_permit = settings.NeedsPermit,
             publisher_bytes_per_s = settings.PublisherBytesPerSecond,
             capacity_bytes_per_s = settings.CapacityBytesPerSecond,
             epoch_rounds = settings.EpochRounds,
@@ -83,8 +83,6 @@ namespace Murmuration
 
         internal static Item Read(NativeItem* item)
         {
-            var data = new byte[(int)item->length];
-            Marshal.Copy((IntPtr)item->data, data, 0, data.Length);
             return new Item
             {
                 Kind = item->kind,
@@ -96,8 +94,25 @@ namespace Murmuration
                 TimeMs = item->time_ms,
                 Timestamp = item->timestamp,
                 Broadcaster = Key(item->broadcaster),
-                Data = data,
+                Data = Copy(item->data, item->length),
             };
+        }
+
+        internal static Tentative Read(NativeTentative* item) => new Tentative
+        {
+            Kind = item->kind,
+            Timestamp = item->timestamp,
+            Broadcaster = Key(item->broadcaster),
+            Sequence = item->sequence,
+            Position = item->position,
+            Data = Copy(item->data, item->length),
+        };
+
+        static byte[] Copy(byte* bytes, UIntPtr length)
+        {
+            var data = new byte[(int)length];
+            Marshal.Copy((IntPtr)bytes, data, 0, data.Length);
+            return data;
         }
 
         internal static Status Read(NativeStatus* status) => new Status
@@ -113,6 +128,9 @@ namespace Murmuration
             Checkpoint = Text(status->checkpoint),
             TimeMs = status->time_ms,
             Rules = Text(status->rules),
+            ProtocolVersion = status->protocol_version,
+            NewestProtocolVersion = status->newest_protocol_version,
+            UpdatedVoters = status->updated_voters,
             Members = status->members,
             Position = status->position,
         };

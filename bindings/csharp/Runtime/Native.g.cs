@@ -145,11 +145,28 @@ namespace Murmuration
         internal static extern Code murmuration_poll(void* peer, NativeItem* item);
 
         /// <summary>
+        ///  Fills `*item` with the next of the tentative stream, or returns `MURMURATION_CODE_EMPTY`. The first call
+        ///  opens that stream, which shows each event as soon as it reaches this peer.
+        ///
+        ///  Each `LIKELY` is followed by exactly one `CONFIRMED` or `WITHDRAWN`. Nothing else is promised: guesses
+        ///  differ from peer to peer, a cheater can cause wrong ones, and an event may be delivered without one. So
+        ///  show them to the player, and keep them out of the game's rules.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_poll_tentative", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_poll_tentative(void* peer, NativeTentative* item);
+
+        /// <summary>
         ///  Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
         ///  until this thread asks for another. The status says from where it can be used, in `reach`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_ticket", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_ticket(void* peer, byte** ticket);
+
+        /// <summary>
+        ///  Has a running peer go by a fresh ticket's contacts and checkpoint. That is the cure when it cannot find its world.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_use_ticket", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_use_ticket(void* peer, byte* ticket);
 
         /// <summary>
         ///  Fills `*status` with what the peer is doing.
@@ -211,9 +228,9 @@ namespace Murmuration
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool presence;
         /// <summary>
-        ///  Admit only players that the owner has certified.
+        ///  Admit only players who have a permit from the owner.
         /// </summary>
-        [MarshalAs(UnmanagedType.U1)] public bool certified;
+        [MarshalAs(UnmanagedType.U1)] public bool needs_permit;
         /// <summary>
         ///  The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
         /// </summary>
@@ -336,9 +353,9 @@ namespace Murmuration
         /// </summary>
         public byte* trust;
         /// <summary>
-        ///  The owner's certificate for this peer's key, if the world asks for one.
+        ///  The owner's permit for this peer's key, if the world asks for one.
         /// </summary>
-        public byte* certificate;
+        public byte* permit;
         /// <summary>
         ///  How much log to keep. 0 means 1 GiB.
         /// </summary>
@@ -347,6 +364,10 @@ namespace Murmuration
         ///  How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
         /// </summary>
         public ulong relay_bytes_per_s;
+        /// <summary>
+        ///  The most bytes a second to upload for others, down to 0, if `has_upload_limit` is set.
+        /// </summary>
+        public ulong upload_limit;
         /// <summary>
         ///  The last position that your saved game has applied. 0 is the very beginning.
         /// </summary>
@@ -360,6 +381,10 @@ namespace Murmuration
         ///  repaired refuses any position that a recovery has made ambiguous.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_history;
+        /// <summary>
+        ///  Whether `upload_limit` counts. If not, the peer gives others up to half of its line.
+        /// </summary>
+        [MarshalAs(UnmanagedType.U1)] public bool has_upload_limit;
         /// <summary>
         ///  Whether this is the world's first peer.
         /// </summary>
@@ -444,6 +469,43 @@ namespace Murmuration
     }
 
     /// <summary>
+    ///  A guess at an event, or its outcome. `timestamp`, `broadcaster` and `sequence` together name the event,
+    ///  and events sort by them in that order.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeTentative
+    {
+        /// <summary>
+        ///  What it says.
+        /// </summary>
+        public TentativeKind kind;
+        /// <summary>
+        ///  Logical time, not the time of day.
+        /// </summary>
+        public ulong timestamp;
+        /// <summary>
+        ///  The public key of the peer that published the event.
+        /// </summary>
+        public fixed byte broadcaster[32];
+        /// <summary>
+        ///  Orders one broadcaster's events that share a timestamp.
+        /// </summary>
+        public ulong sequence;
+        /// <summary>
+        ///  The place of a confirmed event, or else 0.
+        /// </summary>
+        public ulong position;
+        /// <summary>
+        ///  `length` bytes with no NUL after them, valid until this peer's next `murmuration_poll_tentative`.
+        /// </summary>
+        public byte* data;
+        /// <summary>
+        ///  How many bytes `data` has.
+        /// </summary>
+        public System.UIntPtr length;
+    }
+
+    /// <summary>
     ///  A peer's account of itself.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
@@ -478,6 +540,18 @@ namespace Murmuration
         /// </summary>
         public ulong time_ms;
         /// <summary>
+        ///  The version of the protocol that the world is at, as far as this peer has followed, or else 0.
+        /// </summary>
+        public ushort protocol_version;
+        /// <summary>
+        ///  The newest that this library speaks.
+        /// </summary>
+        public ushort newest_protocol_version;
+        /// <summary>
+        ///  How many voters are ready for a later version than the world's. It moves on once four in five are.
+        /// </summary>
+        public uint updated_voters;
+        /// <summary>
         ///  Its public key.
         /// </summary>
         public fixed byte id[32];
@@ -510,7 +584,7 @@ namespace Murmuration
     public enum Cause : int
     {
         /// <summary>
-        ///  no contact has answered yet; check that one is running and can be reached
+        ///  no contact has answered yet; check that one is running and can be reached, or get a fresh ticket
         /// </summary>
         NoAnswer,
         /// <summary>
@@ -621,6 +695,14 @@ namespace Murmuration
         ///  it has left the world, or was stopped
         /// </summary>
         Stopped,
+        /// <summary>
+        ///  the world has moved to a newer version of the protocol; update the program, and start it again with the same data directory
+        /// </summary>
+        WorldUpdated,
+        /// <summary>
+        ///  it cannot follow the world, and most of the peers that answer say that the protocol has a newer version there; update the program, and start it again with the same data directory
+        /// </summary>
+        WorldSaidToBeUpdated,
     }
 
     /// <summary>
@@ -717,7 +799,7 @@ namespace Murmuration
         /// </summary>
         WrongWorld,
         /// <summary>
-        ///  The world does not honour this peer's certificate.
+        ///  The world does not honour this peer's permit.
         /// </summary>
         Barred,
         /// <summary>
@@ -792,6 +874,10 @@ namespace Murmuration
         ///  This needs a peer that has been a member.
         /// </summary>
         NoHistory,
+        /// <summary>
+        ///  The world has moved to a newer version of the protocol. Update the program.
+        /// </summary>
+        TooOld,
     }
 
     /// <summary>
@@ -856,7 +942,7 @@ namespace Murmuration
         /// </summary>
         Failed = -2,
         /// <summary>
-        ///  The peer has stopped. Free it.
+        ///  The peer has stopped, or is too old for its world. Free it.
         /// </summary>
         Stopped = -3,
         /// <summary>
@@ -992,6 +1078,25 @@ namespace Murmuration
     }
 
     /// <summary>
+    ///  What an item of the tentative stream says.
+    /// </summary>
+    public enum TentativeKind : int
+    {
+        /// <summary>
+        ///  The event with this `data` will most likely be delivered.
+        /// </summary>
+        Likely,
+        /// <summary>
+        ///  The guess was right, and the event is in the real stream at `position`.
+        /// </summary>
+        Confirmed,
+        /// <summary>
+        ///  Forget the guess. If the event missed its round, its publisher sends it again under a new name.
+        /// </summary>
+        Withdrawn,
+    }
+
+    /// <summary>
     ///  What a peer is doing.
     /// </summary>
     public enum State : int
@@ -1020,6 +1125,10 @@ namespace Murmuration
         ///  It has left, was shut down or has failed. The reason says which.
         /// </summary>
         Stopped,
+        /// <summary>
+        ///  The world has moved to a version of the protocol that this library does not speak. Update the game.
+        /// </summary>
+        TooOld,
     }
 
 

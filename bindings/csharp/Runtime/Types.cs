@@ -15,8 +15,8 @@ namespace Murmuration
         public bool Presence { get; set; }
         /// <summary>The only peers that may vote: public keys, or "host". No other can hold the world up, and they alone decide its rounds.</summary>
         public string[] Voters { get; set; }
-        /// <summary>Admit only players that the owner has certified.</summary>
-        public bool Certified { get; set; }
+        /// <summary>Admit only players who have a permit from the owner.</summary>
+        public bool NeedsPermit { get; set; }
         /// <summary>The most that one peer may publish, with signatures and headers. 0 means 512 KiB.</summary>
         public uint PublisherBytesPerSecond { get; set; }
         /// <summary>The most that all peers together may publish. 0 means 1.25 MiB.</summary>
@@ -113,12 +113,14 @@ namespace Murmuration
         public bool? SearchLan { get; set; }
         /// <summary>A small file on another volume, by which to notice that DataDir was rolled back.</summary>
         public string CounterFile { get; set; }
-        /// <summary>The owner's certificate for this peer's key, if the world asks for one.</summary>
-        public string Certificate { get; set; }
+        /// <summary>The owner's permit for this peer's key, if the world asks for one.</summary>
+        public string Permit { get; set; }
         /// <summary>How much log to keep. 0 means 1 GiB.</summary>
         public ulong RetentionBytes { get; set; }
         /// <summary>How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.</summary>
         public ulong RelayBytesPerSecond { get; set; }
+        /// <summary>The most bytes a second to upload for others, down to 0. By default half of the line.</summary>
+        public ulong? UploadLimit { get; set; }
         /// <summary>The last position that your saved game has applied. 0 is the very beginning.</summary>
         public ulong After { get; set; }
         /// <summary>The <see cref="Item.History"/> of the item that had that position, if your saved game knows it.</summary>
@@ -151,6 +153,27 @@ namespace Murmuration
         public string Text => Encoding.UTF8.GetString(Data);
     }
 
+    /// <summary>A guess at an event, or its outcome.</summary>
+    public sealed class Tentative
+    {
+        /// <summary>What it says.</summary>
+        public TentativeKind Kind { get; internal set; }
+        /// <summary>Logical time. Events sort by this, then by <see cref="Broadcaster"/>, and then by <see cref="Sequence"/>.</summary>
+        public ulong Timestamp { get; internal set; }
+        /// <summary>The <see cref="Status.Id"/> of the peer that published the event.</summary>
+        public string Broadcaster { get; internal set; }
+        /// <summary>Orders one broadcaster's events that share a timestamp.</summary>
+        public ulong Sequence { get; internal set; }
+        /// <summary>The event's name, which is the same in a guess and in its outcome.</summary>
+        public string Id => $"{Timestamp}-{Broadcaster}-{Sequence}";
+        /// <summary>The place of a confirmed event in the real stream, or else 0.</summary>
+        public ulong Position { get; internal set; }
+        /// <summary>A likely event's payload.</summary>
+        public byte[] Data { get; internal set; }
+        /// <summary><see cref="Data"/>, read as UTF-8.</summary>
+        public string Text => Encoding.UTF8.GetString(Data);
+    }
+
     /// <summary>A peer's account of itself.</summary>
     public sealed class Status
     {
@@ -176,6 +199,12 @@ namespace Murmuration
         public ulong TimeMs { get; internal set; }
         /// <summary>The rules that the world names, which may be empty.</summary>
         public string Rules { get; internal set; }
+        /// <summary>The version of the protocol that the world is at, as far as this peer has followed, or else 0.</summary>
+        public int ProtocolVersion { get; internal set; }
+        /// <summary>The newest that this library speaks.</summary>
+        public int NewestProtocolVersion { get; internal set; }
+        /// <summary>How many voters are ready for a later version than the world's. It moves on once four in five are.</summary>
+        public uint UpdatedVoters { get; internal set; }
         /// <summary>How many members it knows of, itself included.</summary>
         public ulong Members { get; internal set; }
         /// <summary>The last position that it delivered.</summary>
@@ -233,7 +262,7 @@ namespace Murmuration
         public ulong Through { get; }
     }
 
-    /// <summary>The peer is no longer running, and the code says what stopped it. Dispose of it, and start another.</summary>
+    /// <summary>The peer is no longer running or is too old, and the code says which. Dispose of it, and start another.</summary>
     public sealed class StoppedException : MurmurationException
     {
         internal StoppedException(ErrorCode cause, string message) : base(cause, message) { }

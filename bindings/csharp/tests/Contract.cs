@@ -28,6 +28,7 @@ static class Contract
         TheOwnerGoesOnWithoutBob(ann, bob);
         AGameHasRulesPlayersAClockAndDice();
         StatesAreEventsAndATokenEndsAnyWait();
+        AHostCanVoteAloneAdvertiseAndLimitItsUpload();
         foreach (Peer peer in Seen.Keys) peer.Dispose();
         Console.WriteLine("The C# contract holds.");
     }
@@ -116,6 +117,13 @@ static class Contract
         Check(seen.First(item => item.Kind == Kind.Time).TimeMs == now + 1, "the wake-up");
         Check(die.IsCompleted && die.Result.Values.Keys.Single() == id, "the result, by its time");
         Check(die.Result.Roll(256) == die.Result.Seed[31] + 1, "the roll");
+
+        var guesses = peer.PollTentative().ToList();
+        Task<ulong> bid = peer.PublishAsync("bid 70");
+        Until(() => { guesses.AddRange(peer.PollTentative()); return bid.IsCompleted && guesses.Count == 2; });
+        Check(guesses[0].Kind == TentativeKind.Likely && guesses[0].Text == "bid 70" && guesses[0].Broadcaster == id, "a guess");
+        Check(guesses[1].Kind == TentativeKind.Confirmed && guesses[1].Id == guesses[0].Id && guesses[1].Position == bid.Result, "its outcome");
+        Check(peer.Status.ProtocolVersion == peer.Status.NewestProtocolVersion, "a new world's version");
     }
 
     static void StatesAreEventsAndATokenEndsAnyWait()
@@ -133,6 +141,7 @@ static class Contract
             peer.StateChanged += status => causes[peer] = status.Cause;
         }
         Until(() => causes[guest] == Cause.Publishing);
+        guest.UseTicket(host.Ticket);
 
         var cancel = new CancellationTokenSource();
         Task sent = guest.PublishAsync("sent", null, cancel.Token), roll = guest.CallRollAsync(cancel.Token);
@@ -146,6 +155,33 @@ static class Contract
         Until(() => causes[guest] == Cause.Stopped && causes[host] == Cause.Outnumbered);
         RefusedException refusal = Throws<RefusedException>("holding", () => Finish(host.PublishAsync("move")));
         Check(refusal.Code == ErrorCode.Holding && refusal.RetryAfter == TimeSpan.FromSeconds(1), "a refusal's delay");
+    }
+
+    static void AHostCanVoteAloneAdvertiseAndLimitItsUpload()
+    {
+        var settings = new WorldSettings { RoundMs = 20, Voters = new[] { "host" } };
+        using (var far = new Peer(new PeerOptions { DataDir = "far", Listen = "127.0.0.1:0", Host = settings, Advertise = "127.0.0.9:9" }))
+            Check(far.Status.Contact.Contains("@127.0.0.9:9"), "the advertised address");
+
+        var host = new Peer(new PeerOptions { DataDir = "voter", Listen = "127.0.0.1:0", Host = settings, UploadLimit = 100000 });
+        Seen[host] = new List<Item>();
+        Until(() => host.Status.State == State.Live);
+        Finish(host.PublishAsync("move"));
+        Finish(host.PutSnapshotAsync(1, new byte[500000]));
+        var guest = new Peer(new PeerOptions { DataDir = "follower", Listen = "127.0.0.1:0", Ticket = host.Ticket });
+        List<Item> seen = Seen[guest] = new List<Item>();
+        Until(() => guest.Status.State == State.Live);
+        var clock = System.Diagnostics.Stopwatch.StartNew();
+        while (seen.All(item => item.Kind != Kind.Snapshot))
+        {
+            seen.Clear();
+            guest.LoadSnapshot(1);
+            Until(() => seen.Any(item => item.Kind == Kind.Snapshot || item.Kind == Kind.NoSnapshot));
+        }
+        Check(clock.Elapsed.TotalSeconds > 4, "the upload limit");
+        guest.Dispose();
+        Seen.Remove(guest);
+        Finish(host.PublishAsync("alone"));
     }
 
     static Peer ACrashLeavesACallInDoubtAndItsKeySettlesIt(Peer cat)

@@ -1,11 +1,12 @@
 /** A peer inside this program. */
 
 import { randomUUID } from "node:crypto";
+import { isUint8Array } from "node:util/types";
 
 import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
 import { loadNative } from "./native.js";
-import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
-import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
+import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status, Tentative } from "./types.js";
+import { GivenUp, Lost, parseItem, parsePlace, parseTentative, Refused, Stopped, Unknown } from "./types.js";
 
 /** A new world's settings, which never change. */
 export interface WorldSettings {
@@ -17,8 +18,8 @@ export interface WorldSettings {
   roundMs?: number;
   /** The only peers that may vote: public keys, or `"host"`. No other can hold the world up, and they alone decide its rounds. */
   voters?: string[];
-  /** Admit only players that the owner has certified. */
-  certified?: boolean;
+  /** Admit only players who have a permit from the owner. */
+  needsPermit?: boolean;
   /** The most that one peer may publish, with signatures and headers. 512 KiB by default. */
   publisherBytesPerS?: number;
   /** The most that all peers together may publish. 1.25 MiB by default. */
@@ -75,12 +76,14 @@ export interface PeerOptions extends Abortable {
   noPortMapping?: boolean;
   /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
   searchLan?: boolean;
-  /** The owner's certificate for this peer's key, if the world asks for one. */
-  certificate?: string;
+  /** The owner's permit for this peer's key, if the world asks for one. */
+  permit?: string;
   /** How much log to keep. 1 GiB by default. */
   retentionBytes?: number;
   /** How much to carry for players behind NAT. By default 20 Mbit/s at a host, and else nothing. */
   relayBytesPerS?: number;
+  /** The most bytes a second to upload for others, down to 0. By default half of the line. */
+  uploadLimit?: number;
 }
 
 /** Writes the file of a new world, and its owner's key beside it. It never overwrites. */
@@ -133,6 +136,11 @@ export class Peer implements AsyncDisposable {
   /** A string with which a friend can join. Share it as you would a password, and see `reach` in the status. */
   async ticket(): Promise<string> {
     return (await this.#call({ call: "ticket" })).ok;
+  }
+
+  /** Has the running peer go by a fresh ticket. That is the cure when it cannot find its world. */
+  async useTicket(ticket: string): Promise<void> {
+    await this.#call({ call: "use_ticket", ticket });
   }
 
   /** The present state, and then each change, until `signal` or the peer's stop. A slow reader skips some. */
@@ -208,8 +216,25 @@ export class Peer implements AsyncDisposable {
     }
   }
 
+  /** Guesses at events as soon as they reach this peer, from the first read until `signal` or the peer's stop. */
+  async *tentative(signal?: AbortSignal): AsyncGenerator<Tentative, void> {
+    const stream = this.#streams++;
+    try {
+      for (;;) {
+        const { ok } = await this.#call({ call: "read_tentative", stream }, { signal });
+        if (!ok) return;
+        for (const item of (ok as unknown[]).map(parseTentative)) if (item && !signal?.aborted) yield item;
+      }
+    } catch (error) {
+      if (!signal?.aborted) throw error;
+    } finally {
+      await this.#call({ call: "forget", stream });
+    }
+  }
+
   /** Stores the game's state, and offers it to newcomers. All must pick the same positions. */
-  async putSnapshot(position: number, data: Uint8Array): Promise<void> {
+  async putSnapshot(position: number, state: Uint8Array | string): Promise<void> {
+    const data = typeof state === "string" ? Buffer.from(state) : state;
     await this.#call({ call: "put_snapshot", position }, { data });
   }
 
@@ -289,12 +314,14 @@ function openBridge(): Call {
   const bridge = new (loadNative().Bridge)();
   return async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
     signal?.throwIfAborted();
+    if (!isUint8Array(bytes)) throw new TypeError("pass bytes or a string, such as `JSON.stringify(value)`");
     const [json, data] = await untilAborted(bridge.call(JSON.stringify(request), bytes), signal);
     const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
     if (error === "given_up") throw new GivenUp(message, stands);
     if (error === "lost") throw new Lost(message, through);
     if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
     if (error === "stopped") throw new Stopped(message, cause ?? "left");
+    if (error === "bad_request") throw new Refused(error, message.replace(/`\w+`/g, camelCase));
     if (error) throw new Refused(error, message, retry_after_ms);
     return { ok, data };
   };
@@ -307,6 +334,11 @@ function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {
     signal.addEventListener("abort", abort);
     answer.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
   });
+}
+
+/** The name by which this package knows one of the native half's fields. */
+function camelCase(name: string): string {
+  return name.replace(/_([a-z])/g, (_, letter) => letter.toUpperCase());
 }
 
 function snakeCase(fields: object): object {

@@ -59,7 +59,9 @@ export type Item = Event | Presence | Time | Desync | LateGap | LostGap;
 export type Place = number | { position: number; history?: number };
 
 export function parsePlace(place: Place): { position: number; history?: number } {
-  return typeof place === "number" ? { position: place } : place;
+  if (typeof place === "number") return { position: place };
+  if (typeof place.position !== "number") throw new TypeError("a place is a position, or `{ position, history }`");
+  return place;
 }
 
 /** An item from its JSON, unless this package does not know its kind. It may throw `GivenUp`. */
@@ -67,6 +69,21 @@ export function parseItem(it: any): Item | undefined {
   if (it.reason === "given_up") throw new GivenUp(it.message, it.stands);
   if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
   return ["presence", "time", "desync", "gap"].includes(it.type) ? it : undefined;
+}
+
+/**
+ * An item of the tentative stream. Each `likely` is followed by exactly one `confirmed` or `withdrawn` with
+ * its `id`. Nothing else is promised, so show guesses to the player, and keep them out of the game's rules.
+ */
+export type Tentative =
+  | { type: "likely"; id: string; timestamp: number; broadcaster: string; payload: Buffer }
+  | { type: "confirmed"; id: string; position: number }
+  | { type: "withdrawn"; id: string };
+
+/** The same from its JSON, unless it is a heartbeat or of a kind that this package does not know. */
+export function parseTentative(it: any): Tentative | undefined {
+  if (it.type === "likely") return { ...it, payload: Buffer.from(it.payload, "base64") };
+  return ["confirmed", "withdrawn"].includes(it.type) ? it : undefined;
 }
 
 /** The proof that an event was accepted. */
@@ -112,7 +129,9 @@ export type Cause =
   | "contacts_silent"
   | "conflicting_proofs"
   | "given_up"
-  | "stopped";
+  | "stopped"
+  | "world_updated"
+  | "world_said_to_be_updated";
 
 export type Reach =
   | "public"
@@ -126,7 +145,7 @@ export type Reach =
 
 /** What the peer is doing, and why. It is no part of the order, so keep it out of the game's rules. */
 export interface State {
-  state: "joining" | "catching_up" | "live" | "holding" | "diverged" | "stopped";
+  state: "joining" | "catching_up" | "live" | "holding" | "diverged" | "stopped" | "too_old";
   cause: Cause;
   /** The cause, for people. */
   reason: string;
@@ -149,6 +168,12 @@ export interface Status extends State {
   time_ms: number;
   /** The rules that the world names, which may be empty. */
   rules: string;
+  /** The version of the protocol that the world is at, as far as this peer has followed, or else 0. */
+  protocol_version: number;
+  /** The newest that this peer speaks. */
+  newest_protocol_version: number;
+  /** How many voters are ready for a later version than the world's. It moves on once four in five are. */
+  updated_voters: number;
 }
 
 /** Who answered a roll call. A recovery from it keeps every event up to `position`. */

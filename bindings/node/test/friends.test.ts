@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { buildSync } from "esbuild";
@@ -50,6 +51,39 @@ test("errors and states are codes, and a signal ends any wait", async (t) => {
   await reach(ann, "outnumbered");
   await assert.rejects(ann.publish("move"), { code: "holding", retryAfterMs: 1000 });
   await assert.rejects(ann.live({ signal: AbortSignal.timeout(10) }), { name: "TimeoutError" });
+});
+
+test("a wrong argument is named as this package spells it", async (t) => {
+  const start = (options: object) => Peer.start({ dataDir: newFolder(), listen, host: {}, ...options });
+  await assert.rejects(start({ portMapping: false }), /`portMapping`.*`noPortMapping`/);
+  await assert.rejects(start({ host: { roundMs: "fast" } }), /`roundMs`/);
+  await assert.rejects(start({ host: { voters: "host" } }), /`voters` is a list/);
+  const [ann, bob] = [await start({}), await start({})];
+  t.after(() => Promise.all([ann.stop(), bob.stop()]));
+  await assert.rejects(ann.publish({ move: 1 } as never), /bytes or a string/);
+  await assert.rejects(ann.events({ after: 1 } as never).next(), /a place is/);
+  await assert.rejects(ann.useTicket(await bob.ticket()), { code: "other_world" });
+});
+
+test("a host can vote alone, give out another address, and limit its upload", async (t) => {
+  const host = { roundMs: 25, voters: ["host"] };
+  const ann = await Peer.start({ dataDir: newFolder(), listen, host, uploadLimit: 100_000 });
+  t.after(() => ann.stop());
+  await ann.live();
+  await ann.putSnapshot((await ann.publish("move")).position, new Uint8Array(500_000));
+  const [ticket, advertise] = [await ann.ticket(), "127.0.0.9:9"];
+  const bob = await Peer.start({ dataDir: newFolder(), listen, ticket });
+  const cat = await Peer.start({ dataDir: newFolder(), listen, host: {}, advertise });
+  t.after(() => Promise.all([bob.stop(), cat.stop()]));
+  assert.ok((await cat.status()).contact.includes(`@${advertise}`));
+
+  await bob.live();
+  const began = performance.now();
+  while (!(await bob.snapshot(1))) await setTimeout(100);
+  assert.ok(performance.now() - began > 4000);
+  await bob.stop();
+  await setTimeout(2000);
+  assert.equal((await ann.publish("alone")).position, 2);
 });
 
 test("two bundles play the example, one beside the native half and one under node_modules", async (t) => {

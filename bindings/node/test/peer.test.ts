@@ -198,3 +198,29 @@ test("a restarted peer that cannot publish refuses a new event", async (t) => {
   await assert.rejects(peer.publish("new"), { name: "Refused" });
   await assert.rejects(peer.publish("perhaps a retry", "old"), { name: "Unknown" });
 });
+
+test("a peer and a client each see a guess, and then its outcome", async (t) => {
+  const daemons = await threePeers(t);
+  const peer = await enter(t, join(dirname(daemons[0].data), "world.toml"), newFolder(), daemons[0].contact);
+  const follow = async (source: Peer | Client) => {
+    const open = new Map<string, Buffer>();
+    for await (const item of source.tentative(t.signal)) {
+      if (item.type === "likely") open.set(item.id, item.payload);
+      else if (item.type === "withdrawn") assert(open.delete(item.id));
+      else {
+        const [event] = await read(source, 1, item.position - 1);
+        return assert.deepEqual([event.id, event.payload], [item.id, open.get(item.id)]);
+      }
+    }
+    assert.fail("the stream ended");
+  };
+  let enough = false;
+  const followed = Promise.all([follow(peer), follow(daemons[1].client)]).finally(() => (enough = true));
+  for (let bid = 0; !enough; bid++) await peer.publish(`bid ${bid}`);
+  await followed;
+  const { protocol_version, newest_protocol_version } = await peer.status();
+  assert.equal(protocol_version, newest_protocol_version);
+
+  await peer.stop();
+  for await (const item of peer.tentative()) assert.fail(item.type);
+});

@@ -6,16 +6,18 @@
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
 from ._options import Options, Settings
-from ._peer import Peer, States, Stream, create_world, repair
+from ._peer import Peer, States, Stream, TentativeStream, create_world, repair
 from ._publication import Publication
 from ._types import (
     Cause,
+    Confirmed,
     Desync,
     Event,
     Fate,
     GivenUp,
     Item,
     LateGap,
+    Likely,
     Lost,
     LostGap,
     MurmurationError,
@@ -30,8 +32,10 @@ from ._types import (
     Status,
     StillPending,
     Stopped,
+    Tentative,
     Time,
     Unknown,
+    Withdrawn,
 )
 
 __all__ = [
@@ -39,12 +43,14 @@ __all__ = [
     "Cause",
     "Client",
     "ClientStream",
+    "Confirmed",
     "Desync",
     "Event",
     "Fate",
     "GivenUp",
     "Item",
     "LateGap",
+    "Likely",
     "Lost",
     "LostGap",
     "MurmurationError",
@@ -68,8 +74,11 @@ __all__ = [
     "StillPending",
     "Stopped",
     "Stream",
+    "Tentative",
+    "TentativeStream",
     "Time",
     "Unknown",
+    "Withdrawn",
     "create_world",
     "repair",
 ]

@@ -14,7 +14,7 @@ class Settings(TypedDict, total=False):
     presence: bool
     voters: list[str]
     round_ms: int
-    certified: bool
+    needs_permit: bool
     publisher_bytes_per_s: int
     capacity_bytes_per_s: int
     liars_percent: int
@@ -50,9 +50,11 @@ class Options(TypedDict, total=False):
     """Never ask the home router to forward a port."""
     search_lan: bool | None
     """Look for the world's peers on the local network. By default hosts and their guests do."""
-    certificate: str | None
-    """The owner's certificate for this peer's key, if the world asks for one."""
+    permit: str | None
+    """The owner's permit for this peer's key, if the world asks for one."""
     retention_bytes: int | None
     """How much log to keep. 1 GiB by default."""
     relay_bytes_per_s: int | None
     """How much to carry for players behind NAT. By default 20 Mbit/s at a host, and else none."""
+    upload_limit: int | None
+    """The most bytes a second to upload for others, down to 0. By default half of the line."""

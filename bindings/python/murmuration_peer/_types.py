@@ -85,6 +85,49 @@ def parse_item(it: dict[str, Any]) -> Item | None:
     return parse(kind, it) if kind else None
 
 
+@dataclass(frozen=True)
+class Likely:
+    """A guess at an event. Exactly one `Confirmed` or `Withdrawn` with its `id` follows.
+
+    Nothing else is promised, so show guesses to the player, and keep them out of the game's rules.
+    """
+
+    id: str
+    timestamp: int
+    broadcaster: str
+    payload: bytes
+
+
+@dataclass(frozen=True)
+class Confirmed:
+    """The guess was right, and the event is in the real stream at `position`."""
+
+    id: str
+    position: int
+
+
+@dataclass(frozen=True)
+class Withdrawn:
+    """Forget the guess. If the event missed its round, it comes again under a new `id`."""
+
+    id: str
+
+
+Tentative = Likely | Confirmed | Withdrawn
+
+
+def parse_tentative(it: dict[str, Any]) -> Tentative | None:
+    """An item of the tentative stream from its JSON, unless its kind is unknown here."""
+    match it["type"]:
+        case "likely":
+            return parse(Likely, {**it, "payload": base64.b64decode(it["payload"])})
+        case "confirmed":
+            return parse(Confirmed, it)
+        case "withdrawn":
+            return parse(Withdrawn, it)
+    return None
+
+
 def parse(kind: type[_T], it: dict[str, Any]) -> _T:
     """A dataclass from a JSON object, which may have more fields."""
     return kind(*[it[name] for name in kind.__annotations__])
@@ -122,7 +165,7 @@ class Snapshot:
     data: bytes
 
 
-State = Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]
+State = Literal["joining", "catching_up", "live", "holding", "diverged", "stopped", "too_old"]
 Cause = Literal[
     "no_answer",
     "fetching_roster",
@@ -152,6 +195,8 @@ Cause = Literal[
     "conflicting_proofs",
     "given_up",
     "stopped",
+    "world_updated",
+    "world_said_to_be_updated",
 ]
 Reach = Literal[
     "public",
@@ -192,6 +237,11 @@ class Status:
     time_ms: int
     """The world's time, as far as it has delivered. Keep it out of the game's rules."""
     rules: str
+    protocol_version: int
+    """The world's, as far as this peer has followed, or else 0."""
+    newest_protocol_version: int
+    updated_voters: int
+    """How many voters are ready for a later version. The world moves on once four in five are."""
 
     def __str__(self) -> str:
         return f"the peer is {self.state} ({self.reason})"

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -65,43 +66,27 @@ def test_two_programs_play_the_example(tmp_path: Path) -> None:
         ann.kill()
 
 
-def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
-    page = (Path(__file__).parents[3] / "docs/tutorial.md").read_text()
-    source = page.split("```python\n")[1].split("```")[0]
-    assert len(source.splitlines()) < 50
-    source = source.replace('rules="market 1"', f'rules="market 1", listen="{HERE}"')
-    games: list[subprocess.Popen[str]] = []
-
-    def start(*arguments: str) -> "subprocess.Popen[str]":
-        command = ["timeout", "120", sys.executable, "-uc", source, *arguments]
-        pipe = subprocess.PIPE
-        games.append(subprocess.Popen(command, cwd=tmp_path, text=True, stdin=pipe, stdout=pipe))
-        return games[-1]
-
-    def shown(game: "subprocess.Popen[str]", words: str, typed: str | None = None) -> str:
-        assert game.stdin and game.stdout
-        if typed:
-            print(typed, file=game.stdin, flush=True)
-        return next(line for line in game.stdout if words in line)
-
-    try:
-        ann = start("ann")
-        bob = start("bob", shown(ann, "ticket").split()[-1])
-        shown(ann, "Type")
-        shown(bob, "Type")
-        shown(ann, "offers ore for 3", typed="sell 3")
-        shown(bob, "offers ore for 3")
-        trade = shown(bob, "has 6 ore", typed="buy")
-        assert shown(ann, "buys") == trade
-        for game in (bob, ann):
-            game.communicate()
-            assert game.returncode == 0
-        assert shown(start("ann"), "buys") == trade
-    finally:
-        for game in games:
-            game.terminate()
+def test_a_fresh_ticket_lets_in_a_running_peer_whose_own_was_stale(tmp_path: Path) -> None:
+    ann = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE, advertise="127.0.0.9:9")
+    with Peer.join(ann.ticket(), tmp_path / "bob", listen=HERE) as bob:
+        ann.stop()
+        with Peer.host(tmp_path / "ann", listen=HERE) as ann:
+            assert bob.status().cause == "no_answer"
+            bob.use_ticket(ann.ticket())
+            bob.wait_until_live(120)
 
 
 def test_a_host_can_be_the_only_voter(tmp_path: Path) -> None:
     with Peer.host(tmp_path, {"voters": ["host"]}, listen=HERE) as ann:
         assert f'voters = ["{ann.id}"]' in (tmp_path / "world.toml").read_text()
+
+
+def test_a_host_serves_its_snapshot_no_faster_than_its_upload_limit(tmp_path: Path) -> None:
+    with Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE, upload_limit=100_000) as ann:
+        ann.wait_until_live(120)
+        ann.put_snapshot(ann.publish("move").result(120).position, bytes(500_000))
+        with Peer.join(ann.ticket(), tmp_path / "bob", listen=HERE) as bob:
+            bob.wait_until_live(120)
+            began = time.monotonic()
+            wait_until(lambda: bob.snapshot(1))
+            assert time.monotonic() - began > 4

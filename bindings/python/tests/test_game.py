@@ -1,8 +1,10 @@
-"""World time, presence, rules, showdowns and desyncs."""
+"""World time, presence, rules, showdowns, desyncs and the tentative stream."""
 
+import asyncio
 import itertools
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -10,16 +12,21 @@ from conftest import Daemon, wait_until
 
 from murmuration_peer import (
     Client,
+    Confirmed,
     Desync,
     Event,
     LateGap,
+    Likely,
     Peer,
     Players,
     Presence,
     Refused,
     Showdown,
     Snapshot,
+    Tentative,
     Time,
+    Unknown,
+    Withdrawn,
     create_world,
 )
 
@@ -74,6 +81,46 @@ def test_a_game_whose_state_differs_is_told_in_its_stream(peers: list[Daemon]) -
         daemon.client.put_snapshot(1, state)
     assert next(item for item in wrong.events(1) if isinstance(item, Desync)).position == 1
     wait_until(lambda: wrong.snapshot(1) == Snapshot(1, b"true"))
+
+
+def test_a_guess_is_confirmed_or_else_withdrawn_when_its_peer_stops(tmp_path: Path) -> None:
+    ann = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE, search_lan=False)
+    ann.wait_until_live(120)
+    guesses, polled, awaited = ann.tentative(), ann.tentative(), ann.tentative()
+    receipt = ann.publish("bid 70").result(120)
+    likely, confirmed = itertools.islice(guesses, 2)
+    assert isinstance(likely, Likely) and (likely.id, likely.payload) == (receipt.id, b"bid 70")
+    assert confirmed == Confirmed(receipt.id, 1)
+
+    bob = Peer.join(ann.ticket(), tmp_path / "bob", listen=HERE, search_lan=False)
+    wait_until(lambda: bob.status().cause == "publishing")
+    bob.stop()
+    second = ann.publish("bid 80")
+    unsealed = next(iter(guesses))
+    ann.stop()
+    assert list(guesses) == [Withdrawn(unsealed.id)]
+    with pytest.raises(Unknown):
+        second.result(120)
+
+    async def read() -> list[Tentative]:
+        return [item async for item in awaited]
+
+    story, seen = [likely, confirmed, unsealed, Withdrawn(unsealed.id)], list[Tentative]()
+    assert asyncio.run(read()) == story
+    while len(seen) < len(story):
+        seen += polled.poll()
+    assert seen == story
+
+
+def test_a_client_sees_a_guess_and_its_outcome(peers: list[Daemon]) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        story = pool.submit(lambda: list(itertools.islice(peers[0].client.tentative(), 2)))
+        while not story.done():
+            peers[1].client.publish("bid").result(120)
+    likely, outcome = story.result()
+    assert isinstance(likely, Likely) and likely.payload == b"bid"
+    assert likely.broadcaster == peers[1].contact[:64]
+    assert isinstance(outcome, Likely) or outcome.id == likely.id
 
 
 def test_the_guides_auction_runs(tmp_path: Path) -> None:

@@ -6,15 +6,20 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused};
+use murmuration::{
+    Bookmark, Bytes, HistoryId, Node, OwnerKey, Position, PublishError, Refused, TentativeStream,
+};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::request::{Request, bad_request, create_world};
-use crate::{Accepted, Fate, PlayersReport, Problem, Reader, RollReport, ShortfallReport};
+use crate::request::{Request, bad_request, create_world, parse};
+use crate::{
+    Accepted, Fate, PlayersReport, Problem, Reader, RollReport, ShortfallReport, TentativeItem,
+};
 
 type Outcome = Result<Answer, Problem>;
-type Stream = Arc<futures_util::lock::Mutex<Reader>>;
+/// The open streams of one kind, by their callers' numbers.
+type Streams<T> = Mutex<HashMap<u64, Arc<futures_util::lock::Mutex<T>>>>;
 
 /// What a call ends in.
 #[derive(Debug)]
@@ -28,7 +33,8 @@ pub struct Answer {
 /// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
 pub struct Bridge {
     node: Arc<OnceLock<Node>>,
-    streams: Mutex<HashMap<u64, Stream>>,
+    streams: Streams<Reader>,
+    tentative_streams: Streams<TentativeStream>,
     waiter: ThreadPool,
 }
 
@@ -37,7 +43,8 @@ impl Bridge {
     pub fn new() -> std::io::Result<Self> {
         let waiter =
             ThreadPool::builder().pool_size(1).name_prefix("murmuration-bridge").create()?;
-        Ok(Self { node: Arc::default(), streams: Mutex::default(), waiter })
+        let (node, streams, tentative_streams) = Default::default();
+        Ok(Self { node, streams, tentative_streams, waiter })
     }
 
     /// Makes a call, such as `{"call": "publish", "key": "k"}` with the payload as `data`.
@@ -91,6 +98,10 @@ impl Bridge {
                 .boxed()
             }
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
+            Request::UseTicket { ticket } => {
+                ready(ok(node?.use_ticket(&parse("ticket", &ticket)?).map_err(Problem::of)?))
+                    .boxed()
+            }
             Request::Publish { key, is_key_new } => {
                 let node = node?;
                 let call = match is_key_new {
@@ -107,11 +118,21 @@ impl Bridge {
                 let node = node?;
                 let after = Bookmark { position: Position(after), history: history.map(HistoryId) };
                 let open = || Arc::new(Reader::new(&node, after, true).into());
-                let reader = self.streams().entry(stream).or_insert_with(open).clone();
+                let reader = lock(&self.streams).entry(stream).or_insert_with(open).clone();
                 async move { ok(reader.lock().await.next_items().await?) }.boxed()
             }
+            Request::ReadTentative { stream } => {
+                let node = node?;
+                let open = || Arc::new(node.tentative().into());
+                let reader =
+                    lock(&self.tentative_streams).entry(stream).or_insert_with(open).clone();
+                async move { ok(TentativeItem::next_batch(&mut *reader.lock().await).await) }
+                    .boxed()
+            }
             Request::Forget { stream } => {
-                ready(ok(self.streams().remove(&stream).map(drop))).boxed()
+                lock(&self.streams).remove(&stream);
+                lock(&self.tentative_streams).remove(&stream);
+                ready(ok(())).boxed()
             }
             Request::PutSnapshot { position } => {
                 node?.put_snapshot(Position(position), data).map(|it| ok(it.map(drop)?)).boxed()
@@ -145,10 +166,10 @@ impl Bridge {
             Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
         })
     }
+}
 
-    fn streams(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {
-        self.streams.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Drop for Bridge {
@@ -173,6 +194,9 @@ fn status(node: &Node) -> Outcome {
         "position": status.position.0,
         "time_ms": node.time().as_millis() as u64,
         "rules": node.world().rules,
+        "protocol_version": status.version,
+        "newest_protocol_version": murmuration::PROTOCOL_VERSION,
+        "updated_voters": status.updated_voters,
         "history": status.history.0,
         "stands_through": status.stands_through,
         "checkpoint": status.checkpoint.map(|id| id.to_string()),

@@ -22,6 +22,7 @@ mod reader;
 mod request;
 mod roll;
 mod stream;
+mod tentative;
 
 pub use bridge::{Answer, Bridge};
 pub use game::{PlayersReport, RevealedReport, ShowdownCall};
@@ -29,3 +30,4 @@ pub use problem::Problem;
 pub use reader::Reader;
 pub use roll::{RollReport, ShortfallReport};
 pub use stream::{Accepted, Fate, GapItem, Item, Payload};
+pub use tentative::TentativeItem;

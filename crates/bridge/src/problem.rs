@@ -71,6 +71,7 @@ impl From<Stopped> for Problem {
     fn from(stopped: Stopped) -> Self {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
+            Stopped::TooOld => Self::of(stopped),
             stopped => {
                 let cause = Some(stopped.code());
                 Self { cause, ..Self::unavailable(ErrorCode::Stopped, stopped) }

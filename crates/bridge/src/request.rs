@@ -34,6 +34,9 @@ pub(crate) enum Request {
         last: Option<(Phase, Cause)>,
     },
     Ticket,
+    UseTicket {
+        ticket: String,
+    },
     Publish {
         key: String,
         /// The package has just made the key up.
@@ -49,6 +52,11 @@ pub(crate) enum Request {
         stream: u64,
         after: u64,
         history: Option<u64>,
+    },
+    /// The next items of a tentative stream that the caller numbers, or none if it has ended. Its first
+    /// read opens it.
+    ReadTentative {
+        stream: u64,
     },
     Forget {
         stream: u64,
@@ -76,7 +84,7 @@ pub(crate) enum Request {
     Stopped,
 }
 
-/// [`Options`], with addresses and certificates as text.
+/// [`Options`], with addresses and permits as text.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Start {
@@ -102,9 +110,10 @@ pub(crate) struct Start {
     #[serde(default)]
     no_port_mapping: bool,
     search_lan: Option<bool>,
-    certificate: Option<String>,
+    permit: Option<String>,
     retention_bytes: Option<u64>,
     relay_bytes_per_s: Option<u64>,
+    upload_limit: Option<u64>,
 }
 
 impl Start {
@@ -141,10 +150,11 @@ impl Start {
         options.public_name = self.public_name;
         options.no_port_mapping = self.no_port_mapping;
         options.search_lan = self.search_lan.unwrap_or(options.search_lan);
-        options.certificate = self.certificate.map(|it| parse("certificate", &it)).transpose()?;
+        options.permit = self.permit.map(|it| parse("permit", &it)).transpose()?;
         options.retention_bytes = self.retention_bytes.unwrap_or(options.retention_bytes);
         options.relay_bytes_per_s =
             self.relay_bytes_per_s.or(options.relay_bytes_per_s).filter(|&rate| rate > 0);
+        options.upload_limit = self.upload_limit;
         // No connection is held open, so a call can stay pending for as long as its event does.
         options.publish_timeout = Duration::MAX;
         Ok(options)
@@ -161,14 +171,16 @@ pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<
 /// `settings` are fields of [`World`] or of its council, so a new one needs no code here.
 fn world_with(mut settings: Map<String, Value>, host: Option<PeerId>) -> Result<World, Problem> {
     let voters = settings.remove("voters").map(serde_json::from_value::<Vec<String>>);
-    let voters = voters.transpose().map_err(bad_request)?.unwrap_or_default();
-    let voters = parse_voters(voters.iter().map(String::as_str), host).map_err(bad_request)?;
+    let bad_voters = || bad_request(r#"`voters` is a list, each "host" or a peer's `id`"#);
+    let voters = voters.transpose().map_err(|_| bad_voters())?.unwrap_or_default();
+    let voters = parse_voters(voters.iter().map(String::as_str), host).map_err(|_| bad_voters())?;
     let mut world = serde_json::json!(World::new(PeerId([0; 32])));
     for (name, value) in settings {
         let in_council = world["council"].get(&name).is_some();
         let table = if in_council { &mut world["council"] } else { &mut world };
         let setting = table.get_mut(&name).filter(|_| name != "owner");
         *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
+        World::deserialize(&world).map_err(|error| bad_request(format!("`{name}`: {error}")))?;
     }
     Ok(World { voters, ..serde_json::from_value(world).map_err(bad_request)? })
 }

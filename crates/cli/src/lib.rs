@@ -22,10 +22,10 @@ mod settings;
 pub use advice::remedy;
 pub use client::{Client, ClientError, Items};
 pub use daemon::{Daemon, init_logging};
-pub use data_dir::Addresses;
+pub use data_dir::{Addresses, is_a_games};
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GapItem, Item, LinkReport,
     MAX_BATCH_EVENTS, Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport,
-    SnapshotReport,
+    SnapshotReport, TentativeItem,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};

@@ -51,7 +51,7 @@ enum Command {
     World(world::Command),
     /// Run a peer, with an HTTP API for the game on this machine
     Run(Box<RunArgs>),
-    /// Print a peer's public key, which a world's owner needs to certify it
+    /// Print a peer's public key, which a world's owner needs to give it a permit
     Id(id::Args),
     /// Give a running peer a fresh ticket, other contacts, or a checkpoint to trust
     Roots(Box<roots::Args>),

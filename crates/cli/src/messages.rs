@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use murmuration::{Bookmark, Cause, CouncilStatus, HistoryId, Offer, Phase, Position, Reach};
 pub use murmuration_bridge::{
-    Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
+    Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport, TentativeItem,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ impl Cursor {
     }
 }
 
-/// The answer to `GET /v1/ticket`.
+/// The answer to `GET /v1/ticket`, and the body of its `POST`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TicketReport {
     pub ticket: String,
@@ -122,6 +122,12 @@ pub struct Report {
     pub time_ms: u64,
     /// The rules that the world names, which may be empty.
     pub rules: String,
+    /// The version of the protocol that the world is at, as far as it has followed, or else zero.
+    pub protocol_version: u16,
+    /// The newest that this program speaks.
+    pub newest_protocol_version: u16,
+    /// How many voters are ready for a later version than the world's.
+    pub updated_voters: u64,
     /// How far its logical clock is ahead of its links' median.
     pub clock_error_us: i64,
     /// What it believes that its uplink can carry.

@@ -60,7 +60,7 @@ pub struct PeerArgs {
     #[arg(long, value_name = "HOST", env = "MURMURATION_PUBLIC_NAME")]
     pub public_name: Option<String>,
 
-    /// Never ask the home router to forward a port (by PCP, NAT-PMP or UPnP)
+    /// Never ask the home router to forward a port (by UPnP or NAT-PMP)
     #[arg(long, env = "MURMURATION_NO_PORT_MAPPING", value_parser = BoolishValueParser::new())]
     pub no_port_mapping: bool,
 

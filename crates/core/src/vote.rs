@@ -1,7 +1,8 @@
 //! The rules by which a council agrees on one round: when a seat may vote, and what a quorum is.
 //!
-//! Everything that safety rests on is in this file. It has no time, no network and no signatures,
-//! so a model checker can run it as it ships.
+//! Every voting rule that safety rests on is in this file. It has no time, no network and no
+//! signatures, so a model checker can run it as it ships. Safety also needs the draw of the council
+//! (`chain/draw.rs`), the fence (`council/fence.rs`) and votes that are synced (`io/durable.rs`).
 //!
 //! The protocol is Tendermint's (Buchman, Kwon and Milosevic, arXiv:1807.04938). A round is decided
 //! in *attempts* of two steps. A quorum's votes for one thing are a *certificate*.
@@ -9,8 +10,9 @@
 //! 1. In each attempt a seat *prevotes* at most one set of parcels.
 //! 2. On a certificate of prevotes, a seat that is not past its attempt *locks* on that set, and
 //!    *precommits* it.
-//! 3. A locked seat prevotes another set only if that one has a certificate of prevotes from a
-//!    later attempt than the lock.
+//! 3. A locked seat prevotes another set only if that one has a certificate of prevotes from the
+//!    lock's attempt or a later one. Only a council with more liars than it tolerates certifies two
+//!    sets in one attempt.
 //! 4. A certificate of precommits is a *proof*: it seals the round.
 //!
 //! Attempts end as in HotStuff-2 (Malkhi and Nayak, ePrint 2023/397): a seat that has waited long
@@ -23,28 +25,32 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
 
-/// Counts the tries at one round, from zero. The papers say "round" or "view".
+/// The number of an attempt to seal one round, counted from zero. The papers call an attempt a
+/// "round" or a "view".
 pub type Attempt = u32;
 
 /// The kind of a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Step {
-    /// This set would do.
+    /// The seat finds this set acceptable.
     Prevote,
-    /// I am locked on this set.
+    /// The seat has seen a quorum prevote this set, and is locked on it.
     Precommit,
-    /// This attempt has taken too long. It binds the seat to nothing.
+    /// The seat has waited too long in this attempt. A timeout binds the seat to nothing.
     Timeout,
 }
 
-/// How well a seat remembers what it has voted in a round. Each vote signs this.
+/// How well a seat remembers its own votes in a round, given that it may have restarted. Each
+/// vote's signature covers this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Memory {
-    /// No earlier run of the seat can have voted in the round.
+    /// The seat cannot have voted in this round before its last restart.
     Sure,
-    /// An earlier run may have. The log says how, unless it is an old copy.
+    /// The seat may have voted in this round before it restarted. Its log records those votes,
+    /// unless the log was restored from an old copy.
     Restarted,
-    /// An earlier run may have, and the log is known not to say how.
+    /// The seat may have voted in this round before it restarted, and knows that its log does not
+    /// record those votes.
     Blank,
 }
 
@@ -53,30 +59,32 @@ pub enum Memory {
 pub struct Thresholds {
     /// How many seats there are: n.
     pub seats: usize,
-    /// How many of them may be Byzantine: f.
+    /// How many seats may be Byzantine: f.
     pub liars: usize,
-    /// How many may have restarted from an old copy of their logs without knowing it: r.
+    /// How many seats may have restarted from an old copy of their logs without knowing it: r.
     pub rollbacks: usize,
 }
 
 impl Thresholds {
-    /// The fewest seats such that any two sets of them share an honest one: q.
+    /// The quorum q: the fewest seats such that any two groups of that size have an honest seat in
+    /// common.
     pub fn quorum(self) -> usize {
         (self.seats + self.liars) / 2 + 1
     }
 
-    /// The fewest seats that share an honest one with every quorum.
+    /// The fewest seats that have an honest seat in common with every quorum.
     fn blocking(self) -> usize {
         (self.seats + self.liars + 1).saturating_sub(self.quorum())
     }
 
-    /// The quorum when restarted seats are among it. It shares with every other quorum an honest
-    /// seat that was not rolled back, or else it is the whole council.
+    /// The larger quorum that is needed when restarted seats are counted. It overlaps every other
+    /// quorum in an honest seat whose log was not rolled back, or else it is the whole council.
     pub fn grown_quorum(self) -> usize {
         (self.blocking() + self.rollbacks).clamp(self.quorum().min(self.seats), self.seats)
     }
 
-    /// Whether votes of these memories, one from each of some seats, are a certificate.
+    /// Whether some votes are enough for a certificate. Each item is the `Memory` of a different
+    /// seat.
     pub fn is_quorum(self, votes: impl Iterator<Item = Memory>) -> bool {
         let (mut sure, mut logged, mut all) = (0, 0, 0);
         for memory in votes {
@@ -84,7 +92,8 @@ impl Thresholds {
             logged += usize::from(memory != Memory::Blank);
             all += 1;
         }
-        // Blank seats count only when there is nobody left to wait for.
+        // Seats that have lost the log of their earlier votes count only when every seat has voted,
+        // so that nobody is left to wait for.
         sure >= self.quorum()
             || logged >= self.grown_quorum()
             || (all == self.seats && logged >= self.blocking())
@@ -96,7 +105,7 @@ impl Thresholds {
 pub struct Certified {
     /// The certificate's attempt.
     pub attempt: Attempt,
-    /// The set.
+    /// The digest of the set.
     pub digest: Digest,
 }
 
@@ -106,44 +115,47 @@ pub struct Certified {
 )]
 pub struct Voter {
     attempt: Attempt,
-    /// Its prevote in `attempt`.
+    /// The seat's prevote in `attempt`.
     prevote: Option<Digest>,
-    /// Its latest precommit.
+    /// The seat's latest precommit, which is also its lock.
     lock: Option<Certified>,
 }
 
 impl Voter {
-    /// The attempt that it is in. It casts no new vote in an earlier one.
+    /// The seat's current attempt. The seat casts no new vote in an earlier attempt.
     pub fn attempt(&self) -> Attempt {
         self.attempt
     }
 
-    /// Whether it has precommitted in this attempt.
+    /// Whether the seat has precommitted in its current attempt.
     pub fn has_precommitted(&self) -> bool {
         self.lock.is_some_and(|lock| lock.attempt == self.attempt)
     }
 
-    /// Whether it has yet to vote in this attempt.
+    /// Whether the seat has yet to vote in its current attempt.
     pub fn is_undecided(&self) -> bool {
         self.prevote.is_none() && !self.has_precommitted()
     }
 
-    /// Rule 3: whether its lock lets it prevote a set, which was `certified` in that attempt if any.
+    /// Rule 3 of this module: whether the seat's lock lets it prevote a set. `certified` is the
+    /// attempt in which the set got a certificate of prevotes, if it has one.
     pub fn accepts(&self, digest: Digest, certified: Option<Attempt>) -> bool {
         self.lock.is_none_or(|lock| {
-            let is_later = |attempt| lock.attempt < attempt && attempt < self.attempt;
-            lock.digest == digest || certified.is_some_and(is_later)
+            let is_as_late = |attempt| lock.attempt <= attempt && attempt < self.attempt;
+            lock.digest == digest || certified.is_some_and(is_as_late)
         })
     }
 
-    /// Rule 1: prevotes a set, unless it has voted in this attempt or its lock forbids that.
+    /// Rule 1 of this module: prevotes a set, unless the seat has already voted in this attempt or
+    /// its lock forbids the set.
     pub fn prevote(&mut self, digest: Digest, certified: Option<Attempt>) {
         if self.is_undecided() && self.accepts(digest, certified) {
             self.prevote = Some(digest);
         }
     }
 
-    /// Rule 2: takes a certificate of prevotes.
+    /// Rule 2 of this module: on a certificate of prevotes, locks on its set and precommits it,
+    /// unless the seat is past that attempt or has already precommitted in it.
     pub fn on_prevotes(&mut self, certified: Certified) {
         self.enter(certified.attempt);
         if certified.attempt == self.attempt && !self.has_precommitted() {
@@ -151,7 +163,8 @@ impl Voter {
         }
     }
 
-    /// Takes a certificate of timeouts.
+    /// On a certificate of timeouts for `attempt`, moves on to the next attempt, unless the seat is
+    /// already further.
     pub fn on_timeouts(&mut self, attempt: Attempt) {
         self.enter(attempt.saturating_add(1));
     }
@@ -162,7 +175,8 @@ impl Voter {
         }
     }
 
-    /// The votes that it stands by: its prevote in this attempt, and its latest precommit.
+    /// The votes that the seat may send: its prevote in the current attempt, and its latest
+    /// precommit.
     pub fn votes(&self) -> impl Iterator<Item = (Attempt, Step, Digest)> + use<> {
         let prevote = self.prevote.map(|digest| (self.attempt, Step::Prevote, digest));
         let precommit = self.lock.map(|lock| (lock.attempt, Step::Precommit, lock.digest));

@@ -16,11 +16,11 @@ const LEVELS: &[&[&str]] = &[
     &["wire", "store"],
     &["io"],
     &["net"],
-    &["gossip"],
-    &["council"],
     &["order"],
-    &["sync", "members", "publish"],
-    &["peer", "forecast"],
+    &["gossip", "council"],
+    &["members"],
+    &["sync", "publish"],
+    &["peer"],
 ];
 
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.

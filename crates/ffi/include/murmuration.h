@@ -66,7 +66,7 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_SHUT_DOWN,
   // The contacts are in another world, or run another version.
   MURMURATION_ERROR_CODE_WRONG_WORLD,
-  // The world does not honour this peer's certificate.
+  // The world does not honour this peer's permit.
   MURMURATION_ERROR_CODE_BARRED,
   // The owner's recovery gave up events that the game has read.
   MURMURATION_ERROR_CODE_GIVEN_UP,
@@ -104,6 +104,8 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_FOLLOWS_ONLY,
   // This needs a peer that has been a member.
   MURMURATION_ERROR_CODE_NO_HISTORY,
+  // The world has moved to a newer version of the protocol. Update the program.
+  MURMURATION_ERROR_CODE_TOO_OLD,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -128,7 +130,7 @@ enum MurmurationCode
   MURMURATION_CODE_BAD_ARGUMENT = -1,
   // A file, the data directory, the port or the world cannot be used.
   MURMURATION_CODE_FAILED = -2,
-  // The peer has stopped. Free it.
+  // The peer has stopped, or is too old for its world. Free it.
   MURMURATION_CODE_STOPPED = -3,
   // The library has a bug. Free the peer.
   MURMURATION_CODE_BUG = -4,
@@ -249,6 +251,8 @@ enum MurmurationState
   MURMURATION_STATE_DIVERGED,
   // It has left, was shut down or has failed. The reason says which.
   MURMURATION_STATE_STOPPED,
+  // The world has moved to a version of the protocol that this library does not speak. Update the game.
+  MURMURATION_STATE_TOO_OLD,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -264,7 +268,7 @@ enum MurmurationCause
   : int32_t
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
-  // no contact has answered yet; check that one is running and can be reached
+  // no contact has answered yet; check that one is running and can be reached, or get a fresh ticket
   MURMURATION_CAUSE_NO_ANSWER,
   // fetching the roster
   MURMURATION_CAUSE_FETCHING_ROSTER,
@@ -320,12 +324,37 @@ enum MurmurationCause
   MURMURATION_CAUSE_GIVEN_UP,
   // it has left the world, or was stopped
   MURMURATION_CAUSE_STOPPED,
+  // the world has moved to a newer version of the protocol; update the program, and start it again with the same data directory
+  MURMURATION_CAUSE_WORLD_UPDATED,
+  // it cannot follow the world, and most of the peers that answer say that the protocol has a newer version there; update the program, and start it again with the same data directory
+  MURMURATION_CAUSE_WORLD_SAID_TO_BE_UPDATED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
 typedef enum MurmurationCause MurmurationCause;
 #else
 typedef int32_t MurmurationCause;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// What an item of the tentative stream says.
+enum MurmurationTentativeKind
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // The event with this `data` will most likely be delivered.
+  MURMURATION_TENTATIVE_KIND_LIKELY,
+  // The guess was right, and the event is in the real stream at `position`.
+  MURMURATION_TENTATIVE_KIND_CONFIRMED,
+  // Forget the guess. If the event missed its round, its publisher sends it again under a new name.
+  MURMURATION_TENTATIVE_KIND_WITHDRAWN,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MurmurationTentativeKind MurmurationTentativeKind;
+#else
+typedef int32_t MurmurationTentativeKind;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -374,8 +403,8 @@ typedef struct {
   uint32_t round_ms;
   // Put joins and leaves in the stream, each at a position of its own.
   bool presence;
-  // Admit only players that the owner has certified.
-  bool certified;
+  // Admit only players who have a permit from the owner.
+  bool needs_permit;
   // The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
   uint32_t publisher_bytes_per_s;
   // The most that all peers together may publish. 0 means 1.25 MiB.
@@ -421,12 +450,14 @@ typedef struct {
   const char *join;
   // A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
   const char *trust;
-  // The owner's certificate for this peer's key, if the world asks for one.
-  const char *certificate;
+  // The owner's permit for this peer's key, if the world asks for one.
+  const char *permit;
   // How much log to keep. 0 means 1 GiB.
   uint64_t retention_bytes;
   // How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
   uint64_t relay_bytes_per_s;
+  // The most bytes a second to upload for others, down to 0, if `has_upload_limit` is set.
+  uint64_t upload_limit;
   // The last position that your saved game has applied. 0 is the very beginning.
   uint64_t after;
   // The `history` of the item that had that position, if `has_history` is set.
@@ -434,6 +465,8 @@ typedef struct {
   // Whether your saved game knows its history. If not, a data directory that is new, restored or
   // repaired refuses any position that a recovery has made ambiguous.
   bool has_history;
+  // Whether `upload_limit` counts. If not, the peer gives others up to half of its line.
+  bool has_upload_limit;
   // Whether this is the world's first peer.
   bool found;
   // Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
@@ -493,6 +526,25 @@ typedef struct {
   size_t length;
 } MurmurationItem;
 
+// A guess at an event, or its outcome. `timestamp`, `broadcaster` and `sequence` together name the event,
+// and events sort by them in that order.
+typedef struct {
+  // What it says.
+  MurmurationTentativeKind kind;
+  // Logical time, not the time of day.
+  uint64_t timestamp;
+  // The public key of the peer that published the event.
+  uint8_t broadcaster[32];
+  // Orders one broadcaster's events that share a timestamp.
+  uint64_t sequence;
+  // The place of a confirmed event, or else 0.
+  uint64_t position;
+  // `length` bytes with no NUL after them, valid until this peer's next `murmuration_poll_tentative`.
+  const uint8_t *data;
+  // How many bytes `data` has.
+  size_t length;
+} MurmurationTentative;
+
 // A peer's account of itself.
 typedef struct {
   // What it is doing.
@@ -509,6 +561,12 @@ typedef struct {
   uint64_t position;
   // The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
   uint64_t time_ms;
+  // The version of the protocol that the world is at, as far as this peer has followed, or else 0.
+  uint16_t protocol_version;
+  // The newest that this library speaks.
+  uint16_t newest_protocol_version;
+  // How many voters are ready for a later version than the world's. It moves on once four in five are.
+  uint32_t updated_voters;
   // Its public key.
   uint8_t id[32];
   // What other peers put in `join`.
@@ -629,10 +687,23 @@ MurmurationCode murmuration_recover(MurmurationPeer *peer,
 // Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
 MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);
 
+// Fills `*item` with the next of the tentative stream, or returns `MURMURATION_CODE_EMPTY`. The first call
+// opens that stream, which shows each event as soon as it reaches this peer.
+//
+// Each `LIKELY` is followed by exactly one `CONFIRMED` or `WITHDRAWN`. Nothing else is promised: guesses
+// differ from peer to peer, a cheater can cause wrong ones, and an event may be delivered without one. So
+// show them to the player, and keep them out of the game's rules.
+MurmurationCode murmuration_poll_tentative(MurmurationPeer *peer,
+                                           MurmurationTentative *item);
+
 // Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 // until this thread asks for another. The status says from where it can be used, in `reach`.
 MurmurationCode murmuration_ticket(MurmurationPeer *peer,
                                    const char **ticket);
+
+// Has a running peer go by a fresh ticket's contacts and checkpoint. That is the cure when it cannot find its world.
+MurmurationCode murmuration_use_ticket(MurmurationPeer *peer,
+                                       const char *ticket);
 
 // Fills `*status` with what the peer is doing.
 MurmurationCode murmuration_status(MurmurationPeer *peer, MurmurationStatus *status);

@@ -18,7 +18,7 @@ use murmuration::{
     Bookmark, ErrorCode, HistoryId, OwnerKey, PeerId, Position, Stopped, World, WorldFile,
 };
 use peer::Peer;
-use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
+use types::{Code, Item, Kind, Options, Showdown, Status, Tentative, WorldSettings};
 
 /// What went wrong in this thread's last failed call, and what to do about it. It is never NULL,
 /// and is valid until this thread's next call.
@@ -278,6 +278,24 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
     })
 }
 
+/// Fills `*item` with the next of the tentative stream, or returns `MURMURATION_CODE_EMPTY`. The first call
+/// opens that stream, which shows each event as soon as it reaches this peer.
+///
+/// Each `LIKELY` is followed by exactly one `CONFIRMED` or `WITHDRAWN`. Nothing else is promised: guesses
+/// differ from peer to peer, a cheater can cause wrong ones, and an event may be delivered without one. So
+/// show them to the player, and keep them out of the game's rules.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_poll_tentative(peer: *mut Peer, item: *mut Tentative) -> Code {
+    guard(|| unsafe {
+        let item = required(item, "item")?;
+        let Some(next) = required(peer, "peer")?.as_ref().poll_tentative() else {
+            return Ok(Code::Empty);
+        };
+        item.write(next);
+        Ok(Code::Ok)
+    })
+}
+
 /// Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 /// until this thread asks for another. The status says from where it can be used, in `reach`.
 #[unsafe(no_mangle)]
@@ -285,6 +303,16 @@ pub unsafe extern "C" fn murmuration_ticket(peer: *mut Peer, ticket: *mut *const
     guard(|| unsafe {
         let text = required(peer, "peer")?.as_ref().node.ticket().to_string();
         required(ticket, "ticket")?.write(boundary::lend(&text));
+        Ok(Code::Ok)
+    })
+}
+
+/// Has a running peer go by a fresh ticket's contacts and checkpoint. That is the cure when it cannot find its world.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_use_ticket(peer: *mut Peer, ticket: *const c_char) -> Code {
+    guard(|| unsafe {
+        let ticket = parse(optional_text(ticket, "ticket")?.unwrap_or_default(), "ticket")?;
+        required(peer, "peer")?.as_ref().node.use_ticket(&ticket).map_err(Failure::failed)?;
         Ok(Code::Ok)
     })
 }

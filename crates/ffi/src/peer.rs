@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use murmuration::{
-    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
-    Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown,
-    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, describe_recovery,
+    Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, EventId, Gap,
+    KeyFate, Node, Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll,
+    Showdown, ShowdownError, Snapshot, States, Stopped, Subscription, TentativeStream, Timestamp,
+    describe_recovery,
 };
 
 use crate::boundary::Failure;
-use crate::types::{Item, Kind};
+use crate::types::{Item, Kind, Tentative, TentativeKind};
 
 /// An item, and what its `data` will point to.
 type Filled = (Item, Bytes);
@@ -25,6 +26,8 @@ pub struct Peer {
     inbox: Mutex<Inbox>,
     /// The last that was polled.
     roll: Arc<Mutex<Option<Roll>>>,
+    /// The tentative stream once it has been polled, and what its last item points to.
+    tentative: Mutex<Option<(TentativeStream, Bytes)>>,
 }
 
 struct Inbox {
@@ -67,7 +70,12 @@ impl Peer {
             outcomes: VecDeque::new(),
             lent,
         };
-        Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
+        Ok(Self {
+            node,
+            inbox: Mutex::new(inbox),
+            roll: Arc::default(),
+            tentative: Mutex::default(),
+        })
     }
 
     pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, is_key_new: bool, tag: u64) {
@@ -147,10 +155,24 @@ impl Peer {
         };
         Ok(next.map(|(item, data)| {
             inbox.lent = data;
-            let data =
-                if inbox.lent.is_empty() { c"".as_ptr().cast() } else { inbox.lent.as_ptr() };
-            Item { data, length: inbox.lent.len(), ..item }
+            Item { data: pointer_to(&inbox.lent), length: inbox.lent.len(), ..item }
         }))
+    }
+
+    pub(crate) fn poll_tentative(&self) -> Option<Tentative> {
+        use murmuration::Tentative::{Confirmed, Likely, Withdrawn};
+        let mut tentative = lock(&self.tentative);
+        let (stream, lent) = tentative.get_or_insert_with(|| (self.node.tentative(), Bytes::new()));
+        let (kind, id, Position(position), payload) = match stream.try_next()? {
+            Likely { id, payload } => (TentativeKind::Likely, id, Position(0), payload),
+            Confirmed { id, position } => (TentativeKind::Confirmed, id, position, Bytes::new()),
+            Withdrawn { id } => (TentativeKind::Withdrawn, id, Position(0), Bytes::new()),
+        };
+        *lent = payload;
+        let EventId { timestamp: Timestamp(timestamp), broadcaster: PeerId(broadcaster), sequence } =
+            id;
+        let (data, length) = (pointer_to(lent), lent.len());
+        Some(Tentative { kind, timestamp, broadcaster, sequence, position, data, length })
     }
 
     fn expect<T: Send + 'static>(
@@ -277,6 +299,11 @@ fn describe_showdown(result: Result<Revealed, ShowdownError>) -> Vec<Filled> {
         Err(ShowdownError::Lost(through)) => vec![at(Kind::ShowdownLost, through)],
         Err(error) => vec![refused(error)],
     }
+}
+
+/// Never null or dangling, even if there are no bytes.
+fn pointer_to(bytes: &Bytes) -> *const u8 {
+    if bytes.is_empty() { c"".as_ptr().cast() } else { bytes.as_ptr() }
 }
 
 fn millis(time: Duration) -> u64 {

@@ -21,7 +21,7 @@ pub unsafe fn world(given: &WorldSettings, host: Option<PeerId>) -> Result<World
             .map_err(|it| Failure::argument("voters", it))?,
         rules: unsafe { optional_text(given.rules, "rules") }?.unwrap_or_default().into(),
         presence: given.presence,
-        certified: given.certified,
+        needs_permit: given.needs_permit,
         round_ms: or(given.round_ms, usual.round_ms),
         publisher_bytes_per_s: or(given.publisher_bytes_per_s, usual.publisher_bytes_per_s),
         capacity_bytes_per_s: or(given.capacity_bytes_per_s, usual.capacity_bytes_per_s),
@@ -80,8 +80,8 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
     if let Some(trust) = optional(given.trust, "trust")? {
         options.trust = Some(parse(trust, "trust")?);
     }
-    if let Some(certificate) = optional(given.certificate, "certificate")? {
-        options.certificate = Some(parse(certificate, "certificate")?);
+    if let Some(permit) = optional(given.permit, "permit")? {
+        options.permit = Some(parse(permit, "permit")?);
     }
     if given.retention_bytes > 0 {
         options.retention_bytes = given.retention_bytes;
@@ -89,6 +89,7 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
     if given.relay_bytes_per_s > 0 {
         options.relay_bytes_per_s = Some(given.relay_bytes_per_s);
     }
+    options.upload_limit = given.has_upload_limit.then_some(given.upload_limit);
     options.public_name = optional(given.public_name, "public_name")?.map(Into::into);
     options.counter_file = optional(given.counter_file, "counter_file")?.map(Into::into);
     options.no_port_mapping = given.no_port_mapping;

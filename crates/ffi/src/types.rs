@@ -17,7 +17,7 @@ pub enum Code {
     BadArgument = -1,
     /// A file, the data directory, the port or the world cannot be used.
     Failed = -2,
-    /// The peer has stopped. Free it.
+    /// The peer has stopped, or is too old for its world. Free it.
     Stopped = -3,
     /// The library has a bug. Free the peer.
     Bug = -4,
@@ -39,8 +39,8 @@ pub struct WorldSettings {
     pub round_ms: u32,
     /// Put joins and leaves in the stream, each at a position of its own.
     pub presence: bool,
-    /// Admit only players that the owner has certified.
-    pub certified: bool,
+    /// Admit only players who have a permit from the owner.
+    pub needs_permit: bool,
     /// The most that one peer may publish, with signatures and headers. 0 means 512 KiB.
     pub publisher_bytes_per_s: u32,
     /// The most that all peers together may publish. 0 means 1.25 MiB.
@@ -126,12 +126,14 @@ pub struct Options {
     pub join: *const c_char,
     /// A member's `checkpoint`, to start from if this peer cannot follow the history. May be NULL.
     pub trust: *const c_char,
-    /// The owner's certificate for this peer's key, if the world asks for one.
-    pub certificate: *const c_char,
+    /// The owner's permit for this peer's key, if the world asks for one.
+    pub permit: *const c_char,
     /// How much log to keep. 0 means 1 GiB.
     pub retention_bytes: u64,
     /// How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
     pub relay_bytes_per_s: u64,
+    /// The most bytes a second to upload for others, down to 0, if `has_upload_limit` is set.
+    pub upload_limit: u64,
     /// The last position that your saved game has applied. 0 is the very beginning.
     pub after: u64,
     /// The `history` of the item that had that position, if `has_history` is set.
@@ -139,6 +141,8 @@ pub struct Options {
     /// Whether your saved game knows its history. If not, a data directory that is new, restored or
     /// repaired refuses any position that a recovery has made ambiguous.
     pub has_history: bool,
+    /// Whether `upload_limit` counts. If not, the peer gives others up to half of its line.
+    pub has_upload_limit: bool,
     /// Whether this is the world's first peer.
     pub found: bool,
     /// Take `data_dir` for the latest there is, although it is a copy. Set it for one start, after
@@ -239,6 +243,38 @@ pub struct Item {
     pub length: usize,
 }
 
+/// What an item of the tentative stream says.
+#[repr(i32)]
+#[derive(Clone, Copy)]
+pub enum TentativeKind {
+    /// The event with this `data` will most likely be delivered.
+    Likely,
+    /// The guess was right, and the event is in the real stream at `position`.
+    Confirmed,
+    /// Forget the guess. If the event missed its round, its publisher sends it again under a new name.
+    Withdrawn,
+}
+
+/// A guess at an event, or its outcome. `timestamp`, `broadcaster` and `sequence` together name the event,
+/// and events sort by them in that order.
+#[repr(C)]
+pub struct Tentative {
+    /// What it says.
+    pub kind: TentativeKind,
+    /// Logical time, not the time of day.
+    pub timestamp: u64,
+    /// The public key of the peer that published the event.
+    pub broadcaster: [u8; 32],
+    /// Orders one broadcaster's events that share a timestamp.
+    pub sequence: u64,
+    /// The place of a confirmed event, or else 0.
+    pub position: u64,
+    /// `length` bytes with no NUL after them, valid until this peer's next `murmuration_poll_tentative`.
+    pub data: *const u8,
+    /// How many bytes `data` has.
+    pub length: usize,
+}
+
 /// What a peer is doing.
 #[repr(i32)]
 pub enum State {
@@ -254,6 +290,8 @@ pub enum State {
     Diverged,
     /// It has left, was shut down or has failed. The reason says which.
     Stopped,
+    /// The world has moved to a version of the protocol that this library does not speak. Update the game.
+    TooOld,
 }
 
 /// A peer's account of itself.
@@ -273,6 +311,12 @@ pub struct Status {
     pub position: u64,
     /// The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
     pub time_ms: u64,
+    /// The version of the protocol that the world is at, as far as this peer has followed, or else 0.
+    pub protocol_version: u16,
+    /// The newest that this library speaks.
+    pub newest_protocol_version: u16,
+    /// How many voters are ready for a later version than the world's. It moves on once four in five are.
+    pub updated_voters: u32,
     /// Its public key.
     pub id: [u8; 32],
     /// What other peers put in `join`.
@@ -321,6 +365,7 @@ impl From<Phase> for State {
             Phase::Holding => Self::Holding,
             Phase::Diverged => Self::Diverged,
             Phase::Stopped => Self::Stopped,
+            Phase::TooOld => Self::TooOld,
         }
     }
 }
@@ -337,6 +382,9 @@ impl Status {
             members: status.members as u64,
             position: status.position.0,
             time_ms: node.time().as_millis() as u64,
+            protocol_version: status.version,
+            newest_protocol_version: murmuration::PROTOCOL_VERSION,
+            updated_voters: status.updated_voters as u32,
             rules: c_text(&node.world().rules),
             id: status.contact.id.0,
             contact: c_text(&status.contact.to_string()),

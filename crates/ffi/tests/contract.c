@@ -60,6 +60,26 @@ static void outcomes_carry_their_tags(MurmurationPeer *peer) {
   assert(next(peer, MURMURATION_KIND_ACCEPTED).position == 2);
 }
 
+static void an_event_is_guessed_and_then_confirmed(void) {
+  MurmurationWorldSettings settings = {.round_ms = 20};
+  MurmurationPeer *peer = start_live((MurmurationOptions){
+      .host = &settings, .data_dir = "guesser", .listen = "127.0.0.1:0", .search_lan = MURMURATION_CHOICE_OFF});
+  MurmurationTentative guess, outcome;
+  assert(murmuration_poll_tentative(peer, NULL) == MURMURATION_CODE_BAD_ARGUMENT);
+  assert(murmuration_poll_tentative(peer, &guess) == MURMURATION_CODE_EMPTY);
+  murmuration_publish(peer, (const uint8_t *)"bid", 3, NULL, 1);
+  while (murmuration_poll_tentative(peer, &guess)) nap();
+  assert(guess.kind == MURMURATION_TENTATIVE_KIND_LIKELY && guess.length == 3 && !memcmp(guess.data, "bid", 3));
+  while (murmuration_poll_tentative(peer, &outcome)) nap();
+  MurmurationItem item = next(peer, MURMURATION_KIND_EVENT);
+  assert(outcome.kind == MURMURATION_TENTATIVE_KIND_CONFIRMED && outcome.position == item.position);
+  assert(outcome.timestamp == guess.timestamp && !memcmp(outcome.broadcaster, item.broadcaster, 32));
+  MurmurationStatus status;
+  murmuration_status(peer, &status);
+  assert(status.protocol_version > 0 && status.protocol_version == status.newest_protocol_version);
+  murmuration_free(peer);
+}
+
 static void the_stream_follows_on_from_a_snapshot(MurmurationPeer *peer) {
   murmuration_put_snapshot(peer, 99, (const uint8_t *)"future", 6, 11);
   assert(next(peer, MURMURATION_KIND_REFUSED).tag == 11);
@@ -201,6 +221,9 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   assert(murmuration_start(&options, &guest) == MURMURATION_CODE_OK);
   MurmurationItem item = next(guest, MURMURATION_KIND_STATE);
   assert(item.state == MURMURATION_STATE_JOINING && item.cause == MURMURATION_CAUSE_NO_ANSWER);
+  assert(murmuration_use_ticket(guest, "murm1") != MURMURATION_CODE_OK);
+  assert(murmuration_ticket(host, &options.ticket) == MURMURATION_CODE_OK);
+  assert(murmuration_use_ticket(guest, options.ticket) == MURMURATION_CODE_OK);
   murmuration_publish(guest, NULL, 0, NULL, 1);
   item = next(guest, MURMURATION_KIND_REFUSED);
   assert(item.error == MURMURATION_ERROR_CODE_JOINING && item.retry_after_ms == 1000);
@@ -212,8 +235,34 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   murmuration_free(host);
 }
 
+static void a_game_whose_state_differs_is_told_and_gets_the_worlds(void) {
+  MurmurationWorldSettings settings = {.round_ms = 20};
+  const char *names[] = {"one", "two", "wrong"}, *states[] = {"true", "true", "oops"};
+  MurmurationPeer *peers[3];
+  for (int i = 0; i < 3; i++) {
+    MurmurationOptions options = {.data_dir = names[i], .listen = "127.0.0.1:0", .host = i ? NULL : &settings};
+    options.has_upload_limit = i == 2;
+    assert(!i || murmuration_ticket(peers[0], &options.ticket) == MURMURATION_CODE_OK);
+    peers[i] = start_live(options);
+  }
+  murmuration_publish(peers[0], (const uint8_t *)"move", 4, NULL, 0);
+  for (int i = 0; i < 3; i++) {
+    next(peers[i], MURMURATION_KIND_EVENT);
+    murmuration_put_snapshot(peers[i], 1, (const uint8_t *)states[i], 4, 0);
+  }
+  assert(next(peers[2], MURMURATION_KIND_DESYNC).position == 1);
+  murmuration_load_snapshot(peers[2], 1);
+  MurmurationItem item;
+  while ((item = any(peers[2])).kind != MURMURATION_KIND_SNAPSHOT)
+    if (item.kind == MURMURATION_KIND_NO_SNAPSHOT) murmuration_load_snapshot(peers[2], 1);
+  assert(item.length == 4 && !memcmp(item.data, "true", 4));
+  for (int i = 0; i < 3; i++) murmuration_free(peers[i]);
+}
+
 int main(void) {
+  a_game_whose_state_differs_is_told_and_gets_the_worlds();
   a_host_has_settings_and_a_guest_hears_of_its_states();
+  an_event_is_guessed_and_then_confirmed();
   a_game_has_rules_players_a_clock_and_sealed_bids();
   MurmurationOptions options = {
       .world_file = "world.toml", .data_dir = "data", .listen = "127.0.0.1:0", .found = true};

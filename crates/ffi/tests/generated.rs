@@ -34,7 +34,9 @@ fn the_csharp_declarations_match_the_code() {
         // Unity's compiler and Mono's lack `nuint`.
         .csharp_use_nint_types(false)
         .csharp_type_rename(|name| match name.as_str() {
-            "Options" | "Item" | "Status" | "Showdown" | "WorldSettings" => format!("Native{name}"),
+            "Options" | "Item" | "Status" | "Showdown" | "Tentative" | "WorldSettings" => {
+                format!("Native{name}")
+            }
             "Peer" => "void".to_owned(),
             _ => name,
         })

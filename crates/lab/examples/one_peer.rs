@@ -26,7 +26,8 @@ use anyhow::{Context, Result, bail, ensure};
 use murmuration::lab::{self, LogThread};
 use murmuration::seam::Transport;
 use murmuration::{Bytes, Contact, Options, World};
-use murmuration_core::{Config, Identity, Output, Peer, Scheme, Shared, Ticket, Time};
+use murmuration_core::{Config, Identity, Output, Peer, Ticket, Time};
+use murmuration_hooks::{Hooks, Insecure, keyed, signing_with};
 use murmuration_lab::recording::{self, Input};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -62,7 +63,9 @@ impl Player {
         let peer = &mut self.peer;
         match input {
             Input::Start { .. } => bail!("the recording starts twice"),
-            Input::Broadcast { payload, key } => drop(peer.broadcast(now, payload, key.as_deref())),
+            Input::Broadcast { payload, key } => {
+                _ = peer.broadcast(now, payload, key.as_ref().and_then(keyed))
+            }
             Input::Datagram { from, bytes, .. } => peer.handle_datagram(now, from, &bytes),
             Input::Timeout => peer.handle_timeout(now),
             Input::Synced(through) => peer.handle_synced(now, through),
@@ -149,9 +152,10 @@ async fn measure(path: &Path) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?);
     let mut child = child.arg(path).arg("child").stdin(Stdio::piped()).spawn()?;
     let (Contact { addr, relay, .. }, identity) = (contact, Identity::from_secret(secret));
-    let shared = Shared::unshared(Scheme::Insecure);
     let config = Config {
+        shared: signing_with(&Insecure),
         never_ran: false,
+        speaks: murmuration_core::params::VERSION,
         world,
         identity,
         addr,
@@ -159,7 +163,7 @@ async fn measure(path: &Path) -> Result<()> {
         roots: Default::default(),
         found: false,
     };
-    let mut peer = Peer::simulated(config, shared, recovered, seed, start)?;
+    let mut peer = Peer::new(config, recovered, seed, start)?;
     peer.assume_first_run();
     let mut player = Player { peer, transport, log: LogThread::open(&options)?, events: 0 };
 

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Contact, Counters, Founder, LogIndex, Output, PeerId, Phase, Position, Record,
-    RecoverError, Refused, Round, Status, Ticket, Time, World,
+    Contact, Counters, LogIndex, Output, PeerId, Phase, Position, Record, RecoverError, Refused,
+    Round, Status, Ticket, Time, World,
 };
+use murmuration_hooks::{ClockJump, Founder};
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::schedule::{SECOND, Schedule};
 use murmuration_lab::sim::{Boot, Node, Options, Protocol, Simulation};
@@ -85,6 +86,8 @@ impl Node for Chatterer {
             history: Default::default(),
             stands_through: None,
             is_copy: false,
+            version: 0,
+            updated_voters: 0,
             council: Default::default(),
             checkpoint: None,
             sealed_snapshot: None,

@@ -7,6 +7,7 @@ use murmuration_core::vote::Thresholds;
 use murmuration_core::{CouncilSettings, Peer, PeerId};
 use serde::{Deserialize, Serialize};
 
+use crate::inspect::Inspect;
 use crate::schedule::PeerIx;
 
 /// How many rounds can be under a vote at once.

@@ -6,6 +6,7 @@ pub mod check;
 pub mod council;
 pub mod fuzz;
 pub mod history;
+pub mod inspect;
 pub mod link;
 pub mod misses;
 pub mod progress;

@@ -14,9 +14,10 @@ use std::sync::{Arc, Mutex};
 use anyhow::Context;
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Contact, Founder, Identity, LogIndex, Output, PeerId, Position, Record,
-    RecoverError, Refused, Status, Ticket, Time, World,
+    Contact, Identity, LogIndex, Output, PeerId, Position, Record, RecoverError, Refused, Status,
+    Ticket, Time, World,
 };
+use murmuration_hooks::{ClockJump, Founder};
 use serde::{Deserialize, Serialize};
 
 use crate::args::RunArgs;

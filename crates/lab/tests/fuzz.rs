@@ -59,11 +59,14 @@ fn several_faults_in_one_second_do_not_split_a_vote() {
     assert!(recovered >= 140, "only {recovered} recovered: the rest were excused");
 }
 
-/// These need their lasting contacts. Without, a newcomer stays out if half of its contacts are stale.
+/// Without lasting contacts fewer recover unaided, since a newcomer needs a ticket if half of its contacts
+/// are stale. None may break a promise or get stuck.
 #[test]
 fn small_worlds_in_homes_stay_safe_and_recover() {
-    let recovered = try_all((FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100));
+    let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
+    let recovered = try_all(seeds.clone());
     assert!(recovered >= 80, "only {recovered} recovered: the rest were excused");
+    try_drawn(|seed| Scenario { lasting_contacts: 0, ..scenario(seed) }, seeds);
 }
 
 #[test]
@@ -102,10 +105,7 @@ fn pinned_regressions_pass_on_twelve_seeds_each() {
         let runs =
             (0..12).into_par_iter().map(|seed| (seed, run(&Scenario { seed, ..file.clone() })));
         let failures: Vec<_> = runs.filter(|(_, found)| !found.is_empty()).collect();
-        // An open bug may account for a few seeds, but not for as many as fail without the fix.
-        let name = format!("regressions/{}", file.name);
-        let are_known = failures.iter().all(|(_, found)| known::sometimes_fails(&name, found));
-        assert!(are_known && failures.len() <= 3, "{name}, by seed: {failures:?}");
+        assert!(failures.is_empty(), "{}, by seed: {failures:?}", file.name);
     }
 }
 

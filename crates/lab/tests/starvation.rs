@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::wire::Frame;
 use murmuration_core::{
-    ClockJump, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket,
-    Time, World,
+    LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket, Time, World,
 };
+use murmuration_hooks::{ClockJump, Founder};
 use murmuration_lab::check::judge;
 use murmuration_lab::history::History;
 use murmuration_lab::report::Figures;

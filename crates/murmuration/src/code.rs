@@ -64,7 +64,7 @@ pub enum ErrorCode {
     ShutDown,
     /// The contacts are in another world, or run another version.
     WrongWorld,
-    /// The world does not honour this peer's certificate.
+    /// The world does not honour this peer's permit.
     Barred,
     /// The owner's recovery gave up events that the game has read.
     GivenUp,
@@ -102,6 +102,8 @@ pub enum ErrorCode {
     FollowsOnly,
     /// This needs a peer that has been a member.
     NoHistory,
+    /// The world has moved to a newer version of the protocol. Update the program.
+    TooOld,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -170,14 +172,25 @@ impl Coded for StartError {
                 ErrorCode::NowhereToStart
             }
             Self::AlreadyFounded(_) => ErrorCode::AlreadyFounded,
+            Self::HostMustVote => ErrorCode::BadRequest,
             Self::File(error) => error.code(),
             Self::Log(error) => error.code(),
             Self::Recover(RecoverError::FounderMustSit) => ErrorCode::FollowsOnly,
             Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
             Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
+            Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
             Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
             Self::Network(..) => ErrorCode::AddressUnavailable,
             Self::Thread(_) => ErrorCode::NoThreads,
+        }
+    }
+}
+
+impl Coded for crate::TicketError {
+    fn code(&self) -> ErrorCode {
+        match self {
+            Self::OtherFormat | Self::Damaged => ErrorCode::BadRequest,
+            Self::OtherWorld => ErrorCode::OtherWorld,
         }
     }
 }
@@ -192,6 +205,7 @@ impl Coded for Stopped {
             Self::Barred(_) => ErrorCode::Barred,
             Self::Log(error) => error.code(),
             Self::GivenUp(_) => ErrorCode::GivenUp,
+            Self::TooOld => ErrorCode::TooOld,
             Self::Panicked => ErrorCode::Bug,
         }
     }
@@ -206,6 +220,7 @@ impl Coded for Refused {
             Self::NotLive(Phase::Holding) => ErrorCode::Holding,
             Self::NotLive(Phase::Diverged) => ErrorCode::Diverged,
             Self::NotLive(Phase::Stopped) => ErrorCode::Stopped,
+            Self::NotLive(Phase::TooOld) => ErrorCode::TooOld,
             Self::NotLive(Phase::Live) => ErrorCode::NotLive,
             Self::Leaving => ErrorCode::Leaving,
             Self::Busy { .. } => ErrorCode::Busy,
@@ -216,8 +231,8 @@ impl Coded for Refused {
     fn retry_after(&self) -> Option<Duration> {
         match *self {
             Self::Busy { retry_after } => Some(retry_after),
+            Self::TooLarge | Self::KeyReused | Self::NotLive(Phase::TooOld) => None,
             Self::NotLive(_) | Self::Leaving => Some(NOT_LIVE_RETRY),
-            Self::TooLarge | Self::KeyReused => None,
         }
     }
 }
@@ -240,7 +255,7 @@ impl Coded for PublishError {
 impl Coded for CommandError {
     fn code(&self) -> ErrorCode {
         match self {
-            Self::Rejected(Rejected::Forged | Rejected::NoCertificates) => ErrorCode::BadRequest,
+            Self::Rejected(Rejected::Forged | Rejected::NoPermits) => ErrorCode::BadRequest,
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
             Self::Rejected(Rejected::NotHolding) => ErrorCode::NotHolding,
             Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,

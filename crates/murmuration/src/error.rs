@@ -92,7 +92,7 @@ pub enum StartError {
     #[error("{0} is in use; stop the program that has it, or listen on another port")]
     AddressInUse(SocketAddr),
     /// The data directory was made for another world.
-    #[error("{0} belongs to another world; pass its world file, or use a new data directory")]
+    #[error("{0} belongs to another world; give each world a data directory of its own")]
     OtherWorld(PathBuf),
     /// The world plays by other rules than [the game's](crate::Options::rules).
     #[error(
@@ -115,6 +115,9 @@ pub enum StartError {
          join it instead, or make another world"
     )]
     AlreadyFounded(PeerId),
+    /// The settings of the world to host name voters, and the host is none of them. No world was made.
+    #[error("a world begins with its host's vote alone, so name the host among the voters")]
+    HostMustVote,
     /// The data directory or the key in it is unusable.
     #[error(transparent)]
     File(#[from] FileError),
@@ -162,7 +165,7 @@ pub enum Stopped {
          get the world file and a fresh contact from the same world"
     )]
     WrongWorld(Contact),
-    /// The world no longer honours its certificate.
+    /// The world no longer honours its permit.
     #[error(transparent)]
     Barred(Barred),
     /// It could not record what it delivers, so it stopped delivering.
@@ -171,6 +174,12 @@ pub enum Stopped {
     /// Only a stream ends like this. The peer is still running.
     #[error(transparent)]
     GivenUp(#[from] GivenUp),
+    /// The world has been updated. Only a stream or a wait to be live ends like this, and the peer still
+    /// tells its state.
+    #[error(
+        "the world has moved to a newer version of the protocol; update the program, and start it again with the same data directory"
+    )]
+    TooOld,
     /// It hit a bug.
     #[error("this peer stopped on an internal error; please report it, and start the peer again")]
     Panicked,

@@ -2,34 +2,33 @@
 
 use std::path::Path;
 
-pub use murmuration_core::ClockJump;
-use murmuration_core::Record;
+use murmuration_core::{Peer, Record, Time};
 
 use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir};
 use crate::disk_thread::{DiskHandle, Done};
 use crate::driver::Order;
 use crate::log::Log;
+#[doc(hidden)]
+pub use crate::log::abridged::{abridge, restore};
 use crate::net::Socket;
 #[doc(hidden)]
-pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
+pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Observer, Router, Sighting, Target};
 use crate::seam::Transport;
 use crate::secret_file::write_key;
 use crate::stamp::Stamps;
-use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
+use crate::{Contact, LogError, LogStats, Node, Options, StartError, WorldFile};
+
+/// Something to do to the core, at the time that is given.
+pub(crate) type Hook = Box<dyn FnOnce(&mut Peer, Time) + Send>;
 
 impl Node {
-    /// Throws the peer's logical clock off.
-    pub fn jump_clock(&self, jump: ClockJump) {
-        let _ = self.orders.send(Order::JumpClock(jump));
-    }
-
-    /// The peers that this one gossips with.
-    pub fn view(&self) -> Vec<PeerId> {
-        lock(&self.state.peer).view()
+    /// Has the driver call `hook` with the core between two inputs, as for a fault.
+    pub fn with_peer(&self, hook: impl FnOnce(&mut Peer, Time) + Send + 'static) {
+        let _ = self.orders.send(Order::WithPeer(Box::new(hook)));
     }
 }
 
-/// Appends records, such as those of `Peer::genesis`, to the log in `data_dir`.
+/// Appends records, such as a test world's first checkpoint, to the log in `data_dir`.
 pub fn seed_log(data_dir: &Path, world: &WorldFile, records: &[Record]) -> Result<(), StartError> {
     let dir = DataDir::open(data_dir)?;
     let (mut log, recovered) = Log::open(Box::new(dir.files()), u64::MAX)?;

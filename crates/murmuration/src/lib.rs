@@ -41,6 +41,8 @@ mod feed;
 pub mod lab;
 mod log;
 mod net;
+#[cfg(feature = "next-version")]
+mod next_version;
 mod node;
 mod options;
 mod owner;
@@ -56,17 +58,19 @@ mod snapshots;
 mod stamp;
 mod states;
 mod subscription;
+mod tentative;
 mod ticket;
 mod whereabouts;
 mod world_file;
 
 pub use bytes::Bytes;
+pub use murmuration_core::params::VERSION as PROTOCOL_VERSION;
 pub use murmuration_core::{
-    Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
-    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
-    Timestamp, Validity, World,
+    Barred, Cause, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters, Date, Desync,
+    Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_PAYLOAD_BYTES, MAX_PERMIT_LIFE,
+    MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Permit, Phase, Position, Receipt,
+    Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor, Tentative, Timestamp,
+    Validity, World,
 };
 
 pub use bookmark::Bookmark;
@@ -89,6 +93,7 @@ pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown
 pub use snapshots::SnapshotError;
 pub use states::States;
 pub use subscription::Subscription;
+pub use tentative::TentativeStream;
 pub use ticket::{Ticket, TicketError, parse_voters};
 pub use world_file::{OwnerKey, WorldFile};
 

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{Certificate, CheckpointId, NamedContact, WorldFile};
+use crate::{CheckpointId, NamedContact, Permit, WorldFile};
 
 /// How to run a peer. Start from [`Options::host`] or [`Options::join`](Options::join()). Or start from
 /// [`Options::new`] with a world's file, and set `found` or `join` on a first run.
@@ -18,9 +18,9 @@ pub struct Options {
     pub rules: Option<String>,
     /// Where the peer keeps its key and its log. It is created if missing.
     pub data_dir: PathBuf,
-    /// The owner's certificate for this peer's key, in a world that requires one. Without this, the
-    /// file `certificate` in the data directory is used.
-    pub certificate: Option<Certificate>,
+    /// The owner's permit for this peer's key, in a world that requires one. Without this, the
+    /// file `permit` in the data directory is used.
+    pub permit: Option<Permit>,
     /// The UDP address to bind. The default is every IPv4 interface and port 0, which means the
     /// port of the last run if that is free, and else any. On a machine with a public IPv6 address,
     /// every IPv4 interface means every IPv6 interface too.
@@ -31,9 +31,9 @@ pub struct Options {
     /// A host name that leads to this peer's port, such as one from a dynamic DNS service. The peer gives
     /// out the name's address, and puts the name in its tickets, which then outlive a change of address.
     pub public_name: Option<String>,
-    /// Never ask the home router to forward a port. Otherwise a peer asks, by PCP, NAT-PMP or UPnP,
+    /// Never ask the home router to forward a port. Otherwise a peer asks, by UPnP or NAT-PMP,
     /// once members on the internet have shown it that it is behind NAT. A relay on a private
-    /// network asks at its start, by UPnP, and [`Node::reach`](crate::Node::reach) says how that went.
+    /// network asks at its start, and [`Node::reach`](crate::Node::reach) says how that went.
     pub no_port_mapping: bool,
     /// Announces this peer on the local network, and looks for its world's peers there, by multicast DNS.
     /// A peer on a loopback address never does.
@@ -79,7 +79,7 @@ impl Options {
             rules: None,
             data_dir: data_dir.into(),
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
-            certificate: None,
+            permit: None,
             advertise: None,
             public_name: None,
             no_port_mapping: false,

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
-    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Recovery, Revocation, Roll, Time,
+    Barred, Date, Gate, OwnerCommand, Peer, PeerId, Permit, Recovery, Revocation, Roll, Time,
     Validity, World,
 };
 use tokio::sync::oneshot::Sender;
@@ -21,11 +21,11 @@ const SHUNNED: Duration = Duration::from_secs(10);
 /// world takes its date from what the owner signs.
 impl OwnerKey {
     /// Lets `player` into `world` from now on, for `life` or 400 days, whichever is less.
-    pub fn certify(&self, world: &World, player: PeerId, life: Duration) -> Certificate {
-        Certificate::sign(world, &self.identity(), player, today(), life)
+    pub fn permit(&self, world: &World, player: PeerId, life: Duration) -> Permit {
+        Permit::sign(world, &self.identity(), player, today(), life)
     }
 
-    /// Voids every certificate issued so far for `player`, once [`Node::enact`] is given this.
+    /// Voids every permit issued so far for `player`, once [`Node::enact`] is given this.
     pub fn revoke(&self, world: &World, player: PeerId) -> OwnerCommand {
         OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
     }
@@ -85,7 +85,7 @@ fn today() -> Date {
 
 impl Node {
     /// Asks every member how far its history goes and whether it can vote, and fetches the longest
-    /// history. Asking takes 2 s, and 10 ms more for each member that does not answer.
+    /// history. Asking takes 2 s, or 13 ms for each member that does not answer if that is longer.
     pub fn call_roll(&self) -> Pending<Result<Roll, CommandError>> {
         let (reply, answer) = Pending::new(Err(CommandError::Unknown));
         let _ = self.orders.send(Order::OwnerTask(OwnerTask::CallRoll(reply)));
@@ -151,7 +151,7 @@ pub(crate) type SharedGate = Arc<Mutex<Gate>>;
 pub(crate) struct Standing {
     gate: SharedGate,
     me: (PeerId, Option<Validity>),
-    /// The keys whose word it takes on that: its player's contacts, in a world with certificates.
+    /// The keys whose word it takes on that: its player's contacts, in a world with permits.
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
@@ -163,8 +163,8 @@ pub(crate) struct Standing {
 
 impl Standing {
     pub fn new(gate: SharedGate, me: PeerId, options: &Options) -> Self {
-        let me = (me, options.certificate.map(|certificate| certificate.validity));
-        let contacts = options.join.iter().filter(|_| options.world.world.certified);
+        let me = (me, options.permit.map(|permit| permit.validity));
+        let contacts = options.join.iter().filter(|_| options.world.world.needs_permit);
         let believed = contacts.map(|contact| contact.id()).collect();
         Self { gate, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
@@ -181,7 +181,7 @@ impl Standing {
         self.shunned_since = None;
     }
 
-    /// Another peer closed a link because of this one's certificate. It may be lying.
+    /// Another peer closed a link because of this one's permit. It may be lying.
     pub fn turned_away(&mut self, by: PeerId, why: Barred) -> Result<(), Stopped> {
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(%by, "turned away, by a peer that may be lying: {why}");

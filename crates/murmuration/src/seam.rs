@@ -67,7 +67,7 @@ pub enum Incoming {
     },
     /// A peer that we dialled turned down our invite.
     Refused(PeerId),
-    /// A peer closed our link because of our certificate.
+    /// A peer closed our link because of our permit.
     Barred(PeerId, Barred),
     /// The way to reach this peer has changed.
     Moved {

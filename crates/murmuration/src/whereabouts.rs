@@ -6,7 +6,8 @@ use tokio::sync::mpsc::WeakUnboundedSender;
 
 use crate::driver::Order;
 use crate::net::lan;
-use crate::net::reach::{Opener, RENEW_EVERY};
+use crate::net::port_mapping::RENEW_EVERY;
+use crate::net::reach::Opener;
 use crate::{Node, Reach, lock};
 
 impl Node {

@@ -1,13 +1,13 @@
 //! World time, presence, rules and showdowns, on real peers through the public API.
 
+mod waiting;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use murmuration::*;
 use tempfile::TempDir;
-
-/// Only a broken peer takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+use waiting::{PATIENCE, answer, until};
 
 fn new_world() -> WorldFile {
     let mut world = WorldFile::generate().0;
@@ -36,22 +36,6 @@ fn party<const N: usize>(world: &WorldFile) -> ([Node; N], [TempDir; N]) {
     let host = enter(world, &dirs[0], None);
     let guest = |index| enter(world, &dirs[index], Some(&host));
     (std::array::from_fn(|index| if index == 0 { host.clone() } else { guest(index) }), dirs)
-}
-
-#[track_caller]
-fn until(mut done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !done() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_millis(5));
-    }
-}
-
-#[track_caller]
-fn answer<T>(mut pending: Pending<T>) -> T {
-    let mut answer = None;
-    until(|| (answer = pending.try_take(), answer.is_some()).1);
-    answer.unwrap()
 }
 
 /// The next delivery that is the same at every peer.

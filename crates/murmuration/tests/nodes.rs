@@ -1,13 +1,13 @@
 //! Real peers on loopback, through the public API.
 
+mod waiting;
+
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use murmuration::*;
 use tempfile::TempDir;
-
-/// Only a broken peer takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+use waiting::{PATIENCE, until};
 
 struct Player {
     node: Node,
@@ -34,14 +34,6 @@ fn player(world: &WorldFile, join: Option<&Player>) -> Player {
 
 fn new_world() -> WorldFile {
     WorldFile::generate().0
-}
-
-fn until(mut done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !done() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_millis(10));
-    }
 }
 
 fn publish(node: &Node, count: usize) -> Vec<Receipt> {

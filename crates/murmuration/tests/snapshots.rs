@@ -1,13 +1,12 @@
 //! A game's snapshots on real peers, through the public API.
 
+mod waiting;
+
 use std::fs;
-use std::time::{Duration, Instant};
 
 use murmuration::*;
 use tempfile::TempDir;
-
-/// Only a broken peer takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+use waiting::{answer, until};
 
 fn new_world() -> (WorldFile, OwnerKey) {
     let (mut world, owner) = WorldFile::generate();
@@ -22,22 +21,6 @@ fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
     options.found = join.is_none();
     options.join.extend(join.map(|node| node.status().contact.into()));
     Node::start(options).unwrap()
-}
-
-#[track_caller]
-fn until(mut done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !done() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
-#[track_caller]
-fn answer<T>(mut pending: Pending<T>) -> T {
-    let mut answer = None;
-    until(|| (answer = pending.try_take(), answer.is_some()).1);
-    answer.unwrap()
 }
 
 #[track_caller]

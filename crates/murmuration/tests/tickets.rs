@@ -1,29 +1,12 @@
 //! Hosting and joining with a ticket, and codes for errors and states, on real peers.
 
-use std::time::{Duration, Instant};
+mod waiting;
+
+use std::time::Duration;
 
 use murmuration::*;
 use tempfile::TempDir;
-
-/// Only a broken peer takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
-
-#[track_caller]
-fn until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(value) = attempt() {
-            return value;
-        }
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_millis(5));
-    }
-}
-
-#[track_caller]
-fn answer<T>(mut pending: Pending<T>) -> T {
-    until(|| pending.try_take())
-}
+use waiting::{PATIENCE, answer, eventually};
 
 fn start(options: Result<Options, StartError>) -> Result<Node, StartError> {
     let mut options = options?;
@@ -34,7 +17,7 @@ fn start(options: Result<Options, StartError>) -> Result<Node, StartError> {
 #[track_caller]
 fn seated(options: Result<Options, StartError>) -> Node {
     let node = start(options).unwrap();
-    until(|| (node.status().cause == Cause::Publishing).then_some(()));
+    eventually(|| (node.status().cause == Cause::Publishing).then_some(()));
     node
 }
 
@@ -53,9 +36,9 @@ fn dirs<const N: usize>() -> [TempDir; N] {
 /// Publishes until the peer has a checkpoint that is past its first event.
 fn pass_a_checkpoint(node: &Node) {
     for _ in 0..(1 << 20) / MAX_PAYLOAD_BYTES + 1 {
-        until(|| answer(node.publish(vec![0; MAX_PAYLOAD_BYTES])).ok());
+        eventually(|| answer(node.publish(vec![0; MAX_PAYLOAD_BYTES])).ok());
     }
-    until(|| node.status().checkpoint.filter(|it| it.position > Position(0)));
+    eventually(|| node.status().checkpoint.filter(|it| it.position > Position(0)));
 }
 
 #[track_caller]
@@ -148,7 +131,7 @@ fn a_game_is_told_of_each_change_of_state_and_a_refusal_says_when_to_retry() {
     let mut states = ann.states();
     assert_eq!(states.try_next(), Some((Phase::Live, Cause::Publishing)));
     answer(bob.stop());
-    assert_eq!(until(|| states.try_next()), (Phase::Holding, Cause::Outnumbered));
+    assert_eq!(eventually(|| states.try_next()), (Phase::Holding, Cause::Outnumbered));
     let refusal = answer(ann.publish("move")).unwrap_err();
     assert_eq!(refusal.code(), ErrorCode::Holding);
     assert_eq!(refusal.retry_after(), Some(Duration::from_secs(1)));
@@ -168,4 +151,53 @@ fn a_host_that_alone_votes_plays_on_when_its_only_guest_crashes() {
     assert_eq!((bob.world().voters.clone(), bob.status().council.seats), (vec![ann.id()], 1));
     answer(bob.stop());
     assert_eq!(answer(ann.publish("second")).unwrap().position, Position(2));
+}
+
+#[test]
+fn a_newcomer_with_a_stale_ticket_gets_in_with_a_fresh_one_but_not_with_another_worlds() {
+    let dirs = dirs::<4>();
+    let ann = seated(host(&dirs[0]));
+    let stale = ann.ticket();
+    let bob = seated(join(&stale, &dirs[1]));
+    answer(ann.leave()).unwrap();
+    let cat = start(join(&stale, &dirs[2])).unwrap();
+    let foreign = start(host(&dirs[3])).unwrap().ticket();
+    assert_eq!(cat.use_ticket(&foreign).unwrap_err().code(), ErrorCode::OtherWorld);
+    assert_eq!(cat.status().cause, Cause::NoAnswer);
+    cat.use_ticket(&bob.ticket()).unwrap();
+    answer(cat.live()).unwrap();
+}
+
+#[test]
+fn voters_without_the_host_are_refused_and_leave_the_directory_usable() {
+    let [dir] = dirs();
+    let refused = Options::host(dir.path(), |world, _| world.voters = vec![PeerId([7; 32])]);
+    assert!(matches!(refused, Err(StartError::HostMustVote)));
+    seated(host(&dir));
+}
+
+#[test]
+fn a_follower_quits_a_world_that_holds_while_a_voter_still_hopes() {
+    let dirs = dirs::<3>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    let mut follower = join(&ann.ticket(), &dirs[2]).unwrap();
+    follower.follow_only = true;
+    let cat = seated(Ok(follower));
+    answer(bob.stop());
+    let mut voters_leave = ann.leave();
+    eventually(|| (cat.status().phase == Phase::Holding).then_some(()));
+    answer(cat.leave()).unwrap();
+    assert!(voters_leave.try_take().is_none());
+}
+
+#[test]
+fn a_peer_that_leaves_is_never_said_to_be_joining() {
+    let dirs = dirs::<2>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    let (mut states, _left) = (bob.states(), bob.leave());
+    let is_unusual =
+        |&(phase, _): &(Phase, Cause)| matches!(phase, Phase::Joining | Phase::Stopped);
+    assert_eq!(eventually(|| states.try_next().filter(is_unusual)).0, Phase::Stopped);
 }

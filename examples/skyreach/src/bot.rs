@@ -48,8 +48,9 @@ impl Bot {
     }
 
     fn auction(&mut self, economy: &Economy) -> Option<Action> {
-        let mine = islands(economy, |it| it.owner == Some(self.me) && it.auction.is_none());
-        let island = mine.max_by_key(|&island| self.distance(island))?;
+        let mine = || islands(economy, |island| island.owner == Some(self.me));
+        let is_selling = mine().any(|island| economy.islands()[island].auction.is_some());
+        let island = mine().max_by_key(|&island| self.distance(island)).filter(|_| !is_selling)?;
         Some(Action::Auction { island, reserve: self.rng.u32(10..40) })
     }
 

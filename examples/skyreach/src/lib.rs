@@ -1,7 +1,7 @@
 //! Skyreach, a small economy that every peer simulates for itself.
 //!
-//! Players claim islands, trade what they yield and auction them to each other. There is no server:
-//! the copies stay equal because [`Economy`] is deterministic and Murmuration gives every peer the
+//! Players claim islands, trade what they yield and auction them to each other. No machine
+//! is in charge: the copies stay equal because [`Economy`] is deterministic and Murmuration gives every peer the
 //! same events in the same order.
 
 #![forbid(unsafe_code)]
@@ -10,11 +10,13 @@ mod action;
 mod bot;
 mod economy;
 mod game;
+mod storm;
 
 pub use action::{Action, Good};
 pub use bot::Bot;
 pub use economy::{
-    Auction, BadSnapshot, EVENTS_PER_DAY, Economy, ISLANDS, Island, MAP_WIDTH, Player, Rejected,
+    AUCTION_DAYS, Auction, BadSnapshot, DAY, Economy, ISLANDS, Island, MAP_WIDTH, Player, Rejected,
     STARTING_COINS, Tally,
 };
-pub use game::{EVENTS_PER_SNAPSHOT, Game, GameOver, Step};
+pub use game::{EVENTS_PER_SNAPSHOT, Game, GameOver, RULES, Step, prepare};
+pub use storm::Storm;

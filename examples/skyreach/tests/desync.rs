@@ -28,6 +28,7 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
         let (mut world, dirs) =
             (WorldFile::generate().0, [(); 3].map(|()| TempDir::new().unwrap()));
         world.world.round_ms = 20;
+        skyreach::prepare(&mut world.world);
         let host = start(&world, &dirs[0], None).await;
         let (friend, wrong) = tokio::join!(
             start(&world, &dirs[1], Some(&host)),

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use murmuration::{GivenUp, PublishError, Refused, Stopped};
+use murmuration::{GivenUp, Phase, PublishError, Refused, Stopped};
 
 use crate::Problem;
 
@@ -70,6 +70,8 @@ impl From<PublishError> for ApiError {
         let status = match error {
             PublishError::Refused(Refused::TooLarge) => StatusCode::PAYLOAD_TOO_LARGE,
             PublishError::Refused(Refused::KeyReused) => StatusCode::CONFLICT,
+            PublishError::Refused(Refused::NotLive(Phase::TooOld))
+            | PublishError::Stopped(Stopped::TooOld) => StatusCode::CONFLICT,
             PublishError::Refused(Refused::Busy { .. }) => StatusCode::TOO_MANY_REQUESTS,
             PublishError::Refused(Refused::NotLive(_) | Refused::Leaving)
             | PublishError::Stopped(_) => StatusCode::SERVICE_UNAVAILABLE,

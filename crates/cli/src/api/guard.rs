@@ -86,7 +86,7 @@ fn token_in_query(request: &Request) -> Option<String> {
     struct Query {
         access_token: String,
     }
-    let stream = matches!(request.uri().path(), "/v1/events" | "/v1/socket");
+    let stream = matches!(request.uri().path(), "/v1/events" | "/v1/tentative" | "/v1/socket");
     let query: Query = request::query(request.uri()).ok()?;
     (stream && request.method() == Method::GET).then_some(query.access_token)
 }

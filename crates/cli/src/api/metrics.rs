@@ -41,6 +41,7 @@ impl Scrape {
             Phase::Holding,
             Phase::Diverged,
             Phase::Stopped,
+            Phase::TooOld,
         ];
         let states = phases.map(|phase| (phase, f64::from(phase == report.state)));
         self.labelled("state", "1 for the state that the peer is in.", "state", states)?;
@@ -62,6 +63,16 @@ impl Scrape {
                 "checkpoint_round",
                 "The latest checkpoint.",
                 checkpoint.unwrap_or_default().round.0 as f64,
+            ),
+            (
+                "protocol_version",
+                "The version that the world is at.",
+                report.protocol_version.into(),
+            ),
+            (
+                "updated_voters",
+                "Voters that are ready for a later one.",
+                report.updated_voters as f64,
             ),
             ("council_seats", "Members that vote on the next round.", council.seats as f64),
             ("council_liars", "Seats that may lie.", council.liars as f64),

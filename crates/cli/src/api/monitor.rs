@@ -180,6 +180,7 @@ fn log_state(status: &Status) {
             let equivocators = CouncilReport::from(&status.council).equivocators.join(" ");
             error!(%state, position, members, equivocators, "{reason}");
         }
+        Phase::TooOld => error!(%state, position, members, "{reason}"),
         Phase::Holding => warn!(%state, position, members, "{reason}"),
         Phase::CatchingUp => info!(%state, position, rounds_behind, "{reason}"),
         Phase::Joining | Phase::Live | Phase::Stopped => {

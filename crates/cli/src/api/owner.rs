@@ -43,7 +43,7 @@ pub(super) async fn enact(State(api): Shared, body: Body) -> Result<StatusCode, 
 impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
         let status = match error {
-            CommandError::Rejected(Rejected::Forged | Rejected::NoCertificates) => {
+            CommandError::Rejected(Rejected::Forged | Rejected::NoPermits) => {
                 StatusCode::BAD_REQUEST
             }
             CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,

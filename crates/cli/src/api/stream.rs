@@ -1,4 +1,4 @@
-//! The ordered stream, as JSON lines or Server-Sent Events.
+//! The ordered stream and the tentative one, as JSON lines or Server-Sent Events.
 //!
 //! A stream is pulled by its connection. While a reader does not read, nothing is queued for it; when
 //! it goes on, its subscription takes up from the log.
@@ -13,13 +13,13 @@ use axum::extract::State;
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
-use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, GivenUp, HistoryId, Position, States, Stopped};
-use serde::Deserialize;
+use futures_util::stream::{self, Stream, StreamExt};
+use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Position, States, Stopped};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{Api, ApiError, Shared, cursors, request};
-use crate::Item;
+use crate::{Item, TentativeItem};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 
@@ -51,12 +51,15 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// A stream after a place, unless it could only say that the place was given up. A client that skips
-    /// the item which says so thus gets an error when it connects again.
+    /// A stream after a place, unless it could only say that the place was given up or that the peer is too
+    /// old. A client that skips the item which says so thus gets an error when it connects again.
     pub fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
-        if let Some(stands) = api.node.status().stands_through.filter(|it| *it == after.position) {
+        let status = api.node.status();
+        if let Some(stands) = status.stands_through.filter(|it| *it == after.position) {
             return Err(GivenUp { stands, needs_repair: true }.into());
+        } else if status.cause == Cause::WorldUpdated && after.position >= status.position {
+            return Err(Stopped::TooOld.into());
         }
         api.monitor.streams.inc();
         let items = murmuration_bridge::Reader::new(&api.node, after, clock);
@@ -113,25 +116,51 @@ pub(super) async fn events(
     let reader =
         Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?, start.clock)?;
 
-    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
-    let (content_type, write): (_, fn(&Item, &mut Vec<u8>)) =
-        if accept.contains("text/event-stream") {
-            ("text/event-stream", write_server_sent_event)
-        } else {
-            ("application/x-ndjson", write_line)
-        };
     let batches = stream::unfold(reader, async |mut reader| {
         // The peer shares this thread, and a long replay must not keep it waiting.
         tokio::task::yield_now().await;
         Some((reader.next_items().await?, reader))
     });
+    Ok(respond(&headers, batches, label))
+}
+
+pub(super) async fn tentative(State(api): Shared, headers: HeaderMap) -> Response {
+    let batches = stream::unfold(api.node.tentative(), async |mut stream| {
+        let next = timeout(HEARTBEAT, TentativeItem::next_batch(&mut stream)).await;
+        Some((next.unwrap_or(Some(vec![TentativeItem::Heartbeat]))?, stream))
+    });
+    respond(&headers, batches, |item| match item {
+        TentativeItem::Likely { .. } => ("likely", None),
+        TentativeItem::Confirmed { .. } => ("confirmed", None),
+        TentativeItem::Withdrawn { .. } => ("withdrawn", None),
+        TentativeItem::Heartbeat => ("heartbeat", None),
+    })
+}
+
+/// A Server-Sent Event's name, and the place to resume after it.
+type Label = (&'static str, Option<Bookmark>);
+
+/// Streams the items in the form that the request asks for.
+fn respond<T: Serialize + 'static>(
+    headers: &HeaderMap,
+    batches: impl Stream<Item = Vec<T>> + Send + 'static,
+    label: fn(&T) -> Label,
+) -> Response {
+    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
+    let is_server_sent = accept.contains("text/event-stream");
+    let content_type = if is_server_sent { "text/event-stream" } else { "application/x-ndjson" };
     let chunks = batches.map(move |items| {
         let mut chunk = Vec::new();
-        items.iter().for_each(|item| write(item, &mut chunk));
+        for item in &items {
+            match is_server_sent {
+                true => write_server_sent_event(item, label(item), &mut chunk),
+                false => write_line(item, &mut chunk),
+            }
+        }
         Ok::<_, Infallible>(chunk)
     });
     let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    (headers, Body::from_stream(chunks)).into_response()
 }
 
 /// An event's ID is `POSITION@HISTORY`, or just the position in a world's first history.
@@ -152,12 +181,12 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
     place.map(Some).ok_or_else(|| ApiError::bad_request(advice))
 }
 
-fn write_line(item: &Item, out: &mut Vec<u8>) {
+fn write_line(item: &impl Serialize, out: &mut Vec<u8>) {
     serde_json::to_writer(&mut *out, item).expect("an item is plain data, written to memory");
     out.push(b'\n');
 }
 
-fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
+fn label(item: &Item) -> Label {
     let kind = match item {
         Item::Event { .. } => "event",
         Item::Gap(_) => "gap",
@@ -166,7 +195,11 @@ fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
         Item::Desync { .. } => "desync",
         Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
     };
-    let id = item.resume_after().map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();
+    (kind, item.resume_after())
+}
+
+fn write_server_sent_event(item: &impl Serialize, (kind, place): Label, out: &mut Vec<u8>) {
+    let id = place.map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();
     write!(out, "event: {kind}\n{id}data: ").expect("memory takes every write");
     write_line(item, out);
     out.push(b'\n');

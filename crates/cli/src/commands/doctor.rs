@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use indicatif::HumanBytes;
 use murmuration::{Phase, StartError, WorldFile};
-use murmuration_cli::{Client, ClientError};
-use murmuration_core::forecast::check_council;
+use murmuration_cli::{Client, ClientError, is_a_games};
+use murmuration_forecast::check_council;
 use serde::Serialize;
 
 use super::{Output, log, symptoms};
@@ -105,6 +105,11 @@ impl Args {
         let stopped =
             Verdict::Warning.on("state", "No peer is running here; `murmuration run` starts one.");
         let log = match murmuration::verify_log(&self.data) {
+            Err(StartError::DirectoryInUse(_)) if is_a_games(&self.data) => {
+                let message = "A peer without an API holds this directory, as one inside a game \
+                               does. Ask the game for its status, or quit it to have the log checked.";
+                return vec![Verdict::Warning.on("state", message)];
+            }
             Err(StartError::DirectoryInUse(_)) => {
                 let message = "A peer holds this directory but does not answer. Is it paused, or \
                                still reading its log?";

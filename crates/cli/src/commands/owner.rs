@@ -1,4 +1,4 @@
-//! `murmuration world certify`, `revoke` and `recover`: what needs the owner's key.
+//! `murmuration world permit`, `revoke` and `recover`: what needs the owner's key.
 //!
 //! The key is read by this command alone. A peer is only ever given what was signed.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::value_parser;
 use murmuration::{
-    MAX_CERTIFICATE_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
+    MAX_PERMIT_LIFE, OwnerKey, PeerId, Phase, Roll, World, WorldFile, describe_recovery,
 };
 use murmuration_cli::{Client, RollReport};
 use serde_json::json;
@@ -30,7 +30,7 @@ struct Owner {
 }
 
 #[derive(clap::Args)]
-pub struct Certify {
+pub struct Permit {
     #[command(flatten)]
     owner: Owner,
 
@@ -38,9 +38,9 @@ pub struct Certify {
     #[arg(long, value_name = "KEY")]
     player: PeerId,
 
-    /// How long the certificate lasts
+    /// How long the permit lasts
     #[arg(long, default_value_t = 90)]
-    #[arg(value_parser = value_parser!(u64).range(1..=MAX_CERTIFICATE_LIFE.as_secs() / DAY_S))]
+    #[arg(value_parser = value_parser!(u64).range(1..=MAX_PERMIT_LIFE.as_secs() / DAY_S))]
     days: u64,
 }
 
@@ -87,29 +87,29 @@ impl Owner {
         Ok((world, key))
     }
 
-    fn load_certified(&self) -> anyhow::Result<(World, OwnerKey)> {
+    fn load_if_needs_permit(&self) -> anyhow::Result<(World, OwnerKey)> {
         let (world, key) = self.load()?;
         ensure!(
-            world.certified,
-            "this world does not use certificates; make one that does with `world new --certified`"
+            world.needs_permit,
+            "this world does not use permits; make one that does with `world new --needs-permit`"
         );
         Ok((world, key))
     }
 }
 
-impl Certify {
+impl Permit {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
-        let (world, key) = self.owner.load_certified()?;
-        let certificate = key.certify(&world, self.player, Duration::from_secs(self.days * DAY_S));
-        let expires_ms = certificate.validity.expires.0;
-        let value = json!({ "certificate": certificate.to_string(), "expires_ms": expires_ms });
-        Ok(output.print(&value, certificate)?)
+        let (world, key) = self.owner.load_if_needs_permit()?;
+        let permit = key.permit(&world, self.player, Duration::from_secs(self.days * DAY_S));
+        let expires_ms = permit.validity.expires.0;
+        let value = json!({ "permit": permit.to_string(), "expires_ms": expires_ms });
+        Ok(output.print(&value, permit)?)
     }
 }
 
 impl Revoke {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (world, key) = self.owner.load_certified()?;
+        let (world, key) = self.owner.load_if_needs_permit()?;
         let command = key.revoke(&world, self.player);
         if self.print {
             return Ok(output.print(&json!({ "command": command.to_string() }), command)?);

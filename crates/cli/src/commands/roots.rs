@@ -38,8 +38,11 @@ impl Args {
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
             lasting_contacts: file.map(|file| file.lasting_contacts),
         };
-        let roots = self.ticket.map_or(roots, |ticket| ticket.roots());
-        self.peer.client()?.set_roots(&roots).await?;
+        let client = self.peer.client()?;
+        match &self.ticket {
+            Some(ticket) => client.use_ticket(ticket).await?,
+            None => client.set_roots(&roots).await?,
+        }
         let text = "The peer has taken them. `murmuration status` says how it gets on.";
         Ok(output.print(&json!({}), text)?)
     }

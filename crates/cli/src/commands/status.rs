@@ -70,7 +70,8 @@ impl Args {
                 None => bar.set_message("waiting for the peer to start"),
                 Some(report) if report.state == Phase::Live => return Ok(()),
                 Some(report) => {
-                    ensure!(report.state != Phase::Diverged, "diverged: {}", report.reason);
+                    let is_hopeless = matches!(report.state, Phase::Diverged | Phase::TooOld);
+                    ensure!(!is_hopeless, "{}: {}", report.state, report.reason);
                     if report.state == Phase::CatchingUp {
                         let done =
                             report.round.saturating_sub(*first_round.get_or_insert(report.round));
@@ -111,12 +112,18 @@ fn describe(report: &Report) -> String {
     let CouncilReport { seats, liars, quorum, seated, equivocators, .. } = &report.council;
     let part = if *seated { "sits" } else { "follows" };
     let council = format!("seats {seats}, quorum {quorum}, liars borne {liars}; this peer {part}");
+    let Report { protocol_version, newest_protocol_version, updated_voters, .. } = report;
+    let protocol = format!(
+        "version {protocol_version}; this program speaks up to {newest_protocol_version}, and \
+         {updated_voters} voters are ready for a later one"
+    );
     let lines = [
         ("state", format!("{state}: {reason}")),
         ("contact", contact.clone()),
         ("reach", report.reach_reason.clone()),
         ("members", members.to_string()),
         ("council", if *seats > 0 { council } else { "not known yet".into() }),
+        ("protocol", protocol),
         ("links", format!("{alive} alive of {}", report.links.len())),
         ("position", position.to_string()),
         ("round", format!("{round}, {rounds_behind} behind its links")),

@@ -52,7 +52,8 @@ impl Watch<'_> {
                 Verdict::Problem,
                 "Stop the peer, run `murmuration repair --data DIR`, and start it again.".into(),
             ),
-            Phase::Stopped => (Verdict::Problem, "Start it again.".into()),
+            Phase::TooOld => (Verdict::Problem, "Update the program, and start it again with the same data directory.".into()),
+Phase::Stopped => (Verdict::Problem, "Start it again.".into()),
             Phase::Diverged => (
                 Verdict::Problem,
                 "Keep the data directory as evidence, and join again with an empty one.".into(),
@@ -193,6 +194,7 @@ mod tests {
             "rounds_behind": 0, "round_ms": 100, "clock_error_us": 0, "uplink_bytes_per_s": 125_000,
             "links": [], "gaps": [], "snapshots": [], "totals": {}, "uptime_s": 9, "version": "",
             "council": council(json!({})), "is_copy": false, "time_ms": 5000, "rules": "", "history": HistoryId::default(),
+            "protocol_version": 1, "newest_protocol_version": 1, "updated_voters": 0,
         });
         report.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         serde_json::from_value(report).unwrap()

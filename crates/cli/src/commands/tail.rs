@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use murmuration::{Bookmark, HistoryId, Position};
-use murmuration_cli::{Client, ClientError, GapItem, Item};
+use murmuration_cli::{Client, ClientError, GapItem, Item, Payload, TentativeItem};
 
 use super::{Output, Peer};
 
@@ -26,7 +26,11 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     cursor: Option<String>,
 
-    /// Stop after this many events
+    /// Follow the tentative stream instead: guesses at events, each later confirmed or withdrawn
+    #[arg(long, conflicts_with_all = ["after", "cursor"])]
+    tentative: bool,
+
+    /// Stop after this many events, or this many confirmed guesses
     #[arg(long, short = 'n', value_name = "N")]
     count: Option<u64>,
 
@@ -45,12 +49,19 @@ impl Args {
         let after = self.start(&client).await?;
         let mut progress = Progress { after, events_left: self.count.unwrap_or(u64::MAX) };
         loop {
-            match self.follow(&client, &mut progress, output).await {
+            let followed = match self.tentative {
+                true => follow_tentative(&client, &mut progress.events_left, output).await,
+                false => self.follow(&client, &mut progress, output).await,
+            };
+            match followed {
                 Err(error) if matches!(error.downcast_ref(), Some(ClientError::NoAnswer(_))) => {
-                    eprintln!(
-                        "lost the peer; will resume after position {}",
-                        progress.after.position
-                    );
+                    match self.tentative {
+                        true => eprintln!("lost the peer; forget the guesses that are still open"),
+                        false => eprintln!(
+                            "lost the peer; will resume after position {}",
+                            progress.after.position
+                        ),
+                    }
                     client = self.reconnect().await;
                 }
                 done => return done,
@@ -111,15 +122,45 @@ impl Args {
     }
 }
 
+async fn follow_tentative(client: &Client, left: &mut u64, output: Output) -> anyhow::Result<()> {
+    let mut stream = client.tentative().await?;
+    while *left > 0 {
+        for item in stream.next().await? {
+            // An ID is cut as a broadcaster's key is elsewhere, and its timestamp tells it apart.
+            let short = |id: &str| {
+                Vec::from_iter(id.split('-').map(|it| if it.len() == 64 { &it[..8] } else { it }))
+                    .join("-")
+            };
+            let text = match &item {
+                _ if *left == 0 => break,
+                TentativeItem::Likely { id, payload, .. } => {
+                    format!("   likely  {}  {}", short(id), printable(payload))
+                }
+                TentativeItem::Confirmed { id, position } => {
+                    format!("confirmed  {}  at position {position}", short(id))
+                }
+                TentativeItem::Withdrawn { id } => format!("withdrawn  {}", short(id)),
+                TentativeItem::Heartbeat => continue,
+            };
+            output.print(&item, text)?;
+            *left -= u64::from(matches!(item, TentativeItem::Confirmed { .. }));
+        }
+    }
+    Ok(())
+}
+
 /// Payloads come from strangers, so nothing in them reaches a terminal unescaped.
+fn printable(payload: &Payload) -> String {
+    match str::from_utf8(&payload.0) {
+        Ok(text) if !text.contains(char::is_control) => text.to_owned(),
+        _ => payload.0.escape_ascii().to_string(),
+    }
+}
+
 fn describe(item: &Item) -> Option<String> {
     Some(match item {
         Item::Event { position, broadcaster, payload, .. } => {
-            let text = match str::from_utf8(&payload.0) {
-                Ok(text) if !text.contains(char::is_control) => text.to_owned(),
-                _ => payload.0.escape_ascii().to_string(),
-            };
-            format!("{position:>8}  {broadcaster:.8}  {text}")
+            format!("{position:>8}  {broadcaster:.8}  {}", printable(payload))
         }
         Item::Presence { position, peer, joined, .. } => {
             format!("{position:>8}  {peer:.8}  ({})", if *joined { "joined" } else { "left" })

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::value_parser;
 use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile};
-use murmuration_core::forecast::check_council;
+use murmuration_forecast::check_council;
 use serde_json::json;
 
 use super::{Output, owner};
@@ -19,8 +19,8 @@ pub enum Command {
     New(New),
     /// Print or change the lasting contacts in a world's file
     Contacts(Contacts),
-    /// Print a certificate for a player, to be saved as `certificate` in its data directory
-    Certify(owner::Certify),
+    /// Print a permit for a player, to be saved as `permit` in its data directory
+    Permit(owner::Permit),
     /// Throw a player out, through any live peer
     Revoke(owner::Revoke),
     /// Carry on without the members that a holding world has lost for good
@@ -61,9 +61,9 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(MIN_BYTES_PER_S..))]
     capacity_bytes_per_s: Option<u32>,
 
-    /// Admit only players that the owner has certified, so that nobody can run many voters
+    /// Admit only players who have a permit from the owner, so that nobody can run many voters
     #[arg(long)]
-    certified: bool,
+    needs_permit: bool,
 
     /// Let only these peers vote, so that no guest can hold the world up; they alone then decide what
     /// each round holds. Each is a key from `murmuration id`, or with `host` the word host
@@ -158,7 +158,7 @@ impl Command {
         match self {
             Self::New(new) => new.run(output),
             Self::Contacts(contacts) => contacts.run(output),
-            Self::Certify(certify) => certify.run(output),
+            Self::Permit(permit) => permit.run(output),
             Self::Revoke(revoke) => revoke.run(output).await,
             Self::Recover(recover) => recover.run(output).await,
         }
@@ -180,11 +180,11 @@ impl New {
         };
         let owner_key = WorldFile::owner_key_path(&self.out);
         let (out, key) = (self.out.display(), owner_key.display());
-        let certify = if self.settings.certified {
+        let permits = if self.settings.needs_permit {
             format!(
-                "Certify each peer, the first included, with:\n  \
+                "Give each peer a permit, the first included, with:\n  \
                  key=$(murmuration id --data DIR)\n  \
-                 murmuration world certify --world {out} --player $key > DIR/certificate\n"
+                 murmuration world permit --world {out} --player $key > DIR/permit\n"
             )
         } else {
             String::new()
@@ -194,7 +194,7 @@ impl New {
             format_args!(
                 "Wrote {out}. Whoever holds it can join, so give it to your players alone.\n\
                  Wrote {key}, the owner's key. No peer needs it: move it offline.\n\n\
-                 {certify}Start the first peer with:\n  murmuration run --world {out} --data DIR --found{hosts}"
+                 {permits}Start the first peer with:\n  murmuration run --world {out} --data DIR --found{hosts}"
             ),
         )?;
         Ok(())
@@ -218,7 +218,7 @@ impl Settings {
 
     pub fn adjust(&self, world: &mut World, rules: &Option<String>, voters: Vec<PeerId>) {
         world.voters = voters;
-        world.certified = self.certified;
+        world.needs_permit = self.needs_permit;
         world.rules = rules.clone().unwrap_or_default();
         world.presence = self.presence;
         world.council = self.council.settings();

@@ -1,8 +1,9 @@
-//! `murmuration demo`: Skyreach on a swarm of real processes, with a page to watch and break it.
+//! `murmuration demo`: Skyreach on a swarm of real processes, with a page to play, watch and break it.
 //!
 //! Each peer is this program again, as a [`player`]. It has no fault hooks: the demo kills and
 //! pauses it with signals, and cuts it off in a [`proxy`].
 
+mod bid;
 mod player;
 mod proxy;
 mod referee;
@@ -24,12 +25,12 @@ use web::Shared;
 /// The flags of `murmuration demo`.
 #[derive(clap::Args)]
 pub struct DemoArgs {
-    /// How many peers to start with
-    #[arg(long, default_value_t = 7)]
+    /// How many peers to start with. The first is yours, and bots play the others
+    #[arg(long, default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=NAMES.len() as i64))]
     peers: u8,
-    /// Moves that each peer's bot makes in a second
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    /// Moves that each bot makes in a second
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1000))]
     moves_per_s: u32,
     /// The page's port on this machine [default: any free one]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
@@ -81,12 +82,12 @@ async fn show(swarm: &Shared, peers: u8, listener: TcpListener) -> Result<()> {
     for _ in 0..peers {
         swarm.lock().add()?;
     }
-    while !swarm.lock().all_sit()? {
+    while !swarm.lock().is_settled()? {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     swarm.lock().start_playing();
     let secret = format!("{:016x}", getrandom::u64()?);
-    eprintln!("Skyreach is running. Open this address to watch it, and to try to break it:\n");
+    eprintln!("Skyreach is running. Open this address to play it, and to try to break it:\n");
     println!("    http://{}/{secret}/", listener.local_addr()?);
     let data = swarm.lock().peers[0].data.clone();
     eprintln!("\nTo follow its events: murmuration tail --data {}", data.display());

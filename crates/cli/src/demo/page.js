@@ -1,7 +1,12 @@
-// Draws the demo's state, which it asks for five times a second.
+// Draws the demo's state, which it asks for five times a second, and more often while a bid is open.
+
+import { drawMarket, isOpen } from "./auctions.js";
 
 const STRIPES = 22;
 const MAP_WIDTH = 12;
+const HANDOVERS = 2;
+/** Peers report at different moments, so a new council is believed only after this long. */
+const SETTLE_MS = 500;
 const GLYPHS = { timber: "▲", ore: "■", crystal: "◆" };
 
 const $ = (selector, within = document) => within.querySelector(selector);
@@ -12,9 +17,18 @@ const hex = (id) => id.map?.((byte) => byte.toString(16).padStart(2, "0")).join(
 const lastDay = (peer) => peer.days.at(-1)?.day ?? 0;
 const stateOf = (peer) =>
   !peer.pid ? "dead" : peer.paused ? "paused" : (peer.report?.state ?? "joining");
+const isHeard = (peer) => stateOf(peer) === "live" && !peer.cut;
+const sits = (peer) => isHeard(peer) && peer.report.seated;
+const indexIn = (peers, id) => peers.findIndex((it) => it.report && hex(it.report.id) === hex(id));
+const nameIn = (peers, id) => peers[indexIn(peers, id)]?.name ?? "a stranger";
 
 /** The peer whose copy of the world is on the map, once someone has picked one. */
 let picked;
+/** The names of those that were last seen to sit, and of those that have seemed to since some time. */
+let council;
+let seeming;
+/** Until when the state is asked for often, since the visitor has just pressed a button. */
+let hurryUntil = 0;
 
 function element(tag, properties = {}, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -23,6 +37,7 @@ function element(tag, properties = {}, ...children) {
 }
 
 async function post(path) {
+  hurryUntil = performance.now() + 1000;
   const response = await fetch(path, { method: "POST" });
   $("#notice").textContent = await response.text();
 }
@@ -56,6 +71,7 @@ function drawPeer(peer, index, today, shown) {
   const label = { className: `state ${state}`, textContent: state.replace("_", " ") };
   const pill = Object.assign($(".state", row), label, { title: peer.report?.reason ?? "" });
   pill.dataset.note = peer.cut ? "cut off" : peer.pid ? (peer.report?.note ?? "") : "kill -9";
+  $(".seat", row).textContent = sits(peer) ? "★ votes" : "";
   $(".number", row).textContent = count(peer.report?.position ?? 0);
 
   row.querySelectorAll("i").forEach((stripe, column) => {
@@ -82,6 +98,36 @@ function drawPeer(peer, index, today, shown) {
   });
 }
 
+function drawCouncil(peers) {
+  const { seats, quorum, day } = peers.find(isHeard)?.report ?? {};
+  if (!seats) return;
+  const names = peers.filter(sits).map(({ name }) => name);
+  const key = `${seats} ${names}`;
+  if (key !== seeming?.key) seeming = { key, since: performance.now() };
+  if (key === council?.key || (council && performance.now() - seeming.since < SETTLE_MS)) return;
+
+  const come = names.filter((name) => council && !council.names.includes(name));
+  const gone = council?.names.filter((name) => !names.includes(name)) ?? [];
+  council = { key, names };
+  $("#council h2 span").textContent = `drawn by lot; ${quorum} of ${seats} seal a round`;
+  const colour = (name) => peerColour(peers.findIndex((peer) => peer.name === name));
+  const chip = (name) =>
+    element(
+      "b",
+      { style: `--peer: ${colour(name)}`, className: come.includes(name) ? "new" : "" },
+      name,
+    );
+  const silent = Array.from({ length: seats - names.length }, () => element("i", {}, "silent"));
+  $("#seats").replaceChildren(...names.map(chip), ...silent);
+
+  const changes = [come.length && `${come.join(", ")} in`, gone.length && `${gone.join(", ")} out`];
+  if (!changes.some(Boolean)) return;
+  $("#handovers").prepend(
+    element("li", {}, `Day ${count(day)}: ${changes.filter(Boolean).join("; ")}`),
+  );
+  $("#handovers").children[HANDOVERS]?.remove();
+}
+
 function layOutMap(islands) {
   const corners = "0,-20.5 17.8,-10.2 17.8,10.2 0,20.5 -17.8,10.2 -17.8,-10.2";
   const tiles = islands.map((_, index) => {
@@ -104,9 +150,9 @@ function describe(action, name) {
 }
 
 function drawWorld(peers, { name: viewer, report }) {
-  const indexOf = (id) => peers.findIndex((peer) => peer.report && hex(peer.report.id) === hex(id));
-  const name = (id) => peers[indexOf(id)]?.name ?? "a stranger";
-  $("#viewer").textContent = `as ${viewer} sees it`;
+  const indexOf = (id) => indexIn(peers, id);
+  const name = (id) => nameIn(peers, id);
+  $("#viewer").textContent = `as ${viewer === "you" ? "your peer" : viewer} sees it`;
   $("#day").textContent = `Day ${count(report.day)}`;
 
   if (!$("#map").firstChild) layOutMap(report.islands);
@@ -114,18 +160,27 @@ function drawWorld(peers, { name: viewer, report }) {
     const tile = $("#map").children[index];
     tile.setAttribute("class", auction ? "auction" : owner ? "" : "free");
     tile.style.setProperty("--peer", owner ? peerColour(indexOf(owner)) : "");
-    tile.lastChild.textContent = auction?.coins ?? GLYPHS[good];
+    const isStruck = !owner && report.struck.includes(index);
+    tile.classList.toggle("struck", isStruck);
+    tile.lastChild.textContent = auction?.coins ?? (isStruck ? "↯" : GLYPHS[good]);
   });
 
-  const { trades, auctions, claims, rejected } = report.tally;
-  const tally = { Trades: trades, Auctions: auctions, Claims: claims, "Lost races": rejected };
+  const { trades, auctions, claims, storms, rejected } = report.tally;
+  const tally = {
+    Trades: trades,
+    Auctions: auctions,
+    Claims: claims,
+    Storms: storms,
+    "Lost races": rejected,
+  };
   const figure = ([label, value]) =>
     element("div", {}, element("dt", {}, label), element("dd", {}, count(value)));
   $("#tally").replaceChildren(...Object.entries(tally).map(figure));
 
-  const line = ({ position, player, action, rejected }) => {
+  const line = ({ position, player, action, rejected, joined }) => {
     const who = element("b", { style: `--peer: ${peerColour(indexOf(player))}` }, name(player));
-    const text = ` ${describe(action, name)}${rejected ? ", too late" : ""}`;
+    const deed = joined === null ? describe(action, name) : joined ? "joins" : "has left";
+    const text = ` ${deed}${rejected ? ", too late" : ""}`;
     return element(
       "li",
       { className: rejected ? "rejected" : "" },
@@ -141,13 +196,14 @@ function draw(state) {
   const { peers } = state;
   // Reports come at different moments, so show the last day that all who keep up have ended.
   const newest = Math.max(...peers.map(lastDay));
-  const keepsUp = (peer) =>
-    stateOf(peer) === "live" && !peer.cut && newest - lastDay(peer) < STRIPES;
+  const keepsUp = (peer) => isHeard(peer) && newest - lastDay(peer) < STRIPES;
   const today = Math.min(newest, ...peers.filter(keepsUp).map(lastDay));
   const shown = peers[picked] ?? peers.find(keepsUp) ?? peers[0];
   judge(state);
   peers.forEach((peer, index) => drawPeer(peer, index, today, shown));
   if (shown.report) drawWorld(peers, shown);
+  if (peers[0].report) drawMarket(peers[0].report, (id) => nameIn(peers, id), post);
+  drawCouncil(peers);
 }
 
 $("#add").onclick = () => post("peers");
@@ -157,5 +213,6 @@ for (;;) {
     .catch(() => undefined);
   if (state) draw(state);
   else drawVerdict("", "The demo has stopped", "Run murmuration demo to start another.");
-  await new Promise((resolve) => setTimeout(resolve, state ? 200 : 2000));
+  const hurries = performance.now() < hurryUntil || isOpen(state?.peers[0].report?.bid);
+  await new Promise((resolve) => setTimeout(resolve, !state ? 2000 : hurries ? 25 : 200));
 }

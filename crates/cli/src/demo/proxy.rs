@@ -1,4 +1,4 @@
-//! A UDP proxy between the demo's peers, so that one can be cut off without knowing it.
+//! A UDP proxy between the demo's peers, which delays them as the internet would, and can cut one off.
 //!
 //! Each peer advertises a port of the proxy, its *front*. What arrives there is passed to the
 //! peer's real port from the sender's front, so no peer sees another's real address.
@@ -6,8 +6,12 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use tokio::net::UdpSocket;
+
+/// Every datagram takes this long, as across a continent. Without it a bid is final too soon to watch.
+const DELAY: Duration = Duration::from_millis(40);
 
 /// The wires of all peers.
 #[derive(Clone, Default)]
@@ -47,8 +51,12 @@ impl Proxy {
         loop {
             let Ok((length, from)) = front.recv_from(&mut buffer).await else { continue };
             if let Some((via, to)) = self.route(from, receiver) {
-                // A failed send is a lost datagram, which peers expect.
-                let _ = via.send_to(&buffer[..length], to).await;
+                let datagram = buffer[..length].to_vec();
+                tokio::spawn(async move {
+                    tokio::time::sleep(DELAY).await;
+                    // A failed send is a lost datagram, which peers expect.
+                    let _ = via.send_to(&datagram, to).await;
+                });
             }
         }
     }

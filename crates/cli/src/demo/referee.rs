@@ -1,4 +1,4 @@
-//! Compares the world hashes that peers report at the end of each game day.
+//! Compares the world hashes that peers report at the dawn of each game day.
 
 use std::collections::BTreeMap;
 

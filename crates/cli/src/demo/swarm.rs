@@ -7,22 +7,28 @@ use std::path::PathBuf;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
-use murmuration::{Contact, Phase};
+use murmuration::{Contact, CouncilSettings, Phase};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use skyreach::Action;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 
-use super::player::Report;
+use super::player::{Instruction, Report};
 use super::proxy::Proxy;
 use super::referee::Referee;
 
-/// One for each peer that a demo may have.
+/// One for each peer that a demo may have. The first is the visitor's, and has no bot.
 pub const NAMES: [&str; 16] = [
-    "starling", "swift", "wren", "finch", "heron", "kestrel", "plover", "tern", "lark", "rook",
+    "you", "swift", "wren", "finch", "heron", "kestrel", "plover", "tern", "lark", "rook",
     "dunlin", "martin", "pipit", "robin", "snipe", "linnet",
 ];
+
+/// The council is smaller than the world, and is drawn again every 13 s, so that it can be seen to change.
+/// So few seats are allowed only in a world that expects no liar and no restored backup.
+const COUNCIL: CouncilSettings =
+    CouncilSettings { seats: 7, liars_percent: 0, rollbacks: 0, epoch_rounds: 128 };
 
 /// How many days of each peer's hashes the page gets: twice what it shows, since peers differ.
 const DAYS_SHOWN: usize = 44;
@@ -77,6 +83,8 @@ pub struct Peer {
     contact: Contact,
     #[serde(skip)]
     process: Option<Child>,
+    #[serde(skip)]
+    instructions: Option<mpsc::Sender<Instruction>>,
 }
 
 #[derive(Serialize)]
@@ -96,7 +104,10 @@ pub struct Heard {
 impl Swarm {
     /// No peers yet. Pass whatever comes out of the receiver to [`hear`](Self::hear).
     pub fn new(folder: PathBuf, moves_per_s: u32) -> Result<(Self, mpsc::Receiver<Heard>)> {
-        murmuration::WorldFile::create(&folder.join("world.toml"), |_| {})?;
+        murmuration::WorldFile::create(&folder.join("world.toml"), |world| {
+            skyreach::prepare(world);
+            world.council = COUNCIL;
+        })?;
         let (reports, heard) = mpsc::channel(64);
         let (peers, referee, playing, proxy) = Default::default();
         Ok((Self { peers, referee, folder, moves_per_s, playing, proxy, reports }, heard))
@@ -108,8 +119,19 @@ impl Swarm {
         let data = self.folder.join(name);
         let id = murmuration::peer_id(&data)?;
         let contact = Contact { id, addr: self.proxy.open()?, relay: None };
-        let (pid, paused, cut, report, days, process) = Default::default();
-        self.peers.push(Peer { name, data, pid, paused, cut, report, days, contact, process });
+        let (pid, paused, cut, report, days, process, instructions) = Default::default();
+        self.peers.push(Peer {
+            name,
+            data,
+            pid,
+            paused,
+            cut,
+            report,
+            days,
+            contact,
+            process,
+            instructions,
+        });
         self.start(self.peers.len() - 1)
     }
 
@@ -132,6 +154,13 @@ impl Swarm {
         Ok(())
     }
 
+    /// Has the visitor's peer publish a bid.
+    pub fn bid(&self, island: usize, coins: u32) -> Result<()> {
+        let you = &self.peers[0];
+        ensure!(you.pid.is_some() && !you.paused, "Your peer is not running.");
+        you.instruct(Instruction::Bid(Action::Bid { island, coins }))
+    }
+
     /// Takes in what a peer said.
     pub fn hear(&mut self, heard: Heard) {
         let peer = &mut self.peers[heard.peer];
@@ -151,22 +180,24 @@ impl Swarm {
         peer.report = Some(report);
     }
 
-    /// Whether every peer is live and has its seat, so that the world can spare any of them. Fails if
+    /// Whether every peer is live and every seat is taken, so that the world can spare any of them. Fails if
     /// one has died, with the end of its log.
-    pub fn all_sit(&self) -> Result<bool> {
+    pub fn is_settled(&self) -> Result<bool> {
         if let Some(dead) = self.peers.iter().find(|peer| peer.pid.is_none()) {
             let log = std::fs::read_to_string(dead.data.with_extension("log"))?;
             bail!("peer {} did not start:\n{log}", dead.name);
         }
-        Ok(self.peers.iter().all(|peer| {
-            peer.report.as_ref().is_some_and(|it| it.state == Phase::Live && it.seated)
-        }))
+        let reports = || self.peers.iter().flat_map(|peer| &peer.report);
+        Ok(reports().filter(|it| it.state == Phase::Live).count() == self.peers.len()
+            && reports().filter(|it| it.seated).count()
+                == self.peers.len().min(COUNCIL.seats.into()))
     }
 
     /// Lets the bots begin, together, so that the first has not settled the map alone.
     pub fn start_playing(&mut self) {
         self.playing = true;
-        self.peers.iter_mut().flat_map(|peer| &mut peer.process).for_each(|it| it.stdin = None);
+        // It fails only for a peer that has died, which is told when it restarts.
+        self.peers[1..].iter().for_each(|peer| drop(peer.instruct(Instruction::StartBot)));
     }
 
     /// Kills every peer. Wait for the processes before deleting their files.
@@ -193,8 +224,20 @@ impl Swarm {
             }
             let _ = reports.send(Heard { peer: index, pid, report: None }).await;
         });
+        let mut input = process.stdin.take().expect("it is piped");
+        let (instructions, mut queued) = mpsc::channel(8);
+        tokio::spawn(async move {
+            while let Some(instruction) = queued.recv().await {
+                let line = serde_json::to_string(&instruction)? + "\n";
+                input.write_all(line.as_bytes()).await?;
+            }
+            anyhow::Ok(())
+        });
         let peer = &mut self.peers[index];
-        (peer.pid, peer.process) = (pid, Some(process));
+        (peer.pid, peer.process, peer.instructions) = (pid, Some(process), Some(instructions));
+        if self.playing && index > 0 {
+            peer.instruct(Instruction::StartBot)?;
+        }
         Ok(())
     }
 
@@ -219,8 +262,7 @@ impl Swarm {
         }
         let log =
             File::options().create(true).append(true).open(peer.data.with_extension("log"))?;
-        command.stdin(if self.playing { Stdio::null() } else { Stdio::piped() });
-        command.stdout(Stdio::piped()).stderr(log);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
         // In a group of its own, it is spared the terminal's Ctrl-C, and the demo ends it.
         command.process_group(0).kill_on_drop(true);
         Ok(command)
@@ -228,6 +270,11 @@ impl Swarm {
 }
 
 impl Peer {
+    fn instruct(&self, instruction: Instruction) -> Result<()> {
+        let sent = self.instructions.as_ref().and_then(|it| it.try_send(instruction).ok());
+        sent.context("that peer is not listening")
+    }
+
     fn signal(&self, signal: Signal) -> Result<()> {
         let pid = self.pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         Ok(kill_process(pid.context("that peer is dead")?, signal)?)

@@ -29,7 +29,9 @@ pub fn router(swarm: Shared, secret: &str) -> Router {
         .route(&at(""), get(Html(include_str!("page.html"))))
         .route(&at("page.css"), file("text/css", include_str!("page.css")))
         .route(&at("page.js"), file("text/javascript", include_str!("page.js")))
+        .route(&at("auctions.js"), file("text/javascript", include_str!("auctions.js")))
         .route(&at("state"), get(state))
+        .route(&at("bids/{island}/{coins}"), post(bid))
         .route(&at("peers"), post(add))
         .route(&at("peers/{peer}/{order}"), post(order))
         .fallback((StatusCode::NOT_FOUND, "Open the whole address that the demo printed."))
@@ -38,6 +40,10 @@ pub fn router(swarm: Shared, secret: &str) -> Router {
 
 async fn state(State(swarm): State<Shared>) -> Response {
     Json(&*swarm.lock()).into_response()
+}
+
+async fn bid(State(swarm): State<Shared>, Path((island, coins)): Path<(usize, u32)>) -> Response {
+    answer(swarm.lock().bid(island, coins))
 }
 
 async fn add(State(swarm): State<Shared>) -> Response {

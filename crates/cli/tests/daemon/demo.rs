@@ -47,14 +47,17 @@ impl Demo {
         })
     }
 
-    /// Waits until each of these peers has played three days beyond the newest now.
+    /// Waits until each of these peers has played three days and 150 events beyond the newest now.
     #[track_caller]
     fn play_on(&self, peers: impl IntoIterator<Item = usize>) {
         let day = |peer: &Value| peer["report"]["day"].as_u64().unwrap_or(0);
+        let position = |peer: &Value| peer["report"]["position"].as_u64().unwrap_or(0);
         let goal = self.peers().iter().map(day).max().unwrap() + 3;
+        let last = self.peers().iter().map(position).max().unwrap() + 150;
         for peer in peers {
             eventually(&format!("peer {peer} plays on"), || {
-                (day(&self.peers()[peer]) >= goal).then_some(())
+                let peer = &self.peers()[peer];
+                (day(peer) >= goal && position(peer) >= last).then_some(())
             });
         }
         let referee = &self.state()["referee"];
@@ -99,6 +102,14 @@ fn peers_that_are_cut_off_paused_killed_or_added_reach_the_same_hashes() {
     demo.press("");
     demo.play_on(0..6);
 
+    // The first peer is the visitor's, and publishes nothing. This one is cut off with calls in flight.
+    demo.press("/2/cut");
+    let held_at = demo.holds(2);
+    demo.play_on([0, 1, 3, 4, 5]);
+    assert_eq!(demo.holds(2), held_at, "something went round the proxy");
+    demo.press("/2/reconnect");
+    demo.play_on(0..6);
+
     (0..4).for_each(|peer| demo.press(&format!("/{peer}/kill")));
     demo.holds(4);
     for peer in 0..4 {
@@ -125,9 +136,59 @@ fn the_page_shows_one_world_and_its_buttons_work() {
         let hashes = browser.eval(current);
         matches!(&hashes.as_array()?[..], [a, b, c] if a == b && b == c).then_some(())
     });
-    browser.screenshot("demo");
     demo.process.signal("INT");
     browser.sees("#verdict", "The demo has stopped");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn a_visitor_bids_from_the_page_and_sees_the_council_change() {
+    let (demo, browser) = (Demo::start(10), Browser::start());
+    browser.imitate(1280, "dark");
+    browser.open(&demo.url);
+    browser.sees("#purse", "coins");
+    // Nobody has been harmed, so this change is a new draw.
+    browser.sees("#handovers", " in; ");
+
+    let bid =
+        "(it => (it?.click(), it?.textContent))(document.querySelector('.lot button:enabled'))";
+    let offer = eventually("an auction is open", || Some(browser.eval(bid).as_str()?.to_owned()));
+    browser.sees("#bid", &format!("{} coins for island", offer.strip_prefix("Bid ").unwrap()));
+    browser.sees("#final.reached", "event");
+    browser.sees("#tentative.reached", "ms");
+    browser.screenshot("demo");
+
+    // Another peer's stream has that bid, from the visitor, at the position that the page shows.
+    let shown = browser.eval("document.querySelector('#final span').textContent");
+    let position: u64 = shown.as_str().unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    let peers = demo.peers();
+    let (data, after) = (peers[1]["data"].as_str().unwrap(), position - 1);
+    let tail = demo.folder.command(&format!("tail --data {data} --after {after} -n 1")).output();
+    let event = String::from_utf8(tail.unwrap().stdout).unwrap();
+    let coins = offer.replace("Bid ", r#""coins":"#);
+    let you = format!("{:02x}", peers[0]["report"]["id"][0].as_u64().unwrap());
+    assert!(
+        event.contains(r#""do":"bid""#) && event.contains(&coins) && event.contains(&you),
+        "{event}"
+    );
+}
+
+/// The world is stopped for a moment, so that no machine is too slow to see the bid between its stages.
+#[test]
+#[ignore = "needs chromedriver"]
+fn a_bid_is_shown_as_tentative_until_the_council_has_sealed_it() {
+    let (demo, browser) = (Demo::start(2), Browser::start());
+    browser.imitate(1280, "dark");
+    browser.open(&demo.url);
+    let pause_and_bid = "(async it => it && (await fetch('peers/1/pause', { method: 'POST' }), \
+        it.click(), true))(document.querySelector('.lot button:enabled'))";
+    eventually("an auction is open", || (browser.eval(pause_and_bid) == true).then_some(()));
+    browser.sees("#tentative.reached", "ms");
+    browser.sees(".lot.tentative", "you?");
+    assert_eq!(browser.eval("document.querySelector('#final').className"), "");
+    browser.screenshot("demo-tentative");
+    demo.press("/1/resume");
+    browser.sees("#final.reached", "event");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use murmuration::{Node, Options};
 use serde_json::Value;
 
 use crate::harness::{World, eventually, payload};
@@ -29,6 +30,12 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     assert!(guest.get("/v1/ticket").ok()["ticket"].as_str().unwrap().starts_with("murm1"));
     let fresh = world.succeeds("status --ticket --data murmuration-host");
     world.succeeds(&format!("roots --data {data} --ticket {fresh}"));
+    let mut game = Options::host(world.path("game"), |_, _| {}).unwrap();
+    game.listen = "127.0.0.1:0".parse().unwrap();
+    let game = Node::start(game).unwrap();
+    world.fails(&format!("roots --data {data} --ticket {}", game.ticket()), "another world");
+    world.fails("status --data game", "inside a game");
+    assert!(world.succeeds("doctor --data game").contains("inside a game"));
     let error = world.run(HOST, b"").unwrap_err();
     assert!(error.contains(r#""error":"directory_in_use""#), "{error}");
 

@@ -1,8 +1,9 @@
-//! World time, presence, rules and showdowns over HTTP.
+//! World time, presence, rules, showdowns and the tentative stream over HTTP.
 
 use serde_json::json;
 
-use crate::harness::World;
+use crate::harness::{World, eventually};
+use crate::openapi;
 
 #[test]
 fn a_stream_tells_who_is_here_and_the_time_while_nobody_publishes() {
@@ -48,4 +49,45 @@ fn a_showdown_has_one_result_at_a_bidder_and_at_an_onlooker() {
     call(&a, "value", json!("A".repeat(1400))).is_error(413, "too_large", "1000");
     call(&a, "reveal_by_ms", json!(now)).is_error(400, "bad_request", "later");
     call(&a, "players", json!(["ann"])).is_error(400, "bad_request", "players");
+}
+
+#[test]
+fn a_bid_is_shown_while_no_quorum_can_seal_it_and_is_then_confirmed() {
+    let world = World::new();
+    let a = world.found("a");
+    let b = world.join("b", &a);
+    let guesses = a.lines_of("/v1/tentative", &[]).map(|it| openapi::parse("TentativeItem", &it));
+    let mut guesses = guesses.filter(|item| item["type"] != "heartbeat");
+    let query = format!("/v1/tentative?access_token={}", a.token);
+    let mut server_sent =
+        a.lines_of(&query, &[("accept", "text/event-stream"), ("authorization", "")]);
+
+    b.process.signal("STOP");
+    let (first, receipt) = std::thread::scope(|scope| {
+        let call = scope.spawn(|| a.publish(b"bid 70").ok());
+        let first = guesses.next().unwrap();
+        assert_eq!(json!([first["type"], first["payload"]]), json!(["likely", "YmlkIDcw"]));
+        assert_eq!(a.status()["position"], 0);
+        b.process.signal("CONT");
+        (first, call.join().unwrap())
+    });
+    // The friend may have seen the bid too late for its round, and then it comes under a new ID.
+    let outcome = guesses.next().unwrap();
+    if first["id"] == receipt["id"] {
+        assert_eq!(outcome, json!({ "type": "confirmed", "id": first["id"], "position": 1 }));
+    } else {
+        assert_eq!(outcome, json!({ "type": "withdrawn", "id": first["id"] }));
+    }
+    assert!(server_sent.any(|line| line == "event: likely"));
+
+    let printed = std::thread::scope(|scope| {
+        let tail = scope.spawn(|| world.succeeds("tail --data b --tentative -n 1"));
+        eventually("tail has a confirmed guess", || {
+            a.publish(b"bid 80");
+            tail.is_finished().then_some(())
+        });
+        tail.join().unwrap()
+    });
+    let last = printed.lines().last().unwrap();
+    assert!(printed.contains("bid 80") && last.starts_with("confirmed"), "{printed}");
 }

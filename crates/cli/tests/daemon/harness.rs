@@ -266,7 +266,15 @@ impl Peer {
         query: &str,
         headers: &[(&'static str, &str)],
     ) -> impl Iterator<Item = String> + use<> {
-        let line = format!("GET /v1/events?{query}");
+        self.lines_of(&format!("/v1/events?{query}"), headers)
+    }
+
+    pub fn lines_of(
+        &self,
+        path: &str,
+        headers: &[(&'static str, &str)],
+    ) -> impl Iterator<Item = String> + use<> {
+        let line = format!("GET {path}");
         let (head, body) = self.send(&line, headers, b"").unwrap().into_parts();
         assert_eq!(head.status, 200);
         openapi::check_head(&line, 200, &head.headers);

@@ -21,3 +21,4 @@ mod refusals;
 mod reopening;
 mod roots;
 mod snapshots;
+mod updating;

@@ -1,14 +1,14 @@
-//! Certificates, revocation and the owner's recovery.
+//! Permits, revocation and the owner's recovery.
 
 use std::fs;
 
 use crate::harness::{Peer, World, eventually, payload};
 
-/// Certifies the peer in `name`, and gives its key.
-fn certify(world: &World, name: &str) -> String {
+/// Gives the peer in `name` a permit, and returns its key.
+fn permit(world: &World, name: &str) -> String {
     let id = world.succeeds(&format!("id --data {name}")).trim().to_owned();
-    let certificate = world.succeeds(&format!("world certify --world world --player {id}"));
-    fs::write(world.path(name).join("certificate"), certificate).unwrap();
+    let permit = world.succeeds(&format!("world permit --world world --player {id}"));
+    fs::write(world.path(name).join("permit"), permit).unwrap();
     id
 }
 
@@ -34,9 +34,9 @@ fn assert_stops(mut peer: Peer, why: &str) {
 }
 
 #[test]
-fn a_certified_world_turns_away_the_uncertified_and_throws_out_the_revoked() {
-    let world = World::with("--round-ms 20 --certified");
-    let [_, _, cheat] = ["a", "b", "c"].map(|name| certify(&world, name));
+fn a_world_with_permits_turns_away_those_without_and_throws_out_the_revoked() {
+    let world = World::with("--round-ms 20 --needs-permit");
+    let [_, _, cheat] = ["a", "b", "c"].map(|name| permit(&world, name));
     let a = world.found("a");
     let (b, c) = (world.join("b", &a), world.join("c", &a));
     accepted(&c, b"before");
@@ -47,8 +47,8 @@ fn a_certified_world_turns_away_the_uncertified_and_throws_out_the_revoked() {
             a.contact
         )
     };
-    world.fails(&join("d"), "only players with a certificate");
-    fs::copy(world.path("b/certificate"), world.path("d/certificate")).unwrap();
+    world.fails(&join("d"), "only players with a permit");
+    fs::copy(world.path("b/permit"), world.path("d/permit")).unwrap();
     world.fails(&join("d"), "another player's");
 
     world.succeeds(&format!("world revoke --world world --player {cheat} --data b"));
@@ -64,7 +64,7 @@ fn a_certified_world_turns_away_the_uncertified_and_throws_out_the_revoked() {
     assert_stops(c, "revoked");
     assert!(world.succeeds("log verify --data c --json").contains("\"events\":0"), "it read some");
 
-    certify(&world, "c");
+    permit(&world, "c");
     let c = world.join("c", &b);
     accepted(&c, b"after");
     assert_eq!(story(&a, 2), [&b"before"[..], b"after"]);
@@ -113,10 +113,10 @@ fn the_owner_recovers_a_world_that_lost_most_of_its_voters() {
 
 #[test]
 fn a_command_can_be_carried_to_a_peer_and_must_be_the_owners() {
-    let world = World::with("--round-ms 20 --certified");
-    certify(&world, "a");
+    let world = World::with("--round-ms 20 --needs-permit");
+    permit(&world, "a");
     let (a, player) = (world.found("a"), "07".repeat(32));
-    world.succeeds("world new --out other --certified");
+    world.succeeds("world new --out other --needs-permit");
     let post = |file: &str| {
         let command =
             world.succeeds(&format!("world revoke --world {file} --player {player} --print"));

@@ -1,8 +1,9 @@
-//! How many liars there may be among the members that have vote keys.
+//! Estimates how many liars there may be among the members that have vote keys.
 //!
-//! Whoever can knock peers out can have them evicted, and the liars then are a larger share of the
-//! rest. So the world's share of liars is taken of the members *and* of those who were evicted in the
-//! last two hours and have not been replaced. Under ordinary churn newcomers replace them at once.
+//! An attacker that knocks honest peers offline can have them evicted, and the liars are then a larger share
+//! of the rest. So the world's share of liars is applied to the members *and* to those who were evicted in
+//! the last two hours and have not been replaced. Under ordinary churn, newcomers replace the evicted at
+//! once.
 //!
 //! A newcomer replaces a member that left politely before it replaces one that was evicted. Liars
 //! therefore gain nothing by leaving and joining again. `docs/math.md` has the figures.
@@ -12,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use crate::params::{self, WINDOW};
 use crate::types::{Round, World};
 
-/// Evictions are counted by the quarter of an hour.
+/// Evictions are counted in periods of this length, a quarter of an hour.
 const PERIOD_MS: u64 = 15 * 60 * 1000;
-/// The current period and two hours before it. Two losses within an hour are thus both remembered for
-/// an hour after the second.
+/// Evictions are remembered for the current period and the two hours before it. Two mass failures within an
+/// hour are thus both remembered for an hour after the second.
 const PERIODS: usize = 9;
-/// How many polite departures are remembered besides those that liars could account for. It covers
-/// the honest players who come and go meanwhile in a small world.
+/// How many voluntary departures are remembered, beyond those that could be liars leaving. This
+/// allowance covers the honest players who come and go in a small world.
 const SPARE_DEPARTURES: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,9 +28,9 @@ pub(crate) struct Census {
     period_terms: u64,
     /// How many members had vote keys at the end of the last term.
     members: u32,
-    /// The members that left politely and have not been replaced.
+    /// How many members left voluntarily and have not been replaced by newcomers.
     departed: u32,
-    /// The members that were evicted and have not been replaced, by period, the latest first.
+    /// How many members were evicted in each period and have not been replaced, the latest period first.
     evicted: [u32; PERIODS],
 }
 
@@ -45,13 +46,15 @@ impl Census {
         }
     }
 
-    /// Forgets everyone who has gone. The owner's recovery vouches for the members that it keeps.
+    /// Forgets all evictions and departures, after the owner's recovery has vouched for the
+    /// `members` that it keeps.
     pub fn reset(&mut self, members: usize) {
         (self.members, self.departed, self.evicted) = (members as u32, 0, [0; PERIODS]);
     }
 
-    /// Counts the term that `round` ends, whose `evicted` leave so many `members`. Returns whether the
-    /// roster can hold more liars for its size than before for any reason but polite departures.
+    /// Updates the counts of members, departures and evictions at the end of a term, in which
+    /// `evicted` members were evicted and `members` remain. Returns whether anyone was evicted or
+    /// the roster grew, either of which can raise the number of liars.
     pub fn end_term(&mut self, round: Round, members: usize, evicted: usize) -> bool {
         let (before, after) = (self.members, (members + evicted) as u32);
         let mut newcomers = after.saturating_sub(before);
@@ -65,15 +68,16 @@ impl Census {
         }
         self.evicted[0] = self.evicted[0].saturating_add(evicted as u32);
         self.members = members as u32;
-        // Only a few of those who left can be liars who will return. If all were remembered, newcomers
-        // would replace them for hours, and meanwhile every ordinary crash would raise the count.
+        // The count of voluntary departures is capped, since only a few leavers can be liars who
+        // will return. Without the cap, newcomers would be matched with old departures for hours,
+        // and meanwhile every eviction for an ordinary crash would raise the estimate of liars.
         let departed = self.departed.saturating_add(before.saturating_sub(after));
         let liars = self.share_of(members as u64 + u64::from(departed));
         self.departed = departed.min((2 * liars + SPARE_DEPARTURES as u64) as u32);
         evicted > 0 || after > before
     }
 
-    /// The most liars that there may be among so many `members`.
+    /// The most liars that there may be among this many `members`.
     pub fn liars(&self, members: usize) -> usize {
         self.share_of(members as u64).min(params::most_liars(members) as u64) as usize
     }

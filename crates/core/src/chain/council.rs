@@ -1,46 +1,47 @@
-//! The council: the committee whose votes seal a round, and the check of what it has signed.
+//! The council is the committee whose votes seal a round. The [`Notary`] signs and checks those votes.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::change::Slot;
-use crate::chain::roster::{Member, Roster};
-use crate::chain::sum::{Anchor, Signer, Signers, Statement, Sum};
+use crate::chain::{Anchor, Line, Member, Roster, Signer, Signers, Slot, Statement, Sum};
 use crate::params::{self, MAX_SEATS};
-use crate::types::bls::Cosigners;
-use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
+use crate::types::{
+    Cosigners, Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret, prefix,
+};
 use crate::vote::{Memory, Step, Thresholds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Council {
-    /// The lot that ranked its members.
+pub struct Council {
+    /// The random seed by which the members were ranked for seats and for hubs.
     pub seed: Hash,
-    /// Its members, in the order of their keys. A place in this list is a *seat*.
+    /// The council's members, in the order of their keys. A place in this list is a *seat*.
     slots: Vec<Slot>,
     liars: usize,
     rollbacks: u8,
-    /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
+    /// Every seat, in the order in which seats are called on to add up votes: the hubs first, and then each
+    /// standby crew.
     hubs: Vec<u16>,
+    /// How many of the seats are hubs. Each other crew has the same size.
+    crew_size: usize,
     #[serde(skip)]
     members: Vec<(PeerId, VoteKey)>,
-    /// The keys of the hubs, in order.
+    /// The keys of the hubs, sorted for searching.
     #[serde(skip)]
     hub_ids: Vec<PeerId>,
 
-    /// The members from which the [trees](crate::gossip::tree) grow, in the order of their keys.
+    /// The members from which the trees of `gossip/tree.rs` grow, in the order of their keys.
     feeders: Vec<PeerId>,
 }
 
-/// A member's place in a lot. The lowest come first.
+/// A member's rank in the draw with this seed. The lowest ranks are chosen first.
 pub(crate) fn rank(seed: &Hash, member: PeerId) -> u128 {
     u128::from_le_bytes(prefix(blake3::keyed_hash(seed, &member.0).as_bytes()))
 }
 
 impl Council {
-    /// A council of these members, who must all have vote keys.
+    /// Forms a council of these members, who must all have vote keys.
     pub fn new(
         roster: &Roster,
         seed: Hash,
@@ -50,28 +51,37 @@ impl Council {
     ) -> Self {
         slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
         let liars = liars.min(slots.len().saturating_sub(1));
-        // The lot picks the hubs from the strongest lines that can be dialled.
+        // Hubs are drawn at random from the seats that have the strongest lines and can be dialled.
+        let member = |seat: u16| roster.member(slots[usize::from(seat)]).expect("it is a member");
         let mut hubs = Vec::from_iter(0..slots.len() as u16);
         hubs.sort_by_cached_key(|&seat| {
-            let member = roster.member(slots[usize::from(seat)]).expect("a council has members");
-            let line = member.contact.can_be_dialled().then_some(member.line);
-            (Reverse(line), rank(&seed, member.contact.id))
+            let Member { contact, line, .. } = *member(seat);
+            (Reverse(contact.can_be_dialled().then_some(line)), rank(&seed, contact.id))
         });
+        let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
+        let relays = hubs[..dialled].iter().map(|&it| member(it));
+        let relays = relays.filter(|it| it.contact.relay.is_some()).map(|it| it.is_strong());
+        let able = hubs[..dialled].partition_point(|&seat| member(seat).line > Line::Weak);
+        let crew_size = params::crew(slots.len(), (dialled, able), relays.min() == Some(true));
 
         let (members, hub_ids, feeders) = Default::default();
-        let mut council = Self { seed, slots, liars, rollbacks, hubs, members, hub_ids, feeders };
+        let mut council =
+            Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
         council.index(roster).expect("a council has members, who have vote keys");
         council.feeders = council.choose_feeders(roster);
         council
     }
 
-    /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
-    /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
+    /// Chooses as feeders the strong members with the lowest lots (random numbers that are fixed
+    /// when a member joins), other than hubs. Few of those change from one council to the next, so
+    /// the trees outlast councils. There are no feeders unless all the hubs are strong too, and are
+    /// enough to serve every member.
     fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
         let is_strong = |&seat: &u16| {
             roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
         };
-        if !self.is_large() || !self.hubs().iter().all(is_strong) {
+        let are_enough = roster.listed() <= self.crew_size * params::MEMBERS_PER_HUB;
+        if !self.is_large() || !are_enough || !self.hubs().iter().all(is_strong) {
             return Vec::new();
         }
         let members = roster.members().map(|(_, it)| it);
@@ -86,7 +96,7 @@ impl Council {
         feeders
     }
 
-    /// Works out the fields that are not stored.
+    /// Checks a council that was just built or decoded, and computes the fields that are not stored.
     pub fn index(&mut self, roster: &Roster) -> Result<(), Malformed> {
         let member = |&slot: &Slot| {
             let member = roster.member(slot)?;
@@ -95,6 +105,7 @@ impl Council {
         self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
         let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
         let has_hubs = self.hubs.len() == self.len()
+            && (1..=self.len()).contains(&self.crew_size)
             && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
         let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
         if !is_sorted
@@ -123,19 +134,25 @@ impl Council {
         &self.slots
     }
 
-    /// Whether it is too large for every seat to add up the votes itself. Hubs then do that.
+    /// Whether the council is too large for every seat to add up the votes itself, so that hubs do it.
     pub fn is_large(&self) -> bool {
         self.len() > params::ALL_COLLECT
     }
 
-    /// The seats that add up the others' votes. In a small council that is every seat.
+    /// The seats that add up the others' votes. In a small council that is every seat that can be dialled.
     pub fn hubs(&self) -> &[u16] {
-        &self.hubs[..params::hubs(self.len())]
+        &self.hubs[..self.crew_size]
     }
 
-    /// The crews that can add up votes, in turn. The first is the hubs, and a small council has no other.
+    /// Whether there are fewer than three hubs, because no more seats can be dialled.
+    pub fn has_few_hubs(&self) -> bool {
+        self.crew_size < self.len().min(3)
+    }
+
+    /// The crews that can add up votes, in the order in which they are tried. The first crew is the hubs. A
+    /// small council has no other.
     pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
-        self.hubs.chunks_exact(params::hubs(self.len()))
+        self.hubs.chunks_exact(self.crew_size)
     }
 
     pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
@@ -146,7 +163,7 @@ impl Council {
         self.feeders.binary_search(&member).is_ok()
     }
 
-    /// The seats with which a seat swaps sums: its crew, if it is in one.
+    /// The crew that a seat is in, if any. The seats of a crew exchange their sums.
     pub fn crew_of(&self, seat: u16) -> &[u16] {
         self.crews().find(|it| it.contains(&seat)).unwrap_or_default()
     }
@@ -155,8 +172,8 @@ impl Council {
         self.hub_ids.iter().copied()
     }
 
-    /// Whether its hubs admit parcels and draft sets, and trees carry the parcels. That takes strong lines.
-    /// Otherwise publishers gossip their parcels, and each seat prevotes those that it has.
+    /// Whether the hubs admit parcels and draft sets, and trees carry the parcels. That needs enough strong
+    /// lines. Otherwise publishers gossip their parcels, and each seat prevotes those that have reached it.
     pub fn has_ingress(&self) -> bool {
         !self.feeders.is_empty()
     }
@@ -177,7 +194,8 @@ impl Council {
         &self.members[usize::from(seat)].1
     }
 
-    /// Whether these signers are a quorum. A seat counts once, with the best memory that it signed.
+    /// Whether these signers are a quorum. A seat that signed more than once counts once, with its
+    /// strongest claim to remember its earlier votes ([`Memory`]).
     pub fn is_quorum<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> bool {
         let mut best = vec![None; self.len()];
         for signer in signers {
@@ -190,28 +208,30 @@ impl Council {
 
 /// A run of [`WINDOW`](params::WINDOW) rounds with one council.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Term {
-    /// The history when the council was fixed, a whole term before this one begins.
+pub struct Term {
+    /// Names the history at the moment when the council was fixed, which is a whole term before this term
+    /// begins.
     pub anchor: Anchor,
     pub council: Arc<Council>,
 }
 
-/// What a sum shows about a round.
+/// What a sum of votes turns out to be when it is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
-    /// A quorum signed it.
+    /// A quorum of the council signed the sum, in this history.
     Certificate,
-    /// A quorum signed it in another history, so the council has broken its word.
+    /// A quorum signed the sum under another anchor, so the council has voted in two conflicting
+    /// histories.
     OtherHistory,
     False,
 }
 
 /// Signs and checks one world's votes, and counts the processor time that this takes.
 #[derive(Clone)]
-pub(crate) struct Notary {
+pub struct Notary {
     world: Hash,
     pub scheme: Scheme,
-    /// An estimate, from the measurements in [`params`].
+    /// The processor time spent so far, as estimated from the measurements in [`params`].
     pub spent_us: u64,
 }
 
@@ -220,7 +240,7 @@ impl Notary {
         Self { world, scheme, spent_us: 0 }
     }
 
-    /// One seat's vote.
+    /// Signs one seat's vote.
     pub fn sign(&mut self, secret: &VoteSecret, statement: Statement, signer: Signer) -> Sum {
         self.spent_us += params::SIGN_US;
         let signature = self.scheme.sign(secret, &statement.message(&self.world, signer.memory));
@@ -228,7 +248,8 @@ impl Notary {
         Sum { statement, signers, signature }
     }
 
-    /// The sum of some sums for one statement, unless one is malformed or the whole is too long.
+    /// Adds up sums for one statement. Returns `None` if one is malformed, or the result would not fit a
+    /// datagram.
     pub fn add<'a>(
         &mut self,
         parts: impl Iterator<Item = (&'a Sum, &'a [Signer])> + Clone,
@@ -237,11 +258,11 @@ impl Notary {
         Some(Sum {
             statement: parts.clone().next()?.0.statement,
             signers: Signers::pack(parts.clone().flat_map(|(_, signers)| signers).copied())?,
-            signature: self.scheme.sum(parts.map(|(sum, _)| sum.signature))?,
+            signature: self.scheme.sum(&Vec::from_iter(parts.map(|(sum, _)| sum.signature)))?,
         })
     }
 
-    /// Whether the signers that a sum lists did sign it.
+    /// Whether the seats that a sum lists did sign it. They need not be a quorum.
     pub fn is_authentic(&mut self, council: &Council, sum: &Sum) -> bool {
         sum.signers.unpack(council.len()).is_ok_and(|signers| self.verify(council, sum, &signers))
     }
@@ -258,7 +279,7 @@ impl Notary {
         self.scheme.verify(&sum.signature, &Vec::from_iter(groups))
     }
 
-    /// Whether a sum is a certificate of a term's council.
+    /// Checks whether a quorum of a term's council signed a sum.
     pub fn judge(&mut self, term: &Term, sum: &Sum) -> Verdict {
         let council = &term.council;
         let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
@@ -274,13 +295,13 @@ impl Notary {
     }
 }
 
-/// Whether a sum would seal `round`, if it is a certificate.
+/// Whether a sum would seal `round`, provided that a quorum signed it.
 pub(crate) fn would_seal(sum: &Sum, round: Round) -> bool {
     sum.statement.step == Step::Precommit && sum.statement.rounds().any(|its| its == round)
 }
 
-/// The members that signed both of two conflicting certificates, if those are for the same step of
-/// the same attempt. Each lied, or forgot its first vote.
+/// The members that signed both of two conflicting sums, if those are for the same step of the same attempt.
+/// Each of these members lied, or forgot its first vote.
 pub(crate) fn equivocators(council: &Council, [a, b]: [&Sum; 2]) -> Vec<PeerId> {
     let seats = |sum: &Sum| {
         let signers = sum.signers.unpack(council.len()).unwrap_or_default();

@@ -1,98 +1,70 @@
-//! The costly pure functions, whose results simulated peers share.
+//! The costly pure functions, behind a trait through which simulated peers share their results.
 //!
-//! In a player's build each method here only calls the function. With the `lab` feature it first
-//! looks in a memo, which changes how fast a peer runs and never what it does.
-
-#[cfg(feature = "lab")]
-mod tables;
+//! A player's peer computes everything itself. The simulator gives all its peers one memo, which changes
+//! how fast they run and never what they do.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::chain::block::Block;
-use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelSet};
-use crate::chain::sum::Sum;
-use crate::types::{Hash, PeerId, Scheme};
+use crate::chain::{Block, Ledger, Parcel, ParcelSet, Sum};
+use crate::types::{Bls, Hash, PeerId, Scheme};
 
-/// How a peer computes pure results. A real peer has the default, which remembers nothing.
-#[derive(Clone, Default)]
-pub struct Shared {
-    #[cfg(feature = "lab")]
-    tables: Option<tables::Tables>,
-    pub(crate) scheme: Scheme,
-}
+/// A sealed set, and its proof unless the owner's recovery decided the round.
+pub type Sealed = (Arc<ParcelSet>, Option<Arc<Sum>>);
 
-#[cfg(feature = "lab")]
-impl Shared {
-    /// Remembers nothing, and signs votes in this way.
-    pub fn unshared(scheme: Scheme) -> Self {
-        Self { tables: None, scheme }
+/// The protocol's costly pure functions. A player's peer runs the default methods, and the
+/// simulator overrides them to cache their results.
+pub trait Compute: Send + Sync {
+    /// How votes are signed.
+    fn scheme(&self) -> Scheme;
+
+    /// Whether [`Self::verify`] is cached, so that checking parcels in a batch would only cost time.
+    fn has_memo(&self) -> bool {
+        false
     }
 
-    /// An empty memo for the peers of one simulated world, whose votes are signed in this way.
-    pub fn new(scheme: Scheme) -> Self {
-        Self { tables: Some(tables::Tables::default()), scheme }
+    /// Parses the parcel in `bytes`. Returns `None` unless it is well formed and `author` signed it.
+    fn verify(&self, world: &Hash, author: PeerId, bytes: &[u8]) -> Option<Arc<Parcel>> {
+        let parcel = Parcel::parse(author, Bytes::copy_from_slice(bytes)).ok()?;
+        parcel.is_authentic(world).then(|| Arc::new(parcel))
     }
 
-    /// A handle to the same memo, for the peers of another worker thread.
-    pub fn for_thread(&self) -> Self {
-        Self { tables: self.tables.as_ref().map(tables::Tables::for_thread), ..*self }
-    }
-
-    /// Whether most parcels will have been checked by another peer.
-    pub(crate) fn remembers(&self) -> bool {
-        self.tables.is_some()
-    }
-}
-
-impl Shared {
-    /// The parcel in `bytes`, if it is well formed and `author` signed it.
-    pub(crate) fn verify(&self, world: &Hash, author: PeerId, bytes: &[u8]) -> Option<Arc<Parcel>> {
-        let check = || {
-            let parcel = Parcel::parse(author, Bytes::copy_from_slice(bytes)).ok()?;
-            parcel.is_authentic(world).then(|| Arc::new(parcel))
-        };
-        #[cfg(feature = "lab")]
-        if let Some(tables) = &self.tables {
-            return tables.verify((world, author, bytes), check);
-        }
-        check()
-    }
-
-    /// Applies the next round's sealed set to `ledger`.
-    pub(crate) fn apply(
-        &self,
-        ledger: &mut Arc<Ledger>,
-        set: Arc<ParcelSet>,
-        proof: Option<Arc<Sum>>,
-    ) -> Arc<Block> {
-        #[cfg(feature = "lab")]
-        if let Some(tables) = &self.tables {
-            return tables.apply(ledger, (set, proof), self.scheme);
-        }
-        let mut block = Arc::make_mut(ledger).apply(set, self.scheme);
+    /// Applies the next round to `ledger`, and returns that round's block.
+    fn apply(&self, ledger: &mut Arc<Ledger>, (set, proof): Sealed) -> Arc<Block> {
+        let mut block = Arc::make_mut(ledger).apply(set, self.scheme());
         block.proof = proof;
         Arc::new(block)
     }
 
-    /// The ledger of a checkpoint, for the log. A peer that has caught up has a copy of its own.
-    pub(crate) fn checkpoint(&self, ledger: Arc<Ledger>) -> Arc<Ledger> {
-        #[cfg(feature = "lab")]
-        if let Some(tables) = &self.tables {
-            return tables.checkpoint(ledger);
-        }
+    /// Returns the ledger to log at a checkpoint. The simulator saves memory by returning an equal
+    /// ledger that another peer's log already holds.
+    fn intern(&self, ledger: Arc<Ledger>) -> Arc<Ledger> {
         ledger
     }
 
-    /// An object as it is served. `name` is a hash of all that `pack` depends on.
-    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only a memo needs names"))]
-    pub(crate) fn packed(&self, name: Hash, pack: impl FnOnce() -> Vec<u8>) -> Bytes {
-        #[cfg(feature = "lab")]
-        if let Some(tables) = &self.tables {
-            return tables.packed(name, pack);
-        }
+    /// Encodes an object that other peers will download, by calling `pack`. The simulator caches
+    /// the result by name, so the name must be a hash of everything that `pack` depends on.
+    fn packed(&self, _name: Hash, pack: &dyn Fn() -> Vec<u8>) -> Bytes {
         pack().into()
+    }
+}
+
+/// A signature scheme serves as the `Compute` that caches nothing.
+impl Compute for Scheme {
+    fn scheme(&self) -> Scheme {
+        *self
+    }
+}
+
+/// The signature scheme and the cache of results that the peers of one simulation share. A player's
+/// peer has the default, which caches nothing.
+#[cfg_attr(feature = "lab", qualifier_attr::field_qualifiers(_0(pub)))]
+#[derive(Clone)]
+pub struct Shared(pub(crate) Arc<dyn Compute>);
+
+impl Default for Shared {
+    fn default() -> Self {
+        Self(Arc::new(&Bls as Scheme))
     }
 }

@@ -1,32 +1,32 @@
 //! The owner's way out for a world whose council has lost its quorum for good.
 //!
-//! A [`Recovery`] names one peer, its history and the members that stay. It is worth nothing until
-//! that peer *countersigns* it, so one that was signed and then abandoned can harm nobody. The
-//! countersigned parcel takes the place of the next round's vote, and is logged, chained and replayed
-//! like any other. It seats that peer with the vote key that it now has, whatever had become of its
-//! place, and dismisses all who are not named.
+//! A [`Recovery`] names one peer, that peer's history, and the members that stay. It has no effect until that
+//! peer *countersigns* it, so a recovery that was signed and then abandoned can harm nobody. The
+//! countersigned parcel takes the place of the next round's vote, and is logged, chained and replayed like
+//! any other parcel. It seats that peer with its present vote key, even if the peer had been evicted, and
+//! dismisses every member that is not named.
 //!
-//! The rounds until that takes effect are declared empty. They include every round in which a vote
-//! can have been cast before the recovery, and later votes name a chain that holds it.
+//! The rounds until the dismissals take effect are declared empty. They include every round in which a vote
+//! can have been cast before the recovery, and all later votes name a hash chain that contains the recovery.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::change::{Application, Change, Recovery, Slot};
-use crate::chain::parcel::{Header, Item, Parcel, ParcelId, ParcelSet};
-use crate::chain::roster::dismissed_from;
-use crate::types::codec::text_form;
-use crate::types::{Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
+use crate::chain::{
+    Application, Change, Header, Item, Parcel, ParcelId, ParcelSet, Recovery, Slot, dismissed_from,
+};
+use crate::types::{Branch, Contact, Hash, Identity, PeerId, Revocation, Round, text_form};
 
-/// The slot of a recovery's parcel. No member ever has it.
+/// The slot in the header of the parcel that carries the owner's recovery. No member ever has this
+/// slot.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
 
 /// Something that the owner has signed, for a peer to put into effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerCommand {
-    /// A player is thrown out.
+    /// The owner bars a player from the world.
     Revoke(Revocation),
     /// The world goes on without its missing members.
     Recovery(Recovery),
@@ -34,33 +34,29 @@ pub enum OwnerCommand {
 
 text_form!(OwnerCommand, "command");
 
-/// Why a peer did not take an owner command. Nothing changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why a peer rejected an owner's command, which then changed nothing. Each variant's doc comment
+/// is also its error message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, displaydoc::Display, thiserror::Error)]
 pub enum Rejected {
-    /// The signature is wrong.
-    #[error("this is not signed by this world's owner; check the owner's key and the world file")]
+    /// this is not signed by this world's owner; check the owner's key and the world file
     Forged,
-    /// There is nothing to revoke.
-    #[error("this world does not use certificates, so none can be revoked")]
-    NoCertificates,
-    /// The peer cannot publish.
-    #[error("this peer is not live; use another, or try again when it is")]
+    /// this world does not use permits, so none can be revoked
+    NoPermits,
+    /// this peer is not live; use another, or try again when it is
     NotLive,
-    /// The world needs no recovery, or the roll call is out of date or another peer's.
-    #[error("this peer is not holding where the roll call found it; nothing was changed")]
+    /// this peer is not holding where the roll call found it; nothing was changed
     NotHolding,
-    /// The peer has no vote key.
-    #[error("the peer that recovers a world must vote; start it again without follow-only")]
+    /// the peer that recovers a world must vote; start it again without follow-only
     FollowsOnly,
-    /// The peer has no history to go on from.
-    #[error("this peer has no history; use the data directory of one that has been a member")]
+    /// this peer has no history; use the data directory of one that has been a member
     NoHistory,
 }
 
-/// A recovery and an application, in a parcel that the peer which both name has signed.
+/// The owner's recovery, together with an application to join from the peer that is to carry it
+/// out, in one parcel that this peer has signed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
-pub(crate) struct Countersigned {
+pub struct Countersigned {
     pub parcel: Arc<Parcel>,
     pub terms: Box<Recovery>,
     pub application: Box<Application>,
@@ -76,7 +72,8 @@ impl Countersigned {
         Self { parcel: Arc::new(Parcel::sign(world, identity, header, &items)), terms, application }
     }
 
-    /// The recovery that a set consists of, if any. Its signatures are not checked.
+    /// Returns the recovery that is the only parcel of a set, if there is one. Its signatures are not
+    /// checked.
     pub fn of(set: &ParcelSet) -> Option<Self> {
         let [parcel] = set.parcels() else { return None };
         (parcel.header.name.slot == OWNER).then(|| parcel.bytes.clone())?.try_into().ok()
@@ -89,12 +86,12 @@ impl Countersigned {
             && self.parcel.is_authentic(world)
     }
 
-    /// Where it leaves the history that it goes on from.
+    /// The last round and position that the recovery keeps from the old history.
     pub fn branch(&self) -> Branch {
         Branch { round: self.terms.after, position: self.terms.position }
     }
 
-    /// The last of the rounds that it declares empty.
+    /// The last of the rounds that the recovery declares empty.
     pub fn through(&self) -> Round {
         dismissed_from(self.terms.after + 1) - 1
     }
@@ -104,11 +101,12 @@ impl Countersigned {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Enacted {
     pub recovery: Countersigned,
-    /// Some of those whom it left out. They may be running on behind a cut, and must be told.
+    /// Some of the peers that the recovery left out. They may still be running on the other side of
+    /// a partition, and must be told.
     pub dismissed: Vec<Contact>,
 }
 
-/// Checks its form, but not its signatures.
+/// Parses a recovery's parcel. The signatures are not checked.
 impl TryFrom<Bytes> for Countersigned {
     type Error = &'static str;
     fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {

@@ -13,22 +13,23 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::change::Slot;
-use crate::chain::parcel::ParcelSet;
+use crate::chain::{ParcelSet, Slot};
 use crate::params::WINDOW;
 use crate::types::Round;
 
-/// A publisher can have parcels in every open round before it learns that it is in debt.
+/// How many rounds a publisher may go on publishing after it has exceeded its fair share of the
+/// capacity. It can have parcels in every open round before it learns of the excess.
 const OVERDRAFT_ROUNDS: u64 = WINDOW;
-/// A suspension starts this many rounds later, when nearly all peers know of it. They would
-/// otherwise differ on the cheater's parcels, and contest the rounds between.
+/// A suspension starts this many rounds after its cause, when nearly all peers know of it. Peers would
+/// otherwise disagree about the cheater's parcels, and the votes in between would be split.
 const NOTICE_ROUNDS: u64 = WINDOW / 2;
-/// Five minutes of 100 ms rounds.
+/// How long a suspension lasts: five minutes, with rounds of 100 ms.
 const SUSPENSION_ROUNDS: u64 = 3000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Shares {
-    /// This is empty unless a round was over capacity.
+pub struct Shares {
+    /// The publishers that have sealed more bytes than their fair share, and have yet to make up
+    /// for it.
     debts: BTreeMap<Slot, Debt>,
     suspensions: BTreeMap<Slot, Range<Round>>,
 }
@@ -36,12 +37,13 @@ pub(crate) struct Shares {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Debt {
     bytes: u64,
-    /// The first round that the publisher may not publish in, unless it has paid.
+    /// The first round in which the publisher may not publish, unless it has made up for its excess
+    /// bytes by then.
     due: Round,
 }
 
-/// The max-min fair share of `capacity`: the most that each demand gets, if the small ones are met
-/// in full and the others split the rest evenly. It is unbounded if all can be met.
+/// The max-min fair share of `capacity`: the most that any demand gets, if the small demands are met in full
+/// and the others split the rest evenly. Returns `u64::MAX` if all demands can be met.
 pub(crate) fn fair_share(mut demands: Vec<u64>, mut capacity: u64) -> u64 {
     demands.sort_unstable();
     for (&demand, unmet) in demands.iter().zip((1..=demands.len() as u64).rev()) {
@@ -54,19 +56,22 @@ pub(crate) fn fair_share(mut demands: Vec<u64>, mut capacity: u64) -> u64 {
 }
 
 impl Shares {
-    /// Whether a publisher's events of this round are void, so that no peer should spread them.
+    /// Whether a publisher is suspended in this round for flooding. Its events are then not
+    /// delivered, and no peer should spread them.
     pub fn is_suspended(&self, slot: Slot, round: Round) -> bool {
         self.suspensions.get(&slot).is_some_and(|rounds| rounds.contains(&round))
     }
 
-    /// Whether a publisher may publish in an open round. Once this is true, no round that is sealed in
-    /// between can make it false: a debt that starts later is not due within the window.
+    /// Whether a publisher may publish in an open round without being suspended for exceeding its
+    /// share. Once this is true, no round that is sealed in between can make it false, because a
+    /// publisher that exceeds its share may go on for a whole window.
     pub fn may_publish(&self, slot: Slot, round: Round) -> bool {
         self.debts.get(&slot).is_none_or(|debt| round < debt.due)
             && !self.suspensions.contains_key(&slot)
     }
 
-    /// Charges publishers for the parcels that `round` has sealed, and repays `capacity` bytes.
+    /// Adds the parcels that `round` has sealed to their publishers' debts, and then reduces the
+    /// debts by fair shares of `capacity` bytes.
     pub fn settle(&mut self, round: Round, set: &ParcelSet, capacity: u64) {
         self.suspensions.retain(|_, rounds| rounds.end > round);
         for parcels in set.parcels().chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
@@ -92,7 +97,7 @@ impl Shares {
         });
     }
 
-    /// A newcomer has taken this slot.
+    /// Clears the debt and the suspension of a slot that a newcomer has taken.
     pub fn forget(&mut self, slot: Slot) {
         self.debts.remove(&slot);
         self.suspensions.remove(&slot);

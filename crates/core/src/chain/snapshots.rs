@@ -1,9 +1,9 @@
-//! Sealing the hashes of the game's snapshots.
+//! Decides, from the seats' reports, which hashes of the game's snapshots are sealed.
 //!
-//! Only a game can compute its state, so seats report their games' hashes in the order. A hash
-//! *leads* once more seats of the sitting council report it than that council bears liars, and more
-//! than report any other at its position. It is *sealed* when it has led for a window, or at once if
-//! most seats report it. At least one honest game has then computed it.
+//! Only a game can compute its state, so seats publish their games' hashes as *reports*. A hash *leads* once
+//! it has more reports than the sitting council bears liars, and more than any other hash at its position. It
+//! is *sealed* when it has led for a window, or at once if most seats report it. At least one honest game has
+//! then computed it.
 //!
 //! The ledger keeps one report for each sitting seat. A liar can thus replace only its own report, and
 //! the reports of different councils never add up. `docs/snapshots.md` has the whole argument.
@@ -12,42 +12,48 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::council::Council;
+use crate::chain::Council;
 use crate::params::WINDOW;
 use crate::types::{MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 
-/// How many sealed hashes are remembered, so that a game that lags can still compare its own.
+/// How many sealed hashes of the game's snapshots are remembered, so that a game that lags can
+/// still compare its own.
 const MAX_SEALED: usize = 16;
-/// How many seats report in a round, on average at most (journal 103).
+/// On average, at most this many seats report a snapshot's hash in one round (journal 103).
 const REPORTS_PER_ROUND: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Snapshots {
-    /// Oldest first.
+    /// The sealed snapshots, oldest first.
     pub sealed: Vec<Offer>,
-    /// Each seat's last report. `None` says that its game lacks events, and so can compute no state.
+    /// The snapshot that each seat last reported. `None` says that the seat's game has missed
+    /// events, and so cannot compute its state.
     pub reports: BTreeMap<PeerId, Option<Offer>>,
-    /// The hash that leads, and the round since when.
+    /// The snapshot that has enough seats' reports to be sealed soon, and the round in which it
+    /// first had them.
     pub leader: Option<(Offer, Round)>,
-    /// Where the order stood when the present count began. Seats report their first snapshot from
-    /// there on, so they choose the same one however often their games take one.
+    /// The round and position at which seats began to choose the next snapshot to seal. Each seat
+    /// reports its first snapshot from that position on, so all choose the same one however often
+    /// their games take snapshots.
     start: (Round, Position),
-    /// The round under way has brought a report.
+    /// Whether the round that is being applied has brought a seat's new report of a snapshot's
+    /// hash.
     has_news: bool,
 }
 
-/// The mean number of rounds that a seat waits before it reports.
+/// The mean number of rounds that a seat waits before it reports a snapshot's hash, so that the
+/// seats' reports are spread out.
 pub(crate) fn report_rounds(council: &Council) -> u64 {
     council.len().div_ceil(REPORTS_PER_ROUND) as u64
 }
 
 impl Snapshots {
-    /// Whether an offer is past every sealed one.
+    /// Whether a snapshot is at a later position than every sealed one.
     pub fn is_new(&self, offer: &Offer) -> bool {
         self.sealed.last().is_none_or(|newest| offer.position > newest.position)
     }
 
-    /// The one of a game's snapshots that is being counted after round `head`, if any is.
+    /// Chooses which of the `held` snapshots a seat should report after round `head`, if any.
     pub fn candidate(
         &self,
         held: impl Iterator<Item = Offer> + Clone,
@@ -57,17 +63,21 @@ impl Snapshots {
         if let Some((leader, _)) = self.leader {
             return new.find(|offer| offer.position == leader.position);
         }
-        // A game that has taken none for a window keeps its newest long enough for a count.
+        // A seat reports its first snapshot from the position in `start` on. If its game has taken
+        // none for a whole window, it reports its newest snapshot instead, which the game will then
+        // keep long enough for it to be sealed.
         let newest = new.clone().max().filter(|_| head.since(self.start.0) >= WINDOW);
         new.filter(|offer| offer.position >= self.start.1).min().or(newest)
     }
 
-    /// Takes a report from the round that is being applied. [`Self::count`] drops it unless it is a seat's.
+    /// Records a member's report of a snapshot's hash, from the round that is being applied.
+    /// [`Self::count`] drops it unless the member has a seat.
     pub fn report(&mut self, member: PeerId, report: Option<Offer>) {
         self.has_news |= self.reports.insert(member, report) != Some(report);
     }
 
-    /// Counts the reports after `round`, which `council` sealed, and which ends at `position`.
+    /// Counts the seats' reports of snapshots after `round`, which `council` sealed and which ends
+    /// at `position`. This may seal a snapshot's hash.
     pub fn count(&mut self, council: &Council, round: Round, position: Position) {
         if !std::mem::take(&mut self.has_news) && !round.0.is_multiple_of(WINDOW / 4) {
             return;
@@ -86,7 +96,8 @@ impl Snapshots {
         };
         let floor = self.floor(council.len());
         let needed = floor.max(council.thresholds().liars + 1);
-        // A leader needs only the floor from then on, or liars could stop it by withdrawing.
+        // A snapshot's hash that is already in the lead stays there with as few as `floor` reports.
+        // Otherwise liars could displace it by withdrawing theirs.
         self.leader
             .take_if(|(it, _)| votes(it) < floor || rival_votes(it) >= votes(it).max(needed));
         let leads = |it: &&Offer| votes(it) >= needed && votes(it) > rival_votes(it);
@@ -104,8 +115,9 @@ impl Snapshots {
         self.sealed.drain(..self.sealed.len().saturating_sub(MAX_SEALED));
     }
 
-    /// In a council that bears no liar, one game's bug must still not spread. So a hash takes three
-    /// reports, or two if there are only three seats or two games, or one if every other game waits.
+    /// The fewest seats that must report a snapshot's hash, even if the council tolerates no liar,
+    /// so that one game's bug does not spread. It is three, or two if there are only three seats or
+    /// two reporting games, or one if all other seats' games are waiting for a snapshot.
     fn floor(&self, seats: usize) -> usize {
         let games = self.reports.values().flatten().count();
         let waiting = self.reports.len() - games;

@@ -1,51 +1,55 @@
-//! Signed votes, and sums of them. A sum with a quorum of signers is a certificate.
+//! Signed votes, and *sums* of them: BLS aggregate signatures with the list of their signers.
 
+use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::parcel::ParcelSet;
+use crate::chain::ParcelSet;
 use crate::params::{MAX_SEATS, QUIET_BATCH};
-use crate::types::codec::{Reader, pack, put_number};
-use crate::types::{ChainHash, Date, Hash, MAX_DATAGRAM_BYTES, Malformed, Round, VoteSignature};
+use crate::types::{
+    ChainHash, Date, Hash, MAX_DATAGRAM_BYTES, Malformed, Reader, Round, VoteSignature, pack, put,
+};
 use crate::vote::{Attempt, Certified, Digest, Memory, Step};
 
-/// Leaves room in a datagram for the statement, the signature and the frame.
+/// The longest packed list of signers. It leaves room in a datagram for the statement, the signature and the
+/// frame.
 const MAX_SIGNERS_BYTES: usize = MAX_DATAGRAM_BYTES - 128;
 
 /// Names the history from which a council was drawn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
-    /// Its chain.
+    /// The first bytes of that history's hash chain.
     pub chain: ChainHash,
-    /// When the owner last recovered it. Honest seats sign two histories if the owner gives one up.
+    /// When the owner last recovered that history. Honest seats may vote in two histories that
+    /// differ in this date, because a recovery discards one of them.
     pub recovered: Option<Date>,
 }
 
 /// What a vote says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Statement {
-    /// The round.
+    /// The round that is being voted on.
     pub round: Round,
-    /// It says the same of every round in the quiet batch that `round` begins.
+    /// Whether the vote also stands for every other round of the quiet batch that `round` begins.
     pub whole_batch: bool,
-    /// The attempt.
+    /// Which attempt at sealing the round the vote belongs to.
     pub attempt: Attempt,
     /// The kind of vote.
     pub step: Step,
-    /// The set. A timeout names the empty one.
+    /// The set that is voted for. A timeout names the empty set.
     pub digest: Digest,
-    /// That of the round's council, so that a vote counts in no other history.
+    /// The anchor of the round's council, so that the vote counts in no other history.
     pub anchor: Anchor,
 }
 
 impl Statement {
-    /// The rounds that it speaks of.
+    /// The rounds that the statement is about.
     pub fn rounds(&self) -> impl Iterator<Item = Round> + Clone + use<> {
         let first = self.round;
         (0..if self.whole_batch { QUIET_BATCH } else { 1 }).map(move |ahead| first + ahead)
     }
 
-    /// Whether an honest seat could sign it.
+    /// Whether an honest seat could sign this statement.
     pub(crate) fn is_sound(&self) -> bool {
         let is_empty = self.digest == ParcelSet::EMPTY;
         let begins_batch = self.round.0 % QUIET_BATCH == 1 && self.attempt == 0;
@@ -53,7 +57,8 @@ impl Statement {
             && (!self.whole_batch || (is_empty && begins_batch))
     }
 
-    /// The bytes that a seat with this memory signs.
+    /// The bytes that a seat signs to vote for this statement. They include `memory`, which says
+    /// how well the seat remembers its earlier votes.
     pub(crate) fn message(&self, world: &Hash, memory: Memory) -> Vec<u8> {
         pack(&("vote", world, self, memory))
     }
@@ -66,9 +71,9 @@ impl Statement {
 /// Some seats' votes for one statement, under one signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sum {
-    /// What they say.
+    /// The statement that all the signers voted for.
     pub statement: Statement,
-    /// Who says it.
+    /// The seats that signed.
     pub signers: Signers,
     /// The sum of their signatures.
     pub signature: VoteSignature,
@@ -77,11 +82,11 @@ pub struct Sum {
 /// One seat's part in a [`Sum`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Signer {
-    /// What it signed about its memory.
+    /// How well the seat said that it remembers its earlier votes.
     pub memory: Memory,
-    /// How often its signature is in the sum. Sums that overlap can be added all the same.
+    /// How many times the seat's signature is in the sum. Counting this lets sums that overlap be added.
     pub times: u8,
-    /// Its place in the council.
+    /// The seat's number in the council.
     pub seat: u16,
 }
 
@@ -91,15 +96,16 @@ impl Signer {
     }
 }
 
-/// A list of [`Signer`]s, packed. Most copies of a proof that reach a peer are never unpacked.
+/// A list of [`Signer`]s, kept in packed form because most copies of a proof that reach a peer are never
+/// checked.
 ///
-/// Signers with the same memory and times form a group. The gaps between a group's seats are in
+/// Signers with equal `memory` and `times` form a group. The gaps between a group's seats are in
 /// Rice's code, which is a plain bitmap for a quorum and about a byte a seat for a few.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signers(Bytes);
 
 impl Signers {
-    /// Packs the signers of some sums that are added, unless they would not fit a datagram.
+    /// Packs a list of signers, merging repeats. Returns `None` if the list would not fit a datagram.
     pub fn pack(signers: impl Iterator<Item = Signer>) -> Option<Self> {
         let mut all = Vec::from_iter(signers);
         all.sort_unstable_by_key(|signer| (signer.seat, signer.memory));
@@ -113,26 +119,28 @@ impl Signers {
         let mut out = Vec::new();
         for group in added.chunk_by(Signer::is_like) {
             let mean_gap = (usize::from(group[group.len() - 1].seat) + 1) / group.len();
-            let low_bits = mean_gap.max(1).ilog2() as u8;
-            out.extend([group[0].memory as u8 | low_bits << 2, group[0].times]);
-            put_number(&mut out, group.len() as u64);
-            let (mut bits, mut next) = (Vec::new(), 0);
+            let low_bits = mean_gap.max(1).ilog2();
+            put(&mut out, &(group[0].memory as u8 | (low_bits as u8) << 2, group[0].times));
+            put(&mut out, &group.len());
+            let (mut bits, mut next) = (BitWriter::endian(&mut out, LittleEndian), 0);
             for signer in group {
                 let gap = signer.seat - std::mem::replace(&mut next, signer.seat.checked_add(1)?);
-                bits.extend((0..gap >> low_bits).map(|_| false).chain([true]));
-                bits.extend((0..low_bits).map(|bit| gap >> bit & 1 == 1));
+                bits.write_unary::<1>((gap >> low_bits).into()).ok()?;
+                bits.write_var(low_bits, gap % (1 << low_bits)).ok()?;
             }
-            let byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
-            out.extend(bits.chunks(8).map(byte));
+            bits.byte_align().ok()?;
         }
         (out.len() <= MAX_SIGNERS_BYTES).then(|| Self(out.into()))
     }
 
-    /// The signers, in their order, if each is one of this many seats and is listed once for its memory.
+    /// Unpacks the signers in sorted order. Fails if one is not among the `seats`, or is listed
+    /// twice with the same `memory`.
     pub fn unpack(&self, seats: usize) -> Result<Vec<Signer>, Malformed> {
-        let (mut input, mut signers) = (Reader(&self.0), Vec::<Signer>::new());
+        let packed = (self.0.len() <= MAX_SIGNERS_BYTES).then_some(&self.0).ok_or(Malformed)?;
+        let (mut input, mut signers) = (Reader(packed), Vec::<Signer>::new());
         let mut listed = [[false; MAX_SEATS]; 3];
-        while let Ok([kind, times]) = input.array() {
+        while !input.0.is_empty() {
+            let [kind, times]: [u8; 2] = input.value()?;
             let memories = [Memory::Sure, Memory::Restarted, Memory::Blank];
             let memory = *memories.get(usize::from(kind & 3)).ok_or(Malformed)?;
             let (low_bits, count) = (u32::from(kind >> 2), input.number::<usize>()?);
@@ -141,19 +149,10 @@ impl Signers {
             if !rises || times == 0 || count == 0 || low_bits > MAX_SEATS.ilog2() {
                 return Err(Malformed);
             }
-            let (mut read, mut next) = (0, 0);
-            let mut bit = || {
-                read += 1;
-                let byte = input.0.get((read - 1) / 8).ok_or(Malformed)?;
-                Ok(usize::from(byte >> ((read - 1) % 8) & 1))
-            };
+            let (mut bits, mut next) = (BitReader::endian(&mut input.0, LittleEndian), 0);
             for _ in 0..count {
-                while bit()? == 0 {
-                    next += 1 << low_bits;
-                }
-                for place in 0..low_bits {
-                    next += bit()? << place;
-                }
+                next += (bits.read_unary::<1>().map_err(|_| Malformed)? as usize) << low_bits;
+                next += usize::from(bits.read_var::<u16>(low_bits).map_err(|_| Malformed)?);
                 if next >= seats.min(MAX_SEATS)
                     || std::mem::replace(&mut listed[memory as usize][next], true)
                 {
@@ -162,11 +161,8 @@ impl Signers {
                 signers.push(Signer { memory, times, seat: next as u16 });
                 next += 1;
             }
-            input.take(read.div_ceil(8))?;
         }
-        (input.0.is_empty() && self.0.len() <= MAX_SIGNERS_BYTES)
-            .then_some(signers)
-            .ok_or(Malformed)
+        Ok(signers)
     }
 }
 

@@ -1,16 +1,16 @@
-//! Adding up the votes for one statement, and finding whoever spoils the sum.
+//! Adding up the votes for one statement, and finding the senders of false signatures.
 //!
-//! Checking a signature takes as long as checking a sum of hundreds, so parts are added unchecked
-//! and only the sum is checked. If it fails, halving finds the false parts.
+//! Checking one BLS signature takes as long as checking a sum of hundreds. So votes and sums, the
+//! *parts*, are added unchecked, and only the total is checked. If that check fails, bisection
+//! finds the false parts.
 
 use std::sync::Arc;
 
-use crate::chain::council::{Council, Notary};
-use crate::chain::sum::{Signer, Sum};
+use crate::chain::{Council, Notary, Signer, Sum};
 
 /// A seat's vote, or a collector's sum.
 pub(super) struct Part {
-    /// The seat that sent it.
+    /// The seat that sent this vote or sum.
     pub from: u16,
     pub sum: Arc<Sum>,
     signers: Vec<Signer>,
@@ -18,19 +18,15 @@ pub(super) struct Part {
 }
 
 impl Part {
-    /// None unless its signers are seats of the council, and each is in it once.
+    /// Returns `None` unless every signer is a seat of the council and is counted once.
     pub fn new(council: &Council, from: u16, sum: Arc<Sum>, checked: bool) -> Option<Self> {
         let signers = sum.signers.unpack(council.len()).ok()?;
-        let is_plain = signers.iter().all(|signer| signer.times == 1);
-        (is_plain && (1..=council.len()).contains(&signers.len())).then_some(Self {
-            from,
-            sum,
-            signers,
-            checked,
-        })
+        let is_plain = signers.iter().all(|signer| signer.times == 1)
+            && (1..=council.len()).contains(&signers.len());
+        is_plain.then_some(Self { from, sum, signers, checked })
     }
 
-    /// Whether it is its sender's own vote.
+    /// Whether this is only its sender's own vote, and not a sum of other seats' votes.
     pub fn is_vote(&self) -> bool {
         matches!(self.signers[..], [only] if only.seat == self.from)
     }
@@ -38,18 +34,19 @@ impl Part {
 
 #[derive(Default)]
 pub(super) struct Tally {
-    /// From the seats that use this collector.
+    /// The votes of the seats that use this collector.
     pub votes: Vec<Part>,
-    /// The largest from each of the other collectors.
+    /// The largest sum from each of the other collectors.
     pub sums: Vec<Part>,
-    /// The last sum of `votes`, and how many there were.
+    /// The cached sum of `votes`, and how many votes it covers.
     own_sum: Option<(usize, Arc<Sum>)>,
-    /// The seats that sent false parts. The caller takes them from here.
+    /// The seats that have sent votes or sums with false signatures. The caller drains this list
+    /// and bans them.
     pub forgers: Vec<u16>,
 }
 
 impl Tally {
-    /// Keeps a collector's sum, unless it has sent a larger one.
+    /// Keeps a collector's sum, unless that collector has already sent a larger one.
     pub fn add_sum(&mut self, part: Part) {
         match self.sums.iter_mut().find(|known| known.from == part.from) {
             Some(known) if known.signers.len() <= part.signers.len() => *known = part,
@@ -71,7 +68,7 @@ impl Tally {
         self.own_sum.as_ref().map(|(_, sum)| sum.clone())
     }
 
-    /// A checked certificate, if the parts make one.
+    /// A checked certificate, if the votes and sums in this tally make a quorum.
     pub fn certificate(&mut self, council: &Council, notary: &mut Notary) -> Option<Sum> {
         loop {
             let parts = self.sums.iter_mut().chain(&mut self.votes).collect();
@@ -83,7 +80,8 @@ impl Tally {
         }
     }
 
-    /// Returns whether there were any.
+    /// Drops the votes and sums of the seats that have sent false signatures, and returns whether
+    /// there were any.
     fn drop_forgeries(&mut self) -> bool {
         let before = self.votes.len() + self.sums.len();
         for parts in [&mut self.votes, &mut self.sums] {
@@ -93,7 +91,8 @@ impl Tally {
     }
 }
 
-/// Enough of the parts for a quorum, the largest first, so that few of them overlap.
+/// Picks enough of the votes and sums to make a quorum. The largest come first, so that few of them
+/// overlap.
 fn quorum_among<'a>(mut parts: Vec<&'a mut Part>, council: &Council) -> Option<Vec<&'a mut Part>> {
     let thresholds = council.thresholds();
     if parts.iter().map(|part| part.signers.len()).sum::<usize>() < thresholds.quorum() {
@@ -118,7 +117,8 @@ fn quorum_among<'a>(mut parts: Vec<&'a mut Part>, council: &Council) -> Option<V
     None
 }
 
-/// The sum of the parts if it is authentic. If not, the senders of false parts join `forgers`.
+/// Adds up votes and sums, and returns the total if its signature is valid. Otherwise finds the
+/// false signatures by bisection, and adds their senders to `forgers`.
 fn checked_sum(
     mut parts: Vec<&mut Part>,
     council: &Council,
@@ -129,7 +129,8 @@ fn checked_sum(
     let is_single = parts.len() == 1;
     parts.retain(|part| !part.checked);
     if parts.is_empty() || sum.as_ref().is_some_and(|sum| notary.is_authentic(council, sum)) {
-        // False parts that cancel are harmless only together, so a sum vouches for no part of it.
+        // Two false signatures can cancel each other out, so a valid total of several signatures
+        // does not prove any one of them valid.
         parts.iter_mut().for_each(|part| part.checked = is_single);
         return sum;
     }

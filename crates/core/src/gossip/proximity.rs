@@ -1,126 +1,70 @@
 //! Finding near peers to listen to, for a peer that has too few near neighbours.
 //!
-//! Neighbours are drawn from the whole world, so a peer in a small region has about two there.
-//! Each parcel that it fetches from elsewhere costs it three long crossings, and the slowest
-//! quarter of the peers sets the pace of the vote. So it asks its nearest links whom they are near,
-//! tries those, and keeps whichever become its sources.
-//!
-//! A peer whose router has random ports has the same trouble, since most of its neighbours are
-//! behind a relay for NAT. It tries random members that it can reach directly.
+//! Neighbours are drawn from the whole world, so a peer in a small region has only about two
+//! neighbours there. Each parcel that it fetches from another region takes three long trips: the
+//! announcement, the request and the answer. Such a peer therefore tries random members, and keeps
+//! its links to those that become its sources of announcements. A peer behind a NAT with random
+//! ports does the same, because it reaches most neighbours only through a relay.
 
 use std::time::Duration;
 
-use crate::chain::ledger::Ledger;
-use crate::net::Net;
-use crate::net::link::Link;
-use crate::params;
-use crate::types::stats::quantile;
-use crate::types::{Contact, PeerId, Time};
-use crate::wire::Message;
+use crate::chain::Ledger;
+use crate::net::{Link, Net};
+use crate::params::{FULL_MESH, NEIGHBOURS, SOURCES};
+use crate::types::{Contact, Time, quantile};
 
-/// The pause between searches doubles from the first to the second, until one is fruitful.
+/// The shortest and the longest pause between searches. The pause doubles after each search that
+/// finds no near peer.
 const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(64));
-/// Long enough for a handshake and a few round trips, even in an idle world.
+/// A link to a random member stays open for this long while its round trip is measured. That allows
+/// a handshake and a few round trips even in an idle world.
 const TRIAL: Duration = Duration::from_secs(3);
-/// How many peers one search tries.
-const TRIES: usize = 4;
-/// This many draws find enough direct links if one member in 16 can be dialled.
-const DRAWS: usize = 16 * (params::SOURCES + 1);
+/// How many random members are dialled in one search for near peers.
+const TRIES: usize = SOURCES + 1;
 
+#[derive(Default)]
 pub(crate) struct Proximity {
-    due: Time,
+    searched: Time,
     pause: Duration,
-    /// How many near sources it lacked at the last search.
-    lacked: usize,
-    asked: Option<PeerId>,
-}
-
-/// The live direct links that are in the same neighbourhood as the nearest. There are none if that one is
-/// hardly nearer than most.
-fn neighbours(net: &Net) -> impl Iterator<Item = &Link> + Clone {
-    let alive = net.links().map(|(_, link)| link).filter(|link| link.alive && !link.is_relayed);
-    let [near, far] = [0.0, 0.8]
-        .map(|share| quantile(alive.clone().map(Link::distance), share).unwrap_or_default());
-    let bound = (near * 3 / 2 + net.round / 5).min(far * 2 / 5);
-    alive.filter(move |link| link.distance() <= bound)
+    /// How many near links this peer had when it last searched for near peers.
+    near: usize,
 }
 
 impl Proximity {
-    pub fn new(now: Time) -> Self {
-        Self { due: now + PAUSE.0, pause: PAUSE.0, lacked: usize::MAX, asked: None }
-    }
-
-    /// Keeps the links that serve, and searches if that is due. Call this once a round.
-    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: Contact, behind: bool) {
+    /// Keeps open the links that have become sources, and searches for more near peers if that is
+    /// due. Call this once a round. A peer that `is_replaying` old rounds needs its uplink for
+    /// them, and does not search.
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: Contact, is_replaying: bool) {
         let now = net.now;
         for link in net.links_mut().filter(|link| link.source && link.is_needed(now)) {
             link.kept_until = now + TRIAL;
         }
-        // A peer that is replaying needs its uplink for other things.
-        if now < self.due || behind || net.is_leaf {
+        let is_due = now.since(self.searched.max(net.schedule.started)) >= self.pause.max(PAUSE.0);
+        if !is_due || is_replaying || net.is_leaf || ledger.members() <= FULL_MESH {
             return;
         }
-        let direct = net.links().filter(|(_, it)| it.is_needed(now) && !it.is_relayed).count();
-        if direct <= params::SOURCES && ledger.members() > params::FULL_MESH {
-            self.due = now + PAUSE.0;
-            return try_random(net, ledger, me, params::SOURCES + 1 - direct);
-        }
-        let distances = net.links().filter_map(|(_, link)| link.round_trip.filter(|_| link.alive));
-        let Some(far) = quantile(distances, 0.8) else { return };
-        let near: Vec<&Link> = neighbours(net).collect();
-        let lacking = params::SOURCES
-            .saturating_sub(near.iter().filter(|link| link.source || net.lag.is_some()).count());
-        let fruitful = lacking < std::mem::replace(&mut self.lacked, lacking) || lacking == 0;
-        self.pause = if fruitful { PAUSE.0 } else { (2 * self.pause).min(PAUSE.1) };
-        self.due = now + self.pause;
-        // Where every link is quick, or everyone is a link, there is nothing to gain.
-        if lacking == 0 || far < net.round || ledger.members() <= 2 * params::NEIGHBOURS {
-            return;
-        }
-        let near: Vec<PeerId> = near.iter().map(|link| link.peer).collect();
-        self.asked = net.rng.choice(near);
-        if let Some(peer) = self.asked {
-            return net.send_message(peer, None, Message::AskNeighbours);
-        }
-        try_random(net, ledger, me, 2 * TRIES);
+        let direct = net.links().map(|(_, link)| link).filter(|link| !link.is_relayed);
+        let needs_direct =
+            TRIES.saturating_sub(direct.clone().filter(|it| it.is_needed(now)).count());
+        let trips = direct.filter(|link| link.alive).map(Link::distance);
+        let [least, far] =
+            [0.0, 0.8].map(|share| quantile(trips.clone(), share).unwrap_or_default());
+        let bound = (least * 3 / 2 + net.round / 5).min(far * 2 / 5);
+        let near = trips.filter(|&trip| trip <= bound).count();
+        // A search for nearer peers gains nothing if every link is quick, or if most members are
+        // links already.
+        let needs_near = near < SOURCES && far >= net.round && ledger.members() > 2 * NEIGHBOURS;
+        let is_in_vain = needs_near && near <= self.near && needs_direct == 0;
+        self.pause = if is_in_vain { (2 * self.pause).clamp(PAUSE.0, PAUSE.1) } else { PAUSE.0 };
+        (self.searched, self.near) = (now, near);
+
+        // Sixteen times as many members are drawn as are needed, which is enough even if only one
+        // in 16 can be dialled directly.
+        let slots = ledger.roster.draw(net.rng.u64(..), ledger.head + 1).take(16 * TRIES);
+        let members = slots.filter_map(|slot| Some(ledger.roster.member(slot)?.contact));
+        let new = members
+            .filter(|it| it.id != me.id && !it.needs_relay_to(me) && net.find(it.id).is_none());
+        let tries = if needs_direct == 0 && needs_near { TRIES } else { needs_direct };
+        Vec::from_iter(new.take(tries)).into_iter().for_each(|it| _ = net.keep_link(it, TRIAL));
     }
-
-    /// Takes the answer of a link that was asked whom it is near.
-    pub fn on_neighbours(
-        &mut self,
-        net: &mut Net,
-        ledger: &Ledger,
-        me: Contact,
-        from: PeerId,
-        peers: &[PeerId],
-    ) {
-        if self.asked.take_if(|asked| *asked == from).is_some() {
-            let members = peers.iter().filter_map(|&peer| ledger.roster.find(peer));
-            try_out(net, me, members.map(|(_, member)| member.contact), TRIES.min(self.lacked + 1));
-        }
-    }
-}
-
-fn try_random(net: &mut Net, ledger: &Ledger, me: Contact, most: usize) {
-    let slots = ledger.roster.draw(net.rng.u64(..), ledger.head + 1).take(DRAWS);
-    let members = slots.filter_map(|slot| ledger.roster.member(slot));
-    try_out(net, me, members.map(|member| member.contact), most);
-}
-
-fn try_out(net: &mut Net, me: Contact, contacts: impl Iterator<Item = Contact>, most: usize) {
-    let direct = contacts.filter(|it| it.id != me.id && !it.needs_relay_to(me));
-    let new = direct.filter(|contact| net.find(contact.id).is_none());
-    for contact in new.take(most).collect::<Vec<_>>() {
-        let (id, until) = (net.open(contact.id), net.now + TRIAL);
-        (net[id].route, net[id].kept_until) = (Some(contact), until);
-    }
-}
-
-/// Tells a peer of some near links that take listeners.
-pub(crate) fn answer(net: &mut Net, to: PeerId) {
-    let open = neighbours(net).filter(|link| !link.heartbeat.flags.full && link.peer != to);
-    let mut peers: Vec<PeerId> = open.map(|link| link.peer).collect();
-    net.rng.shuffle(&mut peers);
-    peers.truncate(2 * TRIES);
-    net.send_message(to, None, Message::Neighbours(peers));
 }

@@ -1,11 +1,11 @@
-//! What a peer must not forget, and what waits until it cannot.
+//! Holds back each vote, delivery and acceptance until the log records behind it are synced to the disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::chain::ledger::Ledger;
+use crate::chain::Ledger;
 use crate::io::output::Output;
-use crate::store::record::{Note, Record};
+use crate::store::{Note, Record};
 use crate::types::{LogIndex, Position, Round};
 
 /// A peer stops applying rounds while this many records wait for a slow disk.
@@ -14,7 +14,7 @@ const MAX_UNSYNCED: u64 = 1024;
 /// Something that may happen only once the records before it are synced.
 pub(crate) enum AfterSync {
     Output(Output),
-    /// The peer may act on this.
+    /// This note is durable, so the peer may act on it, for example by sending the votes in it.
     Noted(Arc<Note>),
 }
 
@@ -23,12 +23,12 @@ pub(crate) struct Log {
     appended: LogIndex,
     synced: LogIndex,
     waiting: VecDeque<(LogIndex, AfterSync)>,
-    /// The round and position that the game has been given.
+    /// The last round and position that the game has been given.
     delivered: (Round, Position),
 }
 
 impl Log {
-    /// A log that already reaches to the head of `ledger`.
+    /// Notes that the log which was recovered at the start already reaches the head of `ledger`.
     pub fn resume(&mut self, ledger: &Ledger) {
         self.delivered = (ledger.head, ledger.position);
     }
@@ -37,7 +37,7 @@ impl Log {
         self.delivered
     }
 
-    /// Appends a record, and arranges what follows from it.
+    /// Asks the driver to append a record, and queues whatever must follow once that record is synced.
     pub fn append(&mut self, outputs: &mut VecDeque<Output>, record: Record) {
         self.appended = self.appended + 1;
         let after_sync = match &record {
@@ -50,7 +50,7 @@ impl Log {
         outputs.push_back(Output::Append(record));
     }
 
-    /// Puts out `output` once all that has been appended is synced.
+    /// Emits `output` as soon as all the records that have been appended so far are synced.
     pub fn then(&mut self, outputs: &mut VecDeque<Output>, output: Output) {
         if self.is_synced() {
             outputs.push_back(output);
@@ -67,7 +67,8 @@ impl Log {
         self.appended.since(self.synced) >= MAX_UNSYNCED
     }
 
-    /// Takes the news of a sync. Call it until it returns nothing.
+    /// Notes that the records up to `through` are synced, and returns the next thing that waited for that.
+    /// Call this until it returns `None`.
     pub fn release(&mut self, through: LogIndex) -> Option<AfterSync> {
         assert!(through <= self.appended, "a driver syncs only what was appended");
         self.synced = self.synced.max(through);

@@ -1,16 +1,17 @@
-//! Finding members that have moved while the roster cannot say so.
+//! Finds members that have changed their addresses while the roster cannot say so.
 //!
 //! A new address reaches the roster by being sealed. When many peers come back at new addresses at
-//! once, as after a regional power cut, they cannot reach each other and nothing can be sealed. So
-//! a peer that has moved or holds gives its address to whomever it can reach, and peers that hold
-//! gossip what they have heard. Any one address that still works thus becomes a meeting point.
+//! once, as after a regional power cut, they cannot reach each other and nothing can be sealed. So a
+//! peer that has moved or is stalled gives its address to whomever it can reach, and stalled peers
+//! gossip the addresses that they have heard. Any one address that still works thus becomes a meeting
+//! point.
 //!
-//! Hearsay may be false, so the rumoured and the listed address are tried in turn.
+//! A rumoured address may be false, so it and the roster's address are tried in turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::chain::roster::Roster;
+use crate::chain::Roster;
 use crate::net::Net;
 use crate::params::NEIGHBOURS;
 use crate::timeouts;
@@ -19,21 +20,24 @@ use crate::wire::Message;
 
 /// As many contacts as always fit one datagram.
 const CONTACTS_PER_MESSAGE: usize = 14;
-/// How long each of two addresses is tried. It outlasts a dial.
+/// When a member is rumoured to have moved, its rumoured address and its address on the roster are
+/// dialled alternately, each for this many microseconds. That outlasts one attempt to dial.
 const TURN_US: u64 = 2_500_000;
-/// How long a rumour is fresh. A peer that has moved or holds repeats its word several times in this.
+/// How long a report of a member's new address counts as fresh. A peer that has moved or is stalled
+/// repeats its address several times within this.
 const FRESH: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct AddressHints {
-    /// Of members and former members alone, which bounds it.
+    /// The latest report of each peer's address. Only members and former members are kept, which
+    /// bounds the table.
     rumours: BTreeMap<PeerId, Rumour>,
     send_at: Time,
 }
 
 struct Rumour {
     contact: Contact,
-    /// It came from the peer itself.
+    /// Whether the address came from the peer that it belongs to.
     first_hand: bool,
     heard: Time,
 }
@@ -45,25 +49,22 @@ impl Rumour {
 }
 
 impl AddressHints {
-    /// Takes a peer's word on its own address and, if this peer `is_stalled`, on others'.
-    pub fn on_hints(
-        &mut self,
-        (now, is_stalled): (Time, bool),
-        roster: &Roster,
-        from: PeerId,
-        contacts: &[Contact],
-    ) {
+    /// Takes the addresses that a peer has sent. Its own is always believed, and others' only while
+    /// this peer is stalled.
+    pub fn on_hints(&mut self, net: &Net, roster: &Roster, from: PeerId, contacts: &[Contact]) {
         for &contact in contacts.iter().filter(|it| roster.address(it.id).is_some()) {
             let first_hand = contact.id == from;
-            let is_known = self.rumours.get(&contact.id).is_some_and(|it| it.is_confirmed(now));
-            if first_hand || (is_stalled && !is_known) {
-                self.rumours.insert(contact.id, Rumour { contact, first_hand, heard: now });
+            let is_known = self.rumours.get(&contact.id).is_some_and(|it| it.is_confirmed(net.now));
+            if first_hand || (net.is_stalled() && !is_known) {
+                self.rumours.insert(contact.id, Rumour { contact, first_hand, heard: net.now });
             }
         }
     }
 
-    /// Points dials at rumoured addresses, and spreads the news. Call this once a round.
-    pub fn review(&mut self, net: &mut Net, roster: &Roster, me: Contact, is_stalled: bool) {
+    /// Has the transport dial the addresses that members are said to have moved to, and passes
+    /// those addresses on. Call this once a round.
+    pub fn review(&mut self, net: &mut Net, roster: &Roster, me: Contact) {
+        let is_stalled = net.is_stalled();
         let (now, is_turn) = (net.now, (net.now.0 / TURN_US).is_multiple_of(2));
         let has_moved =
             |contact: Contact| roster.address(contact.id).is_some_and(|it| it != contact);

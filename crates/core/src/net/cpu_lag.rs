@@ -1,39 +1,53 @@
-//! How long a peer is kept waiting for the processor, and what it gives up then.
+//! Measures how long a peer waits for the processor on an overloaded machine.
 //!
-//! A peer that gets its turns late is slow in ways that round trips do not show. Were it to go on
-//! as usual, its rounds would be contested and its events stamped again, which costs more time
-//! still. So it signs and heartbeats less often, distrusts its own measurements, and admits fewer
-//! events if the world falls behind all the same. None of this happens on a machine with time to
-//! spare. The constants are from the trials in `journal/47-starvation.md`.
+//! Such a peer is slow in ways that round trips do not show. If it went on as usual, its rounds would
+//! be contested and its events stamped again, which costs still more processor time. So it signs
+//! parcels and sends heartbeats less often, distrusts its own measurements, and admits fewer events if
+//! the world falls behind all the same. None of this happens on a machine with time to spare. The
+//! constants are from the trials in journal 47.
 
 use std::time::Duration;
 
 use crate::params::WINDOW;
 
-/// An idle machine's timers and a driver's rests make a tick up to this late.
+/// Even on an idle machine a tick may be this late, because timers are coarse and the driver rests
+/// between batches.
 const PUNCTUAL: Duration = Duration::from_millis(10);
-/// The wait is an average over about this long, and the pressure over twice that.
+/// The time constant of the moving average of the wait for the processor. [`CpuLag::pressure`] is
+/// averaged over twice as long.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A tick counts as no later than this beyond four usual waits, so that one pause is no famine.
-const SURPRISE: Duration = Duration::from_millis(100);
-/// A shorter wait is lost in a network's jitter.
-const NOTICEABLE: Duration = Duration::from_millis(5);
-/// The pressure rises from none with this many rounds unsealed to full with the whole window.
+/// While this peer is short of processor time, [`CpuLag::pressure`] rises from 0, with this many
+/// rounds unsealed, to 1, with the whole window unsealed.
 const EASY_ROUNDS: u64 = 20;
+
+/// A peer whose ticks are this late on average is *starved*.
+const STARVED: Duration = Duration::from_millis(20);
+/// A peer still counts as starved for this long after its ticks are on time again. Otherwise it
+/// would resume relaying as soon as stopping had relieved it, and starve again.
+const STARVED_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct CpuLag {
     wait: Duration,
-    pressure: f64,
+    /// How full the window has been of unsealed rounds while this peer was short of processor time,
+    /// from 0 to 1. The higher it is, the fewer events the peer admits.
+    pub pressure: f64,
+    /// For how much longer this peer counts as starved.
+    starved_for: Duration,
 }
 
 impl CpuLag {
-    /// Takes a tick that came `late`, and `apart` from the one before, with rounds `unsealed`.
+    /// Records one tick: how `late` it ran, how far `apart` it was from the previous tick, and how
+    /// many rounds had ended but were still `unsealed`.
     pub fn note(&mut self, late: Duration, apart: Duration, unsealed: u64) {
-        let late = late.saturating_sub(PUNCTUAL).min(4 * self.wait + SURPRISE);
-        if late.is_zero() && self.wait.is_zero() && self.pressure == 0.0 {
-            return;
-        }
+        // Lateness is capped at four usual waits plus 100 ms, so that a single pause does not look
+        // like lasting overload.
+        let late = late.saturating_sub(PUNCTUAL).min(4 * self.wait + Duration::from_millis(100));
+        self.starved_for = if self.wait >= STARVED {
+            STARVED_MEMORY
+        } else {
+            self.starved_for.saturating_sub(apart)
+        };
         let weight = apart.div_duration_f64(MEMORY).min(0.25);
         let wait_us = self.wait.as_micros() as f64 * (1.0 - weight);
         self.wait = Duration::from_micros(wait_us as u64) + late.mul_f64(weight);
@@ -45,17 +59,20 @@ impl CpuLag {
         }
     }
 
+    /// Whether the peer waits for the processor long enough to matter. The network's jitter hides
+    /// shorter waits.
     pub fn is_felt(&self) -> bool {
-        self.wait >= NOTICEABLE
+        self.wait >= Duration::from_millis(5)
     }
 
-    /// How long this many turns usually keep the peer waiting.
+    /// Whether the peer has lately waited so long for the processor that others should not depend on it.
+    pub fn is_starved(&self) -> bool {
+        !self.starved_for.is_zero()
+    }
+
+    /// The expected total delay of waiting for the processor `count` times. It is zero if the usual
+    /// wait is negligible.
     pub fn turns(&self, count: u32) -> Duration {
         if self.is_felt() { self.wait * count } else { Duration::ZERO }
-    }
-
-    /// From 0 to 1, how nearly the world has stopped while this peer was short of time.
-    pub fn pressure(&self) -> f64 {
-        self.pressure
     }
 }

@@ -1,15 +1,25 @@
-//! Links to other peers, and what is measured on them: delay, loss, uplink and the clock.
+//! Links to other peers, and what is measured on them: delay, loss, the uplink's rate and the clock.
 
-pub(crate) mod clock;
-pub(crate) mod cpu_lag;
+mod clock;
+mod cpu_lag;
+pub(crate) mod heartbeat;
 pub(crate) mod hubs;
-pub(crate) mod link;
-pub(crate) mod links;
+mod link;
+mod links;
 pub(crate) mod pacer;
-pub(crate) mod poll;
-pub(crate) mod probe;
-pub(crate) mod rate_limit;
+mod probe;
+mod rate_limit;
+mod retry;
+mod schedule;
 mod score;
-pub(crate) mod uplink;
+mod uplink;
 
-pub(crate) use self::links::Net;
+pub(crate) use self::clock::Clock;
+pub(crate) use self::hubs::{Hubs, SUM_BYTES};
+pub(crate) use self::link::{Link, LinkId, pack_rate, unpack_rate};
+pub(crate) use self::links::{MAX_GUESTS, Net};
+pub(crate) use self::pacer::{
+    ANSWER_BACKLOG, Class, PACKET_OVERHEAD_BYTES, RELAY_BACKLOG, SPARE_BACKLOG,
+};
+pub(crate) use self::rate_limit::{Limit, REPLY_COST};
+pub(crate) use self::retry::Retry;

@@ -4,56 +4,40 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::chain::block::Block;
-use crate::chain::council::Term;
-use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelId, ParcelSet};
-use crate::chain::sum::Sum;
-use crate::net::Net;
+use crate::chain::{Block, Ledger, Parcel, ParcelId, ParcelSet, Statement, Sum, Term};
+use crate::net::{Clock, LinkId, Net};
 use crate::order::round::OpenRound;
-use crate::params::{QUIET_BATCH, WINDOW};
-use crate::types::{PeerId, Round, Time};
+use crate::params::{QUIET_BATCH, RECENT_ROUNDS, WINDOW};
+use crate::store::NoteKind;
+use crate::types::{Round, Time};
 use crate::vote::Digest;
 
-/// How many sealed rounds stay in memory for links that are a little behind.
-pub(crate) const RECENT_ROUNDS: usize = 48;
-
-pub(crate) struct Window {
-    me: PeerId,
+#[derive(Default)]
+pub struct Window {
     head: Round,
+    /// The furthest head that any live link had reported when [`Self::review`] last ran.
+    furthest_head: Round,
+    /// The proofs of all rounds up to this one should have arrived by now, so the peer requests any
+    /// that are missing.
+    pub overdue: Round,
     /// Rounds `head + 1 ..= head + WINDOW`.
     open: VecDeque<OpenRound>,
     /// Rounds up to `head`, newest first.
     recent: VecDeque<Recent>,
-    pool_bytes: usize,
 }
 
+/// A delivered round, which stays in memory for links that are a little behind.
 pub(crate) struct Recent {
     pub block: Arc<Block>,
     pub term: Term,
-    /// The parcels that came too late and have been reported.
+    /// The parcels that missed this round and have already been counted toward a late `Gap`.
     pub late: Vec<ParcelId>,
 }
 
 impl Window {
-    pub fn new(net: &mut Net, ledger: &Ledger, me: PeerId, pool_bytes: usize) -> Self {
-        let mut window = Self {
-            me,
-            head: ledger.head,
-            open: VecDeque::new(),
-            recent: VecDeque::new(),
-            pool_bytes,
-        };
-        for ahead in 1..=WINDOW {
-            window.open_round(net, ledger, ledger.head + ahead);
-        }
-        window
-    }
-
-    fn open_round(&mut self, net: &mut Net, ledger: &Ledger, round: Round) {
-        let council = &ledger.term(round).council;
-        let (seat, has_drafts) = (council.seat_of(self.me), council.has_ingress());
-        self.open.push_back(OpenRound::new(net, (round, has_drafts), seat, self.pool_bytes));
+    pub fn new(net: &mut Net, ledger: &Ledger) -> Self {
+        let open = (1..=WINDOW).map(|ahead| OpenRound::new(net, ledger, ledger.head + ahead));
+        Self { head: ledger.head, open: open.collect(), ..Self::default() }
     }
 
     /// The round after the head.
@@ -90,18 +74,55 @@ impl Window {
         self.recent.get_mut(distance(round, self.head)?)
     }
 
-    /// Moves on past `block`, which `ledger` has applied and which was in `term`. Returns how many
-    /// events this peer had for the round that were left out.
+    /// Notes which rounds have ended, and when.
+    pub fn note_ends(&mut self, net: &Net, clock: &Clock) {
+        // After a clock jump the true end of a round is unknown, so the end is dated at most one
+        // round ago.
+        let (current, earliest) =
+            (clock.read(net.now).0, Time(net.now.0.saturating_sub(net.round.as_micros() as u64)));
+        for open in self.open.iter_mut().filter(|open| open.round < current) {
+            open.ended.get_or_insert_with(|| clock.end_of(open.round).max(earliest));
+        }
+    }
+
+    /// Notes that the log has synced a note. If the note holds votes, they may now be sent.
+    pub fn on_synced(&mut self, note: &NoteKind) {
+        if let NoteKind::Votes(votes) = note
+            && let Some(open) = self.open_mut(votes.round)
+        {
+            open.seat.iter_mut().for_each(|seat| seat.on_synced(votes));
+        }
+    }
+
+    /// Decides which proofs are overdue. Call this once a round. The decision uses the links' heads
+    /// of one round ago, because a proof that a link has only just received is probably on its way
+    /// here too. `come_otherwise` says that rounds are coming by a replay or a recovery, in which
+    /// case no proof is overdue.
+    pub fn review(&mut self, net: &Net, come_otherwise: bool) {
+        let heads = net.links().filter(|(_, it)| it.alive).map(|(_, it)| it.heartbeat.head);
+        let overdue = std::mem::replace(&mut self.furthest_head, heads.max().unwrap_or_default());
+        self.overdue = if come_otherwise { Round(0) } else { overdue };
+    }
+
+    /// Notes that a link can be asked for a sealed set, because the link has sent the set's proof.
+    pub fn add_holder(&mut self, link: LinkId, proof: &Sum) {
+        for round in proof.statement.rounds() {
+            self.open_mut(round).into_iter().for_each(|open| open.add_holder(link));
+        }
+    }
+
+    /// Moves the window past `block`, which `ledger` has just applied and which belongs to `term`.
+    /// Returns how many of the events that this peer had for the round were left out of the block.
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
         done.pool.abandon(net);
-        let left_out = |parcel: &&Arc<Parcel>| block.set.named(parcel.header.name).next().is_none();
+        let left_out = |parcel: &&Arc<Parcel>| !block.set.contains(parcel.header.name);
         let late = Vec::from_iter(done.pool.parcels().filter(left_out));
         let names = late.iter().map(|parcel| parcel.header.name).collect();
         self.recent.push_front(Recent { block: block.clone(), term, late: names });
         self.recent.truncate(RECENT_ROUNDS);
         self.head = ledger.head;
-        self.open_round(net, ledger, ledger.head + WINDOW);
+        self.open.push_back(OpenRound::new(net, ledger, ledger.head + WINDOW));
         late.iter().map(|parcel| parcel.event_count()).sum()
     }
 
@@ -121,36 +142,44 @@ impl Window {
         }
     }
 
-    /// The parcels of this name.
+    pub fn has_certificate(&self, statement: Statement) -> bool {
+        let open = self.open(statement.round).into_iter().flat_map(OpenRound::certificates);
+        open.chain(self.proof(statement.round)).any(|it| it.statement == statement)
+    }
+
+    /// Every version that this peer has of the parcel with this name.
     pub fn parcels(&self, round: Round, name: ParcelId) -> impl Iterator<Item = &Arc<Parcel>> {
         let sealed =
             self.recent(round).into_iter().flat_map(move |recent| recent.block.set.named(name));
         sealed.chain(self.open(round).into_iter().flat_map(move |open| open.pool.versions(name)))
     }
 
-    /// The last round in which this peer's seat has done anything, or else the head.
+    /// The last round in which this peer has voted or moved to a later attempt, or else the head.
     pub fn last_voted(&self) -> Round {
         let voted = |open: &&OpenRound| open.seat.as_ref().is_some_and(|seat| seat.has_begun());
         self.open.iter().rfind(voted).map_or(self.head, |open| open.round)
     }
 
-    /// The rounds of the batch that `round` is in, unless some of them have been delivered.
+    /// The rounds of the batch that `round` is in, unless some have been delivered. A *batch* is
+    /// [`QUIET_BATCH`] consecutive rounds, which one vote can seal if they are all empty.
     pub fn batch(&self, round: Round) -> Option<impl Iterator<Item = &OpenRound> + Clone> {
         let first = distance(self.head, Round((round.0 - 1) / QUIET_BATCH * QUIET_BATCH))?;
         Some(self.open.iter().skip(first).take(QUIET_BATCH as usize))
     }
 
-    /// Whether nothing has happened in any round of a round's batch.
+    /// Whether every round of the batch that `round` is in is empty so far.
     pub fn is_quiet(&self, round: Round) -> bool {
         self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
     }
 
-    /// Whether the vote on a round waits for the end of its quiet batch, when one vote will do for all.
+    /// Whether the vote on a round is put off until its empty batch ends, so that one vote can seal
+    /// the whole batch.
     pub fn is_postponed(&self, round: Round, now: Time, stable_age: Duration) -> bool {
         let last = Round(round.0.next_multiple_of(QUIET_BATCH));
         let is_stable = |open: &OpenRound| open.is_stable(now, stable_age);
-        // After the clock has jumped, the last round may be stable before the one ahead of it. The batch
-        // would then be voted on in parts, which do not add up with the other seats' votes for the whole.
+        // After a clock jump, a batch's last round may be stable before an earlier one. Voting then
+        // would split the batch, and those votes would not add up with the other seats' votes for
+        // the whole batch.
         let is_due = || {
             self.open(last).is_some_and(is_stable)
                 && self.batch(round).into_iter().flatten().all(is_stable)

@@ -1,6 +1,8 @@
-//! The records of a peer's log.
+//! What a peer keeps on its disk: the records of its log, and its idempotency keys.
 
-mod abridged;
 pub(crate) mod idempotency;
 pub(crate) mod record;
 pub(crate) mod rewind;
+
+pub(crate) use self::idempotency::IdempotencyKeys;
+pub(crate) use self::record::{Checkpoint, Note, NoteKind, Record, Votes};

@@ -7,7 +7,7 @@
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// no contact has answered yet; check that one is running and can be reached
+    /// no contact has answered yet; check that one is running and can be reached, or get a fresh ticket
     NoAnswer,
     /// fetching the roster
     FetchingRoster,
@@ -63,4 +63,8 @@ pub enum Cause {
     GivenUp,
     /// it has left the world, or was stopped
     Stopped,
+    /// the world has moved to a newer version of the protocol; update the program, and start it again with the same data directory
+    WorldUpdated,
+    /// it cannot follow the world, and most of the peers that answer say that the protocol has a newer version there; update the program, and start it again with the same data directory
+    WorldSaidToBeUpdated,
 }

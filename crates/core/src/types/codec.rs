@@ -1,5 +1,7 @@
 //! Reading and writing the numbers of the hand-packed formats.
 
+use serde::{Deserialize, Serialize};
+
 /// Bytes that do not parse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed input")]
@@ -8,11 +10,12 @@ pub struct Malformed;
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
 
-/// Enough of a chain hash that no one can match a given history with another. To make *two* that match
-/// takes 2⁶⁴ tries.
+/// The first half of a hash chain's value. Nobody can find another history that matches a given one in it,
+/// but finding *two* histories that match each other takes only 2⁶⁴ tries.
 pub type ChainHash = [u8; 16];
 
-/// Text that is not a key, a contact or an event ID.
+/// The error for text that cannot be parsed as a key, a contact, or a value in the form
+/// `murmuration-KIND-1:HEX`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected {0}")]
 pub struct ParseError(pub(crate) &'static str);
@@ -26,62 +29,44 @@ impl<'a> Reader<'a> {
         self.0.split_off(..count).ok_or(Malformed)
     }
 
-    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
-        self.take(N)?.try_into().map_err(|_| Malformed)
-    }
-
-    pub fn byte(&mut self) -> Result<u8, Malformed> {
-        self.0.split_off_first().copied().ok_or(Malformed)
+    /// Reads a value in postcard's format. In that, an array is just its bytes, and a slice has a length first.
+    pub fn value<T: Deserialize<'a>>(&mut self) -> Result<T, Malformed> {
+        let value;
+        (value, self.0) = postcard::take_from_bytes(self.0).map_err(|_| Malformed)?;
+        Ok(value)
     }
 
     pub fn short(&mut self) -> Result<u16, Malformed> {
-        self.array().map(u16::from_le_bytes)
+        self.value().map(u16::from_le_bytes)
     }
 
-    /// A LEB128 number of at most 56 bits, so that sums and small products of them cannot overflow.
+    /// Reads a LEB128 number of at most 56 bits. The limit keeps sums and small products of such numbers from
+    /// overflowing.
     pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
-        let mut value = 0;
-        for shift in (0..56).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return T::try_from(value).map_err(|_| Malformed);
-            }
-        }
-        Err(Malformed)
-    }
-
-    /// A length, then that many bytes.
-    pub fn sized(&mut self) -> Result<&'a [u8], Malformed> {
-        let length = self.number()?;
-        self.take(length)
+        let number: u64 = self.value()?;
+        T::try_from(number).ok().filter(|_| number < 1 << 56).ok_or(Malformed)
     }
 }
 
-pub(crate) fn put_number(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
+/// Appends one of this crate's values in postcard's format, in which a number is LEB128.
+pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("our own types always encode");
 }
 
 pub(crate) fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_number(out, bytes.len() as u64);
+    put(out, &bytes.len());
     out.extend_from_slice(bytes);
 }
 
-/// The postcard form of one of our own values.
-pub(crate) fn pack(value: &impl serde::Serialize) -> Vec<u8> {
+/// Encodes one of this crate's values with postcard.
+pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types always encode")
 }
 
-/// The value whose postcard form is exactly `bytes`.
-pub(crate) fn unpack<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(Malformed),
-    }
+/// Decodes a value with postcard. Fails if any bytes are left over.
+pub(crate) fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    let mut input = Reader(bytes);
+    input.value().ok().filter(|_| input.0.is_empty()).ok_or(Malformed)
 }
 
 /// The first `N` bytes of a hash.
@@ -94,12 +79,8 @@ macro_rules! text_form {
     ($name:ident, $kind:literal) => {
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(
-                    f,
-                    "murmuration-{}-1:{}",
-                    $kind,
-                    hex::encode(crate::types::codec::pack(self))
-                )
+                let digits = hex::encode(crate::types::codec::pack(self));
+                write!(f, "murmuration-{}-1:{digits}", $kind)
             }
         }
 

@@ -6,32 +6,33 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::codec::ParseError;
-use crate::types::key::PeerId;
+use crate::types::{ParseError, PeerId};
 
 /// How to reach a peer. Written `KEY@ADDRESS` or `KEY@ADDRESS~RELAY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {
-    /// The key that must answer.
+    /// The peer's public key, which whoever answers at the address must prove that it holds.
     pub id: PeerId,
-    /// Where it listens.
+    /// The address at which the peer listens.
     pub addr: SocketAddr,
-    /// A relay that reaches it when `addr` does not.
+    /// A relay that reaches the peer when `addr` does not.
     pub relay: Option<SocketAddr>,
 }
 
 impl Contact {
-    /// The port in the contact of a peer whose router shows each far end another. As in WebRTC, the
-    /// discard port stands for one that is not known.
+    /// The port number that is listed in the contact of a peer behind a symmetric NAT, which uses a
+    /// different port for each destination. As in WebRTC, the discard port (9) stands for an
+    /// unknown one.
     pub const RANDOM_PORTS: u16 = 9;
 
-    /// Whether it needs no relay. A peer that names itself is one.
+    /// Whether the peer can be reached without a relay. A peer that names itself as its relay is a relay, so
+    /// it can.
     pub(crate) fn can_be_dialled(self) -> bool {
         self.relay.is_none_or(|relay| relay == self.addr)
     }
 
-    /// Whether a link between the two is likely to stay on a relay: both are behind NAT, and no
-    /// hole can be punched, because a router has random ports.
+    /// Whether a link between these two contacts is likely to need a relay for good: both are
+    /// behind NAT, and hole punching fails because one router uses random ports.
     pub(crate) fn needs_relay_to(self, other: Self) -> bool {
         [self, other].iter().all(|it| !it.can_be_dialled())
             && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)

@@ -1,44 +1,67 @@
 //! What a game sees: events in order, and gaps.
 
 use std::fmt;
-use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::types::codec::ParseError;
-use crate::types::key::PeerId;
-use crate::types::units::{Position, Timestamp};
+use crate::types::{PeerId, Position, Timestamp};
 
 /// The largest payload of one event.
 pub const MAX_PAYLOAD_BYTES: usize = 16 * 1024;
 
-/// An event's name and its sort key at once. Written `TIMESTAMP-BROADCASTER-SEQUENCE`.
+/// An event's name, which is also its sort key. It is written as `TIMESTAMP-BROADCASTER-SEQUENCE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EventId {
-    /// Its logical time.
+    /// The event's logical time.
     pub timestamp: Timestamp,
-    /// The peer that published it.
+    /// The peer that published the event.
     pub broadcaster: PeerId,
-    /// Orders one broadcaster's events that share a timestamp.
+    /// This number orders one broadcaster's events that share a timestamp.
     pub sequence: u64,
 }
 
 /// A delivered event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    /// Its place in the stream.
+    /// The event's place in the stream.
     pub position: Position,
-    /// Its name and sort key.
+    /// The event's name and sort key.
     pub id: EventId,
     /// The game's own bytes.
     pub payload: Bytes,
 }
 
-/// Something that a stream does not contain.
+/// One item of the tentative stream. Each event that is shown early is later either confirmed or
+/// withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tentative {
+    /// This event will most likely be delivered. Guesses come in no order, but events sort by their IDs.
+    Likely {
+        /// The ID that the event will have if it is delivered.
+        id: EventId,
+        /// The game's own bytes.
+        payload: Bytes,
+    },
+    /// The event that was shown early has been sealed, and is now in the real stream.
+    Confirmed {
+        /// The ID of the event that was guessed.
+        id: EventId,
+        /// The event's position in the real stream.
+        position: Position,
+    },
+    /// The event that was shown early was not sealed, so forget it. If the event missed its round,
+    /// its publisher sends it again under a new ID.
+    Withdrawn {
+        /// The ID of the event that was guessed.
+        id: EventId,
+    },
+}
+
+/// A report that a stream does not contain some events.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Gap {
-    /// Events came after their place had passed, and were dropped.
+    /// Some events arrived after their round had been sealed without them, and were dropped.
     Late {
         /// The last position before this report.
         after: Position,
@@ -57,21 +80,5 @@ pub enum Gap {
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{}", self.timestamp, self.broadcaster, self.sequence)
-    }
-}
-
-impl FromStr for EventId {
-    type Err = ParseError;
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        let parse = || {
-            let (timestamp, rest) = text.split_once('-')?;
-            let (broadcaster, sequence) = rest.split_once('-')?;
-            Some(Self {
-                timestamp: Timestamp(timestamp.parse().ok()?),
-                broadcaster: broadcaster.parse().ok()?,
-                sequence: sequence.parse().ok()?,
-            })
-        };
-        parse().ok_or(ParseError("an event ID like TIMESTAMP-BROADCASTER-SEQUENCE"))
     }
 }

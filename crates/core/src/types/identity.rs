@@ -1,7 +1,7 @@
-//! Who a peer is: its secret key, and the certificate and revocation that the owner signs for it.
+//! A peer's secret keys, and the permits and revocations that the owner signs for players.
 //!
-//! Votes are counted, so identities must be scarce. A world can therefore require each key to be
-//! certified. [`Gate`](crate::Gate) has the rules for honouring these.
+//! Votes are counted by the member, so identities must be scarce. A world can therefore require the owner to
+//! give each key a permit. [`Gate`](crate::Gate) has the rules for accepting those permits.
 
 use std::ops::Add;
 use std::time::Duration;
@@ -9,69 +9,61 @@ use std::time::Duration;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::types::bls::VoteSecret;
-use crate::types::codec::{Hash, pack, text_form, unpack};
-use crate::types::key::{PeerId, Signature};
-use crate::types::world::World;
+use crate::types::{Hash, PeerId, Signature, VoteSecret, World, pack, text_form};
 
-/// A peer's secret keys, and its certificate if it has one.
-#[derive(Clone)]
+/// A peer's secret keys, and its permit if it has one.
+#[derive(Clone, derive_more::Debug)]
+#[debug("Identity({:?})", self.id())]
 pub struct Identity {
     key: SigningKey,
     vote_secret: Option<VoteSecret>,
-    certificate: Option<Certificate>,
+    permit: Option<Permit>,
 }
 
 impl Identity {
-    /// The key with this 32-byte Ed25519 seed, and a vote key that follows from it.
+    /// Makes an identity from a 32-byte Ed25519 seed, and derives its vote key from the same seed.
     pub fn from_secret(secret: [u8; 32]) -> Self {
         let vote_secret = Some(VoteSecret(blake3::derive_key("murmuration vote key", &secret)));
-        Self { key: SigningKey::from(secret), vote_secret, certificate: None }
+        Self { key: SigningKey::from(secret), vote_secret, permit: None }
     }
 
-    /// The same key with a vote key of its own, which can be erased when the peer has left. A peer
-    /// with none follows the world and publishes, and never sits on its council.
+    /// The same identity with a separate vote key, which can be erased when the peer has left. A peer with
+    /// `None` follows the world and publishes, but never sits on the council.
     pub fn with_vote_secret(self, vote_secret: Option<VoteSecret>) -> Self {
         Self { vote_secret, ..self }
     }
 
-    /// The same key, to be shown with this certificate.
-    pub fn with_certificate(self, certificate: Option<Certificate>) -> Self {
-        Self { certificate, ..self }
+    /// The same identity, with a permit to show when it joins.
+    pub fn with_permit(self, permit: Option<Permit>) -> Self {
+        Self { permit, ..self }
     }
 
-    /// Its certificate.
-    pub fn certificate(&self) -> Option<&Certificate> {
-        self.certificate.as_ref()
+    /// The permit that the owner issued for this identity, if any.
+    pub fn permit(&self) -> Option<&Permit> {
+        self.permit.as_ref()
     }
 
-    /// What it signs votes with.
+    /// The secret with which this peer signs its votes, if it votes.
     pub fn vote_secret(&self) -> Option<&VoteSecret> {
         self.vote_secret.as_ref()
     }
 
-    /// The public half.
+    /// The public key, which names this peer.
     pub fn id(&self) -> PeerId {
         PeerId(VerificationKeyBytes::from(&self.key).into())
     }
 
-    /// Signs `message`, which should begin with something that says what it is for.
+    /// Signs `message`. The message should begin with a tag that says what it is for.
     pub fn sign(&self, message: &[u8]) -> Signature {
         let signature = self.key.sign(message);
         Signature([*signature.r_bytes(), *signature.s_bytes()])
     }
 }
 
-impl std::fmt::Debug for Identity {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("Identity").field(&self.id()).finish()
-    }
-}
+/// The longest that a permit lasts. With this limit, a revocation need not be remembered for ever.
+pub const MAX_PERMIT_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
 
-/// The longest that a certificate lasts, so that a revocation need not be remembered for ever.
-pub const MAX_CERTIFICATE_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
-
-/// Milliseconds since 1970, by the owner's clock. No peer's clock ever gives one.
+/// Milliseconds since 1970, by the owner's clock. A date never comes from a peer's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Date(pub u64);
 
@@ -82,30 +74,30 @@ impl Add<Duration> for Date {
     }
 }
 
-/// When a certificate holds.
+/// The period in which a permit is valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Validity {
-    /// When it was signed.
+    /// When the permit was signed.
     pub issued: Date,
-    /// When it no longer holds.
+    /// When the permit stops being valid.
     pub expires: Date,
 }
 
-/// The owner's word that one key may be a member of one world, for a time. It is no secret, since
-/// it is useless without that key.
+/// The owner's signed statement that one key may be a member of one world for a time. It need not be kept
+/// secret, since it is useless without that key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
-    /// The key.
+pub struct Permit {
+    /// The key of the player that is admitted.
     pub player: PeerId,
-    /// The time.
+    /// The period in which the permit is valid.
     pub validity: Validity,
     signature: Signature,
 }
 
-text_form!(Certificate, "certificate");
+text_form!(Permit, "permit");
 
-impl Certificate {
-    /// Certifies `player` from `now` for `life`, which is cut to [`MAX_CERTIFICATE_LIFE`].
+impl Permit {
+    /// Gives `player` a permit from `now` for `life`, which is cut to [`MAX_PERMIT_LIFE`].
     pub fn sign(
         world: &World,
         owner: &Identity,
@@ -113,19 +105,9 @@ impl Certificate {
         now: Date,
         life: Duration,
     ) -> Self {
-        let validity = Validity { issued: now, expires: now + life.min(MAX_CERTIFICATE_LIFE) };
+        let validity = Validity { issued: now, expires: now + life.min(MAX_PERMIT_LIFE) };
         let signature = owner.sign(&Self::statement(&world.id(), player, validity));
         Self { player, validity, signature }
-    }
-
-    /// Its bytes, for a handshake.
-    pub fn encode(&self) -> Vec<u8> {
-        pack(self)
-    }
-
-    /// The certificate that is exactly these bytes. Its signature is not checked.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        unpack(bytes).ok()
     }
 
     pub(crate) fn is_authentic(&self, world: &Hash, owner: PeerId) -> bool {
@@ -133,22 +115,22 @@ impl Certificate {
     }
 
     fn statement(world: &Hash, player: PeerId, validity: Validity) -> Vec<u8> {
-        pack(&("certificate", world, player, validity))
+        pack(&("permit", world, player, validity))
     }
 }
 
-/// The owner's word that every certificate issued so far for one key is void.
+/// The owner's signed statement that every permit issued so far for one key is void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
-    /// The key.
+    /// The key of the player that is barred.
     pub player: PeerId,
-    /// When it was signed. A certificate issued later lets the player back in.
+    /// When the revocation was signed. A permit that is issued later lets the player back in.
     pub issued: Date,
     signature: Signature,
 }
 
 impl Revocation {
-    /// Revokes what was issued for `player` up to `now`.
+    /// Revokes the permits that were issued for `player` up to `now`.
     pub fn sign(world: &World, owner: &Identity, player: PeerId, now: Date) -> Self {
         let signature = owner.sign(&Self::statement(&world.id(), player, now));
         Self { player, issued: now, signature }

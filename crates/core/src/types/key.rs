@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::codec::ParseError;
 
 /// An Ed25519 public key. It names a peer on links, in the roster and in events.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub [u8; 32]);
 
 /// An Ed25519 signature, in its two halves.
@@ -26,10 +26,11 @@ impl PeerId {
     }
 }
 
-/// Whether every one of these signatures is good. By ZIP-215, [`PeerId::signed`] always agrees.
+/// Whether all these signatures are valid, checked as one batch. Under ZIP-215, [`PeerId::signed`] always
+/// gives the same answer.
 pub(crate) fn all_signed(claims: impl Iterator<Item = (PeerId, Vec<u8>, Signature)>) -> bool {
     let mut batch = ed25519_zebra::batch::Verifier::new();
-    // The batch's weights must be unforeseeable. They come from a hash of all that is in it.
+    // The batch's random weights must be unforeseeable, so they come from a hash of everything in the batch.
     let mut weights = blake3::Hasher::new_derive_key("murmuration batch");
     for (author, message, Signature([r, s])) in claims {
         weights.update([author.0, r, s, blake3::hash(&message).into()].as_flattened());
@@ -47,18 +48,18 @@ impl FromStr for PeerId {
     }
 }
 
-impl fmt::Display for PeerId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Every event of a stream shows a key twice, so this does not allocate.
-        let mut digits = [0; 64];
-        hex::encode_to_slice(self.0, &mut digits).expect("two digits for each byte");
-        f.write_str(str::from_utf8(&digits).expect("hex digits are ASCII"))
-    }
-}
-
 impl fmt::Debug for PeerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+impl fmt::Display for PeerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // A key is printed twice for every event in a stream, so printing avoids an allocation.
+        let mut digits = [0; 64];
+        hex::encode_to_slice(self.0, &mut digits).expect("two digits for each byte");
+        f.write_str(str::from_utf8(&digits).expect("hex digits are ASCII"))
     }
 }
 

@@ -1,11 +1,19 @@
-//! Random draws that are the same for a seed whatever the size of a word.
+//! Random draws that give the same results for a seed on 32-bit and 64-bit machines.
 //!
 //! `fastrand` draws an index differently on 32 bits, so a failing seed would not replay there.
 
-use std::ops::{Deref, DerefMut, RangeBounds};
+use std::ops::RangeBounds;
 
 /// A `fastrand` generator whose indexes are drawn as 64-bit numbers. It is not for secrets.
+/// Draws of a fixed width need no such care, and go straight to the inner generator.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
 pub(crate) struct Rng(fastrand::Rng);
+
+impl Default for Rng {
+    fn default() -> Self {
+        Self::with_seed(0)
+    }
+}
 
 impl Rng {
     pub fn with_seed(seed: u64) -> Self {
@@ -47,20 +55,5 @@ impl Rng {
     /// The Fisher-Yates shuffle.
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
         (1..items.len()).for_each(|last| items.swap(last, self.usize(..=last)));
-    }
-}
-
-/// Draws of a fixed width need no care.
-impl Deref for Rng {
-    type Target = fastrand::Rng;
-
-    fn deref(&self) -> &Self::Target {
-        &self.0
-    }
-}
-
-impl DerefMut for Rng {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
     }
 }

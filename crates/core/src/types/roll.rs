@@ -1,35 +1,36 @@
-//! What a roll call finds: who is there, and who is needed.
+//! The result of a roll call, in which a peer asks every member whether it is there: who answered,
+//! and who is needed for a quorum.
 
 use std::fmt;
 
-use crate::types::codec::ChainHash;
-use crate::types::contact::Contact;
-use crate::types::key::PeerId;
-use crate::types::units::{HistoryId, Position, Round};
+use crate::types::{ChainHash, Contact, HistoryId, PeerId, Position, Round};
 
-/// How many absent seats a sentence names.
+/// The most absent seats that the printed form of a [`Shortfall`] names.
 const NAMED_SEATS: usize = 8;
 
-/// The result of a roll call. A recovery from it keeps every event up to `position`.
+/// The result of a roll call, in which one peer asks every member how far its history goes. A
+/// recovery that is based on it keeps every event up to `position`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roll {
-    /// The peer that called the roll, after fetching what it could from the others.
+    /// The peer that made the roll call. It has fetched any longer history that the others had.
     pub caller: PeerId,
-    /// Whether it is on the roster. If it has left, the world may have gone on long after.
+    /// Whether the peer that made the roll call is on the roster. If it has left, the world may
+    /// have gone on long after its head.
     pub is_member: bool,
-    /// The history that it is in.
+    /// The history that the peer that made the roll call is in.
     pub history: HistoryId,
-    /// The latest history that it has heard of. If that is another, a recovery gives it up.
+    /// The latest history that the peer that made the roll call has heard of. If that is not the
+    /// peer's own history, a recovery at this peer discards it.
     pub latest_history: HistoryId,
-    /// The last round of its history.
+    /// The last round of the caller's history.
     pub head: Round,
-    /// The last position there.
+    /// The last position in the caller's history.
     pub position: Position,
-    /// The start of the hash of that history.
+    /// The first bytes of the hash chain of the caller's history.
     pub chain: ChainHash,
-    /// The others that answered.
+    /// The other peers that answered.
     pub survivors: Vec<Survivor>,
-    /// The members that did not. Whatever they delivered after `position` is lost in a recovery.
+    /// The members that did not answer. Whatever they delivered after `position` is lost in a recovery.
     pub missing: Vec<Contact>,
     /// What the world needs to go on without a recovery.
     pub shortfall: Shortfall,
@@ -38,11 +39,12 @@ pub struct Roll {
 /// A peer that answered a roll call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Survivor {
-    /// Its key.
+    /// The survivor's key.
     pub id: PeerId,
-    /// How far it says that its history goes.
+    /// The last position that the survivor claims to have.
     pub position: Position,
-    /// Its place on the roster, if it can keep that. Otherwise it joins again after a recovery.
+    /// The survivor's slot in the roster, if it can stay a member through a recovery. Otherwise it
+    /// must join again afterwards.
     pub slot: Option<u32>,
 }
 
@@ -51,17 +53,18 @@ pub struct Survivor {
 pub struct Shortfall {
     /// How many seats the council has.
     pub seats: usize,
-    /// How many of those that answered have restarted, which makes the quorum grow.
+    /// How many of the seats that answered have restarted. Their votes need a larger quorum.
     pub restarted: usize,
-    /// How many have lost their logs, and so count only if every seat votes.
+    /// How many of the seats that answered have lost their logs. Their votes count only if every seat votes.
     pub blank: usize,
-    /// How many have lost their vote keys, and so never count.
+    /// How many of the seats that answered have lost their vote keys. Their votes never count.
     pub keyless: usize,
     /// The seats that did not answer.
     pub absent: Vec<Contact>,
-    /// How many of those must start again with their logs. None if even all would be too few.
+    /// How many absent seats must restart, with their logs intact, to make a quorum, or `None` if
+    /// even all are too few.
     pub needed: Option<usize>,
-    /// How many would do if they are still running, and were only cut off.
+    /// How many absent seats would make a quorum if they are still running, and were only cut off.
     pub needed_if_running: Option<usize>,
 }
 

@@ -5,8 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::types::codec::{Hash, prefix};
-use crate::types::units::Position;
+use crate::types::{Hash, Position, prefix};
 
 /// The largest snapshot.
 pub const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
@@ -15,35 +14,30 @@ pub const MAX_SNAPSHOTS: usize = 4;
 /// Checkpoints and snapshots are fetched in pieces of this size, so that many servers share the work.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
-/// The hashes of the pieces of a checkpoint or a snapshot. The whole is named by the hash of this, so
-/// that each piece can be checked by itself.
+/// Computes the *outline* of a checkpoint or a snapshot: the list of its pieces' hashes. The whole is named
+/// by the hash of its outline, so that each piece can be checked by itself.
 pub(crate) fn outline(whole: &[u8]) -> Vec<u8> {
     whole.chunks(PIECE_BYTES).flat_map(|piece| *blake3::hash(piece).as_bytes()).collect()
 }
 
 /// A game's state after the event at `position`.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, derive_more::Debug, PartialEq, Eq)]
+#[debug("Snapshot({} bytes at {position})", bytes.len())]
 pub struct Snapshot {
-    /// The last event that it includes.
+    /// The position of the last event that the state includes.
     pub position: Position,
-    /// The game's own encoding.
+    /// The state, in the game's own encoding.
     pub bytes: Bytes,
-}
-
-impl std::fmt::Debug for Snapshot {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Snapshot({} bytes at {})", self.bytes.len(), self.position)
-    }
 }
 
 /// Names a snapshot by its position, its size and its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Offer {
-    /// The last event that it includes.
+    /// The position of the last event that the snapshot includes.
     pub position: Position,
-    /// Its size.
+    /// The snapshot's size.
     pub bytes: u32,
-    /// The hash of its pieces' hashes.
+    /// The hash of the list of the hashes of the snapshot's pieces.
     pub hash: Hash,
 }
 
@@ -57,7 +51,7 @@ pub struct Offer {
 pub struct Desync {
     /// The snapshot that this game handed over.
     pub own: Offer,
-    /// The one that the world has sealed at the same position.
+    /// The snapshot that the world has sealed at the same position.
     pub sealed: Offer,
 }
 
@@ -69,8 +63,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Hashes all of a snapshot, so a driver does this off its event loop. `None` if it is over
-    /// [`MAX_SNAPSHOT_BYTES`].
+    /// Hashes a whole snapshot, so a driver should call this off its event loop. Returns `None` if the
+    /// snapshot is over [`MAX_SNAPSHOT_BYTES`].
     pub fn of(snapshot: &Snapshot) -> Option<Self> {
         let Snapshot { position, ref bytes } = *snapshot;
         (bytes.len() <= MAX_SNAPSHOT_BYTES).then(|| {
@@ -80,21 +74,23 @@ impl Manifest {
         })
     }
 
-    /// What peers compare.
+    /// The snapshot's position, size and hash, which are what peers compare.
     pub fn offer(&self) -> Offer {
         self.offer
     }
 }
 
 impl Offer {
-    /// Names it in each chunk, where the whole hash would not fit.
+    /// The first bytes of the hash. They name the snapshot in each datagram of a download, where
+    /// the whole hash would not fit.
     pub(crate) fn name(&self) -> [u8; 8] {
         prefix(&self.hash)
     }
 
-    /// Where a piece lies, if there is such a piece.
-    pub(crate) fn piece(&self, index: u16) -> Option<Range<usize>> {
-        let start = usize::from(index).checked_mul(PIECE_BYTES)?;
+    /// The range of the snapshot's bytes that a part of a download holds. It is `None` for part 0,
+    /// which is the outline.
+    pub(crate) fn piece(&self, part: u16) -> Option<Range<usize>> {
+        let start = usize::from(part.checked_sub(1)?).checked_mul(PIECE_BYTES)?;
         Some(start..(self.bytes as usize).min(start.saturating_add(PIECE_BYTES)))
             .filter(|range| !range.is_empty())
     }

@@ -1,6 +1,7 @@
 //! Order statistics over small samples.
 
-/// The value that this share of the values does not pass.
+/// The quantile of some values: the one that this `share` of them does not exceed. Returns `None` if there
+/// are none.
 pub(crate) fn quantile<T: PartialOrd + Copy>(
     values: impl Iterator<Item = T>,
     share: f64,

@@ -4,14 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::Cause;
-use crate::types::codec::{Hash, text_form};
-use crate::types::contact::Contact;
-use crate::types::event::{EventId, MAX_PAYLOAD_BYTES};
-use crate::types::key::PeerId;
-use crate::types::roll::Shortfall;
-use crate::types::snapshot::{Desync, Offer};
-use crate::types::units::{HistoryId, Position, Round};
+use crate::types::{
+    Cause, Contact, Desync, EventId, Hash, HistoryId, MAX_PAYLOAD_BYTES, Offer, PeerId, Position,
+    Round, Shortfall, text_form,
+};
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -20,25 +16,36 @@ pub const MAX_DATAGRAM_BYTES: usize = 1150;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
-/// The proof that an event was accepted.
+/// Says which event a call became, once it was accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The event's name.
     pub id: EventId,
-    /// Its place in the stream.
+    /// The event's place in the stream.
     pub position: Position,
+}
+
+/// A call's idempotency key.
+#[derive(Clone, Copy, Debug)]
+pub struct Key<'a> {
+    /// The key itself.
+    pub bytes: &'a [u8],
+    /// Whether the caller has just generated the key. No earlier call can then have used it, so a peer that
+    /// is not live refuses the call instead of answering that its fate is unknown.
+    pub is_new: bool,
 }
 
 /// What became of the calls with one idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyFate {
-    /// Its event is in the stream.
+    /// The key's event is in the stream.
     Delivered(Receipt),
-    /// Its event is on its way, or the peer has yet to see the rounds that could hold it. Ask again.
+    /// The key's event is on its way, or the peer has yet to see the rounds that could hold it. Ask again
+    /// later.
     Pending,
-    /// It has no event, and will have none unless it is published again.
+    /// The key has no event, and will have none unless it is published again.
     Never,
-    /// Its event could be in history that the peer has forgotten, or has not been able to fetch.
+    /// The key's event could be in history that the peer has forgotten, or has not been able to fetch.
     Unknown,
 }
 
@@ -49,7 +56,7 @@ pub enum Refused {
     #[error("a payload holds at most {MAX_PAYLOAD_BYTES} bytes; split it into several events")]
     TooLarge,
     /// The peer cannot publish in its present phase.
-    #[error("this peer is {0}; try again when it is live")]
+    #[error("this peer is {0}; {advice}", advice = if *.0 == Phase::TooOld { "update the program" } else { "try again when it is live" })]
     NotLive(Phase),
     /// The peer is leaving the world.
     #[error("this peer is leaving the world; publish through another")]
@@ -57,7 +64,7 @@ pub enum Refused {
     /// This publisher is over its rate limit, or over its fair share of a full world.
     #[error("too many events for the world's uplinks; try again in {retry_after:?}")]
     Busy {
-        /// When a retry has a fair chance.
+        /// How long to wait before a retry has a fair chance.
         retry_after: Duration,
     },
     /// The idempotency key was used for another payload.
@@ -66,111 +73,109 @@ pub enum Refused {
 }
 
 /// What a peer is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
-    /// Looking for the world, or waiting to be let in.
+    /// The peer is looking for the world, or waiting to be let in.
     Joining,
-    /// Replaying what it missed.
+    /// The peer is replaying the rounds that it missed.
     CatchingUp,
-    /// Publishing and delivering.
+    /// The peer is publishing and delivering events.
     Live,
-    /// Cut off or outnumbered, and waiting rather than guessing.
+    /// The peer cannot reach a quorum, so it refuses events and delivers none until it can.
     Holding,
-    /// Its history is not the world's. It has stopped delivering.
+    /// The peer's history is not the world's, so it has stopped delivering.
     Diverged,
-    /// It has left, was shut down or has failed. It does nothing until it is started again.
+    /// The peer has left, was shut down or has failed. It does nothing until it is started again.
     Stopped,
-}
-
-impl std::fmt::Display for Phase {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(match self {
-            Self::Joining => "joining",
-            Self::CatchingUp => "catching_up",
-            Self::Live => "live",
-            Self::Holding => "holding",
-            Self::Diverged => "diverged",
-            Self::Stopped => "stopped",
-        })
-    }
+    /// The world has moved to a version of the protocol that this build does not speak.
+    TooOld,
 }
 
 /// A peer's account of itself.
 #[derive(Clone, Debug)]
 pub struct Status {
-    /// What it is doing.
+    /// What the peer is doing.
     pub phase: Phase,
-    /// Why, as a code.
+    /// Why the peer is in that phase, as a code.
     pub cause: Cause,
-    /// Why, in a sentence for people.
+    /// Why the peer is in that phase, as a sentence for people.
     pub reason: String,
-    /// Its log is known to be a copy, so its votes count only if every seat of the council votes and
-    /// half of them have their own logs. That ends once the world has gone on with it.
+    /// Whether the peer's log is known to be a copy. Its votes then count only if every seat of the council
+    /// votes and half of them have their own logs. This ends once the world has sealed some rounds with the
+    /// peer.
     pub is_copy: bool,
-    /// How others reach it.
+    /// How others can reach the peer.
     pub contact: Contact,
-    /// How many members it knows of, itself included.
+    /// How many members the peer knows of, itself included.
     pub members: usize,
-    /// The council, as far as it knows.
+    /// The version of the protocol that the world is at, as far as the peer has followed it. It is zero until
+    /// the peer has a history.
+    pub version: u16,
+    /// How many voters are ready for a later version. The world moves on once four in five are.
+    pub updated_voters: usize,
+    /// The council, as far as the peer knows.
     pub council: CouncilStatus,
-    /// Who is needed, if it is holding and has called the roll. In a world of up to 48 members it does
-    /// that by itself.
+    /// The seats that the world is waiting for, if the peer is holding and has asked all members
+    /// whether they are there (a roll call). In a world of up to 48 members it asks by itself.
     pub shortfall: Option<Shortfall>,
-    /// Its latest checkpoint, which another peer can be given to trust.
+    /// The peer's latest checkpoint, which another peer can be given to trust.
     pub checkpoint: Option<CheckpointId>,
     /// The newest snapshot whose hash the world has sealed.
     pub sealed_snapshot: Option<Offer>,
-    /// Set while the game's last snapshot that could be compared differs from the sealed one.
+    /// This is set while the game's last comparable snapshot differs from the sealed one.
     pub desync: Option<Desync>,
-    /// The history that it is in. That changes only when the owner recovers the world.
+    /// The history that the peer is in. It changes only when the owner recovers the world.
     pub history: HistoryId,
-    /// The last position that stands, if a recovery has given up the end of its log.
+    /// If a recovery has discarded the end of the peer's log, the last position that the recovery
+    /// kept.
     pub stands_through: Option<Position>,
-    /// The last position that it delivered.
+    /// The last position that the peer has delivered.
     pub position: Position,
-    /// The last round that it delivered.
+    /// The last round that the peer has delivered.
     pub round: Round,
-    /// How many rounds its links have delivered beyond that.
+    /// How many rounds the peer's neighbours are ahead of it.
     pub rounds_behind: u64,
-    /// How far its logical clock is ahead of its links' median.
+    /// How far the peer's logical clock is ahead of the median of its neighbours' clocks.
     pub clock_error_us: i64,
-    /// What it believes that its uplink can carry.
+    /// The peer's estimate of what its uplink can carry.
     pub uplink_bytes_per_s: u64,
-    /// The peers that it talks to.
+    /// The other peers that this one has links to.
     pub links: Vec<LinkStatus>,
-    /// Totals since it started.
+    /// Totals since the peer started.
     pub counters: Counters,
 }
 
-/// The council of the next round.
+/// The council of the next round. Every field is zero until the peer has the roster, and while the
+/// rounds that it has applied are a term ahead of those that it has delivered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CouncilStatus {
-    /// How many members sit on it.
+    /// How many members sit on the council.
     pub seats: usize,
-    /// How many of them may lie.
+    /// How many of the seats may lie without breaking any promise.
     pub liars: usize,
-    /// How many seal a round, if none of them has just restarted.
+    /// How many seats it takes to seal a round, if none of them has just restarted.
     pub quorum: usize,
-    /// How many seal a round otherwise.
+    /// How many seats it takes to seal a round, if some of them have just restarted.
     pub grown_quorum: usize,
-    /// Whether this peer is one of them.
+    /// Whether this peer has a seat.
     pub seated: bool,
-    /// The share of liars that the world is set to bear.
+    /// The percentage of lying members that the world is configured to tolerate.
     pub liars_percent: u8,
     /// The members that signed two conflicting proofs, if this peer has seen such.
     pub equivocators: Vec<PeerId>,
 }
 
-/// Names one checkpoint of one history. A peer that is given it believes no other start.
+/// Names one checkpoint of one history. A peer can be given this ID to trust as its starting point.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
-    /// The last round before it.
+    /// The last round before the checkpoint.
     pub round: Round,
-    /// The last position before it.
+    /// The last position before the checkpoint.
     pub position: Position,
-    /// The hash of the world's whole state there. It is not cut short, since liars can vary that
-    /// state, and 2⁶⁴ tries would give them a false one with the same 128 bits.
+    /// The hash of the whole ledger at the checkpoint. It is kept at full length because liars can vary the
+    /// ledger, and 2⁶⁴ tries would give them a true one and a false one with the same 128 bits.
     pub hash: Hash,
 }
 
@@ -183,7 +188,7 @@ pub struct LinkStatus {
     pub peer: PeerId,
     /// The smoothed round trip, once measured.
     pub round_trip: Option<Duration>,
-    /// Whether it was heard from lately.
+    /// Whether the other peer was heard from lately.
     pub alive: bool,
 }
 
@@ -192,11 +197,11 @@ pub struct LinkStatus {
 pub struct Counters {
     /// Datagrams handed to the driver.
     pub datagrams_sent: u64,
-    /// Their bytes, without the transport's headers.
+    /// The bytes of the datagrams sent, without the transport's headers.
     pub bytes_sent: u64,
     /// Datagrams taken from the driver.
     pub datagrams_received: u64,
-    /// Their bytes.
+    /// The bytes of the datagrams received.
     pub bytes_received: u64,
     /// Input dropped because it did not parse.
     pub dropped_malformed: u64,
@@ -206,26 +211,26 @@ pub struct Counters {
     pub dropped_over_limit: u64,
     /// Bytes of events that arrived more than once.
     pub duplicate_bytes: u64,
-    /// Events dropped because their place had passed.
+    /// Events dropped because their round had been sealed without them.
     pub late_events: u64,
     /// Events that this peer stamped again because they missed their round.
     pub restamped_events: u64,
     /// Rounds that took more than one attempt to agree on.
     pub contested_rounds: u64,
-    /// Parcels that it admitted as a hub.
+    /// Parcels that this peer admitted as a hub.
     pub admitted_parcels: u64,
-    /// Own parcels that no hub acknowledged, and that were stamped again at once.
+    /// This peer's own parcels that no hub acknowledged, and that were stamped again at once.
     pub repeated_parcels: u64,
-    /// Rounds in which it prevoted a hub's draft.
+    /// Rounds in which this peer prevoted a hub's draft.
     pub drafts_prevoted: u64,
-    /// Parcels that it pushed to its children in a tree.
+    /// Parcels that this peer pushed to its children in a tree.
     pub fed_parcels: u64,
-    /// How often a flood made it limit every publisher for a while.
+    /// How often a flood made this peer limit every publisher for a while.
     pub throttles: u64,
-    /// Rounds in which it could not publish, because it was suspended for flooding.
+    /// Rounds in which this peer could not publish, because it was suspended for flooding.
     pub suspended_rounds: u64,
     /// Snapshots fetched from other peers.
     pub snapshots_fetched: u64,
-    /// Snapshot hashes that it reported for sealing.
+    /// Snapshot hashes that this peer reported for sealing.
     pub snapshot_reports: u64,
 }

@@ -1,6 +1,5 @@
-//! Numbers that must not be mixed up.
+//! Distinct types for the kinds of number that must not be mixed up.
 
-use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(derive_more::Display, Serialize, Deserialize)]
         pub struct $name(pub u64);
 
         impl Add<u64> for $name {
@@ -28,15 +27,9 @@ macro_rules! counter {
         }
 
         impl $name {
-            /// How far this is past `earlier`; zero if it is not.
+            /// How far this number is past `earlier`, or zero if it is not.
             pub fn since(self, earlier: Self) -> u64 {
                 self.0.saturating_sub(earlier.0)
-            }
-        }
-
-        impl fmt::Display for $name {
-            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(f)
             }
         }
     };
@@ -47,7 +40,7 @@ counter! {
     Round
 }
 counter! {
-    /// An event's logical time: the first part of its key.
+    /// An event's logical time, which is the first part of its sort key.
     Timestamp
 }
 counter! {
@@ -55,8 +48,9 @@ counter! {
     Position
 }
 counter! {
-    /// Names one of a world's histories: zero for the first, and else the date of the owner's recovery
-    /// that began it. Of two histories the one with the greater name stands.
+    /// Names one of a world's histories. The first is zero, and each later one has the date of the
+    /// owner's recovery that began it. Of two histories, the one with the greater ID supersedes the
+    /// other.
     HistoryId
 }
 counter! {
@@ -64,12 +58,12 @@ counter! {
     LogIndex
 }
 
-/// The last point that a history shares with the one that stands.
+/// The last point that a discarded history shares with the world's latest history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Branch {
-    /// The last round that stands.
+    /// The last round that the two histories share.
     pub round: Round,
-    /// The last position that stands.
+    /// The last position that the two histories share.
     pub position: Position,
 }
 
@@ -78,7 +72,7 @@ pub struct Branch {
 pub struct Time(pub u64);
 
 impl Time {
-    /// The time that has passed since `earlier`; zero if none has.
+    /// The time that has passed since `earlier`, or zero if that is in the future.
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

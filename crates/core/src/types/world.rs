@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::key::PeerId;
+use crate::types::{PeerId, pack};
 
 /// A busy peer ticks this many times a round, but not more than once a millisecond.
 const TICKS_PER_ROUND: u32 = 16;
@@ -18,36 +18,37 @@ pub struct World {
     pub round_ms: u32,
     /// The most that one peer may publish, counting signatures and headers.
     pub publisher_bytes_per_s: u32,
-    /// The most that all peers together may publish, counted the same way. Peers admit less when
+    /// The most that all peers together may publish, counting signatures and headers. Peers admit less when
     /// their uplinks cannot carry this much.
     pub capacity_bytes_per_s: u32,
-    /// Whether each player needs a [`Certificate`](crate::Certificate) as well as the invite.
+    /// Whether each player needs a [`Permit`](crate::Permit) as well as the invite.
     #[serde(default)]
-    pub certified: bool,
-    /// Names the game and the version of its rules. The protocol never reads it.
+    pub needs_permit: bool,
+    /// A name for the game and the version of its rules. The protocol never interprets it.
     #[serde(default)]
     pub rules: String,
     /// Whether joins and leaves take positions in the stream, as events do.
     #[serde(default)]
     pub presence: bool,
-    /// The only peers that may vote, so that no other can hold the world up. They then decide alone what
-    /// each round holds. If it is empty, any member may.
+    /// The only peers that may vote, so that no other peer can hold the world up. These peers then decide
+    /// alone what each round holds. If the list is empty, any member may vote.
     #[serde(default)]
     pub voters: Vec<PeerId>,
-    /// How its council is drawn.
+    /// How the world's council is drawn.
     #[serde(default)]
     pub council: CouncilSettings,
 }
 
-/// What a world's council is to bear. `murmuration plan` prints what each choice costs.
+/// The faults that a world's council must tolerate. `murmuration plan` prints what each choice costs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CouncilSettings {
     /// The most members that sit at once, up to 2,048. In a smaller world everyone sits.
     pub seats: u16,
-    /// The share of the members that may lie, from 0 to 25.
+    /// The percentage of the members that may lie, from 0 to 25.
     pub liars_percent: u8,
-    /// How many seats may come back from an outage with an old copy of their logs, unawares.
+    /// How many seats may come back from an outage with an old copy of their logs, without knowing that it is
+    /// old.
     pub rollbacks: u8,
     /// About how many rounds a council sits for.
     pub epoch_rounds: u32,
@@ -60,16 +61,17 @@ impl Default for CouncilSettings {
 }
 
 impl CouncilSettings {
-    /// The largest council. Its proofs still fit one datagram.
+    /// The most seats that a council can have. A proof of that many still fits one datagram.
     pub const MAX_SEATS: u16 = 2048;
 
-    /// The default settings for a share of liars. `docs/math.md` derives the number of seats.
+    /// The default settings for a world that must tolerate this percentage of liars. `docs/math.md`
+    /// derives the number of seats.
     pub fn bearing(liars_percent: u8) -> Self {
         let seats = if liars_percent == 0 { Self::MAX_SEATS / 2 } else { Self::MAX_SEATS };
         Self { seats, liars_percent, rollbacks: 1, epoch_rounds: 640 }
     }
 
-    /// Says what is out of range, if anything is.
+    /// Checks that the settings are in range, and says which is not.
     pub fn check(&self) -> Result<(), &'static str> {
         if !(1..=Self::MAX_SEATS).contains(&self.seats) {
             return Err("a council has from 1 to 2,048 seats");
@@ -86,7 +88,7 @@ impl World {
             round_ms: 100,
             publisher_bytes_per_s: 512 * 1024,
             capacity_bytes_per_s: 1280 * 1024,
-            certified: false,
+            needs_permit: false,
             rules: String::new(),
             presence: false,
             voters: Vec::new(),
@@ -99,7 +101,7 @@ impl World {
         Duration::from_millis(self.round_ms.into())
     }
 
-    /// How often a busy peer asks to be woken. It sends next to nothing in between.
+    /// How often a busy peer asks to be woken. It sends almost nothing between two ticks.
     pub fn tick(&self) -> Duration {
         Self::tick_of(self.round())
     }
@@ -108,9 +110,8 @@ impl World {
         (round / TICKS_PER_ROUND).max(Duration::from_millis(1))
     }
 
-    /// A hash of all the settings.
+    /// The world's ID, which is a hash of all its settings.
     pub fn id(&self) -> [u8; 32] {
-        let settings = postcard::to_stdvec(self).expect("plain numbers always encode");
-        blake3::derive_key("murmuration world", &settings)
+        blake3::derive_key("murmuration world", &pack(self))
     }
 }

@@ -3,14 +3,17 @@
 //! It sends edited copies of that peer's frames, answers questions falsely, says things unasked, and
 //! signs parcels of its own. Whatever it has edited and can sign, it signs again.
 
+use murmuration_core::internals::Signatures;
 use murmuration_core::vote::Memory;
 use murmuration_core::wire::{
     Change, Frame, Hash, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Signers, Slot,
     Sum,
 };
-use murmuration_core::{Identity, Peer, Round, Scheme, Time};
+use murmuration_core::{Identity, Peer, Round, Time};
+use murmuration_hooks::{Hooks, Insecure};
 
 use crate::forge::{Forge, pack};
+use crate::inspect::Inspect;
 
 /// The transport takes packets of 1,252 bytes, so a liar's datagrams can be longer than honest ones.
 const MAX_DATAGRAM_BYTES: usize = 1229;
@@ -149,8 +152,8 @@ impl Liar {
             {
                 *vote = self.sign_vote(peer, vote).map_or(vote.clone(), Into::into);
             }
-            Frame::Message(Message::Chunk(it)) if it.count == 1 => {
-                it.version = blake3::hash(&it.bytes).as_bytes().as_chunks().0[0];
+            Frame::Message(Message::Chunk(it)) if it.index == 0 && it.length <= 1100 => {
+                it.length = it.bytes.len() as u32;
             }
             _ => {}
         }
@@ -179,7 +182,7 @@ impl Liar {
             (peer.sign_vote(like.statement, memory)?, self.forge.pick(&[1, 1, 1, 2, 255]));
         let signer = vote.signers.unpack(usize::MAX).ok()?[0];
         let signers = Signers::pack(std::iter::repeat_n(signer, times))?;
-        let signature = Scheme::Insecure.sum(std::iter::repeat_n(vote.signature, times))?;
+        let signature = Insecure.sum(&vec![vote.signature; times])?;
         Some(Sum { signers, signature, ..vote })
     }
 
@@ -227,7 +230,8 @@ impl Liar {
     fn suggest(&mut self, peer: &Peer, round: Round, slot: Slot) {
         let (index, half) =
             (SUGGESTION_INDEX + self.forge.pick(&[0, 0, 32, 64]), self.forge.rng.u8(..2));
-        for part in peer.suggest(round, ParcelId { slot, index }, |it| it.hash[0] % 2 == half) {
+        let parts = peer.suggest(round, ParcelId { slot, index }, |it| it.hash[0] % 2 == half);
+        for part in parts.unwrap_or_default() {
             self.spread(&part);
         }
     }

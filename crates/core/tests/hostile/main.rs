@@ -6,6 +6,9 @@
 //! To try other seeds: `HOSTILE_SEEDS=1000..2000 cargo test -p murmuration-core --test hostile`.
 
 mod forge;
+#[allow(dead_code, reason = "the lab uses the rest")]
+#[path = "../../../lab/src/inspect.rs"]
+mod inspect;
 mod liar;
 #[allow(dead_code, reason = "the stories use the rest")]
 #[path = "../stories/village.rs"]
@@ -23,6 +26,7 @@ use murmuration_core::{
 };
 
 use crate::forge::Forge;
+use crate::inspect::Inspect;
 use crate::liar::Liar;
 use crate::village::{Village, identity};
 

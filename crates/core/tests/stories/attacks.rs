@@ -3,9 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use murmuration_core::internals::Bls;
 use murmuration_core::wire::{Application, Change, Frame, Header, Message, Signer, Signers, Sum};
-use murmuration_core::{Phase, Round, Scheme};
+use murmuration_core::{Phase, Round};
+use murmuration_hooks::{Hooks, Insecure};
 
+use crate::inspect::Inspect;
 use crate::owner::{begin_recovery, enact, recover};
 use crate::village::{Village, identity};
 
@@ -133,8 +136,8 @@ fn a_sponsor_of_a_false_proof_of_possession_cannot_keep_everyone_checking_more()
         village.with(HOST, |peer, _| peer.members())
     };
     // This village signs in the other scheme.
-    assert_eq!(sponsor(Scheme::Bls, 100), 10);
-    assert_eq!(sponsor(Scheme::Insecure, 101), 10, "its next application was checked");
+    assert_eq!(sponsor(&Bls, 100), 10);
+    assert_eq!(sponsor(&Insecure, 101), 10, "its next application was checked");
 }
 
 #[test]

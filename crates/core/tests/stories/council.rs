@@ -4,10 +4,13 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use murmuration_core::internals::Signatures;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{Frame, Header, Message, Signers, Statement, Sum};
-use murmuration_core::{CouncilSettings, Peer, PeerId, Phase, Scheme};
+use murmuration_core::{CouncilSettings, Peer, PeerId, Phase};
+use murmuration_hooks::{Hooks, Insecure};
 
+use crate::inspect::Inspect;
 use crate::village::{Village, identity};
 
 /// What the votes, sums and certificates in a datagram say.
@@ -183,7 +186,7 @@ fn two_conflicting_proofs_stop_a_peer_and_name_the_seats_that_signed_both() {
     let sign = |peer: &mut Peer, _| peer.sign_vote(statement, Memory::Sure).unwrap();
     let votes = [0, 1].map(|liar| village.with(liar, sign));
     let signers = votes.iter().flat_map(|vote| vote.signers.unpack(3).unwrap());
-    let signature = Scheme::Insecure.sum(votes.iter().map(|vote| vote.signature)).unwrap();
+    let signature = Insecure.sum(&Vec::from_iter(votes.iter().map(|vote| vote.signature))).unwrap();
     let rival = Sum { statement, signers: Signers::pack(signers).unwrap(), signature };
     let mut datagram = Vec::new();
     Frame::Message(Message::Proof(rival.into())).write(&mut datagram);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use murmuration_core::CouncilSettings;
 use murmuration_core::wire::Change;
+use murmuration_hooks::Hooks;
 
 use crate::owner::recover;
 use crate::village::Village;

@@ -8,8 +8,10 @@ use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
     Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Statement,
 };
-use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Scheme, Status};
+use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Status};
+use murmuration_hooks::{Hooks, Insecure};
 
+use crate::inspect::Inspect;
 use crate::village::{Village, identity};
 
 const LIAR: usize = 0;
@@ -26,7 +28,7 @@ fn status(village: &mut Village) -> Status {
     village.with(VICTIM, |peer, now| peer.status(now))
 }
 
-/// Without certificates, a gang can rejoin until it is most of one member's neighbours. Here the
+/// Without permits, a gang can rejoin until it is most of one member's neighbours. Here the
 /// victim alone is lied to, which is how that looks to it.
 #[test]
 fn a_member_answers_its_accusers_even_if_most_neighbours_say_that_it_is_behind() {
@@ -71,7 +73,7 @@ fn an_applicant_cannot_make_its_sponsor_flood_the_world() {
     }));
     let (world, from) = (village.world.id(), status(&mut village).round);
     for nonce in 0..50 {
-        let rules = (&world, Scheme::Insecure);
+        let rules = (&world, &Insecure as _);
         let application = Application::new(rules, &identity(applicant), contact, from, nonce);
         tell(&mut village, applicant, &Frame::Message(Message::Apply(Box::new(application))));
     }

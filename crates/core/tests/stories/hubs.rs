@@ -1,15 +1,18 @@
 //! Attacks on hubs and by hubs, in a world that is large enough to have drafts.
 
 use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, SUGGESTION_INDEX,
-    Signer, Signers, Statement, Sum,
+    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
+    SUGGESTION_INDEX, Signer, Signers, Slot, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
+use murmuration_hooks::Hooks;
 
+use crate::inspect::Inspect;
 use crate::village::{Village, identity};
 
 const SIZE: usize = 66;
@@ -125,7 +128,7 @@ fn seats_whose_pools_were_filled_still_get_the_set_that_others_are_locked_on() {
     let (asks, liars) = (Rc::new(RefCell::new(Vec::new())), hubs.clone());
     let noted = asks.clone();
     village.forger = Some(Box::new(move |from, to, frame| {
-        if let Frame::Message(Message::AskList(of, digest, salt)) = *frame
+        if let Frame::Message(Message::AskRound(of, Some(digest), salt)) = *frame
             && of == round
             && liars.contains(&to)
         {
@@ -158,6 +161,52 @@ fn seats_whose_pools_were_filled_still_get_the_set_that_others_are_locked_on() {
     }
     village.censor = None;
     assert_gets_past(&mut village, round);
+}
+
+/// The same, but each false list names a parcel that never comes. The liars then keep offering other such
+/// parcels, so that the seats are always waiting for something.
+#[test]
+fn a_seat_gives_up_a_false_list_even_while_it_waits_for_other_parcels() {
+    let (mut village, hubs) = town();
+    let round = round_under_way(&mut village) + 2;
+    let parcel = sign(&mut village, hubs[0], (round, 0), b"drafted");
+    let drafted = parcel.bytes.clone();
+    village.censor = Some(Box::new(move |_, to, datagram| {
+        let is_drafted = |it: Frame| matches!(it, Frame::Ball(_, bytes) if *bytes == drafted);
+        to % 2 == 1 && Frame::parse(datagram).flatten().any(is_drafted)
+    }));
+    let asks = overhear(&mut village, move |_, frame| match *frame {
+        Frame::Message(Message::AskRound(of, Some(digest), salt)) if of == round => {
+            Some((digest, salt))
+        }
+        _ => None,
+    });
+    for seat in (0..SIZE).step_by(2).filter(|&it| it != hubs[0]) {
+        link(&mut village, hubs[0], seat);
+        tell(&mut village, hubs[0], seat, &Frame::Ball(1, &parcel.bytes));
+    }
+    draft(&mut village, &hubs, &parcel);
+    let phantom = |index| ParcelId { slot: parcel.header.name.slot, index };
+    let (mut misled, mut repeats) = (BTreeMap::new(), 0);
+    for step in 0..500 {
+        village.run(0.01);
+        for (seat, asked, (digest, salt)) in asks.take().into_iter().filter(|it| it.0 % 2 == 1) {
+            repeats += usize::from(misled.remove(&seat).is_some());
+            if hubs.contains(&asked) {
+                let entries = vec![(phantom(1), 0)];
+                let list = ListPart { round, digest, salt, part: 0, parts: 1, entries };
+                tell(&mut village, asked, seat, &Frame::Message(Message::List(list)));
+                misled.insert(seat, step);
+            }
+        }
+        for (&seat, &liar) in misled.keys().flat_map(|seat| hubs.iter().map(move |it| (seat, it))) {
+            if step % 4 == 0 {
+                tell(&mut village, liar, seat, &Frame::Have(round, vec![phantom(2 + step / 4)]));
+            }
+        }
+    }
+    misled.retain(|_, step| *step < 200);
+    assert!(misled.is_empty() && repeats > 0, "{misled:?} never asked again, and {repeats} did");
 }
 
 #[test]
@@ -214,4 +263,130 @@ fn a_seat_holds_no_sums_from_other_crews_or_for_rounds_to_come() {
     };
     let held = [held(hubs[0], now), held(other, now), held(hubs[0], now + 4)];
     assert!(held[0] > 20_000 && held[1] < 2000 && held[2] < 2000, "{held:?}");
+}
+
+/// Notes the sender and the receiver of each frame that `pick` takes something from.
+fn overhear<T: 'static>(
+    village: &mut Village,
+    mut pick: impl FnMut(usize, &mut Frame) -> Option<T> + 'static,
+) -> Rc<RefCell<Vec<(usize, usize, T)>>> {
+    let heard = Rc::new(RefCell::new(Vec::new()));
+    let noted = heard.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        noted.borrow_mut().extend(pick(from, frame).map(|it| (from, to, it)));
+    }));
+    heard
+}
+
+/// Runs for some rounds, with an event in each. The liars act before each round.
+fn keep_busy(village: &mut Village, rounds: usize, mut liars: impl FnMut(&mut Village)) {
+    for _ in 0..rounds {
+        liars(village);
+        _ = village.publish(SIZE - 1, "busy");
+        village.run(0.1);
+    }
+}
+
+/// The hub that sends a seat its drafts.
+fn hub_of(village: &mut Village, seat: usize) -> usize {
+    let drafts =
+        overhear(village, |_, it| matches!(it, Frame::Message(Message::Draft(_))).then_some(()));
+    keep_busy(village, 20, |_| {});
+    drafts.take().iter().rfind(|it| it.1 == seat).expect("it has a hub").0
+}
+
+#[test]
+fn a_hub_that_drafts_falsely_cannot_clear_its_strikes_by_repeating_certificates() {
+    let (mut village, hubs) = town();
+    let seat = first_honest(&hubs);
+    let liar = hub_of(&mut village, seat);
+    let said = overhear(&mut village, move |from, frame| match frame {
+        Frame::Message(Message::Draft(part)) if from == liar => {
+            part.digest.0[0] ^= 1;
+            None
+        }
+        Frame::Message(it @ Message::Certificate(_)) if from == liar => Some(it.clone()),
+        _ => None,
+    });
+    let mut last = None;
+    for step in 0..3000 {
+        if step % 100 == 0 {
+            _ = village.publish(SIZE - 1, "busy");
+        }
+        last = said.take().pop().map(|it| Frame::Message(it.2)).or(last);
+        last.iter().for_each(|frame| tell(&mut village, liar, seat, frame));
+        village.run(0.001);
+    }
+    assert_ne!(hub_of(&mut village, seat), liar);
+}
+
+/// The liar drafts every open round at once. If the strikes for those went to whichever hub the seat had
+/// chosen by then, it would shun one honest hub after another.
+#[test]
+fn false_drafts_count_against_the_hub_that_sent_them() {
+    let (mut village, hubs) = town();
+    let seat = first_honest(&hubs);
+    let (liar, now) = (hub_of(&mut village, seat), round_under_way(&mut village));
+    for round in (1..24).map(|later| now + later) {
+        let (digest, entries) = (Digest([1; 32]), Vec::new());
+        let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+        tell(&mut village, liar, seat, &Frame::Message(Message::Draft(part)));
+    }
+    let choices = overhear(&mut village, move |from, frame| {
+        let subscribes = matches!(
+            frame,
+            Frame::Message(Message::Ping(Ping {
+                service: murmuration_core::wire::Service::Full,
+                ..
+            }))
+        );
+        (subscribes && from == seat).then_some(())
+    });
+    keep_busy(&mut village, 40, |_| {});
+    let chosen = BTreeSet::from_iter(choices.take().iter().map(|it| it.1).filter(|&it| it != liar));
+    assert_eq!(chosen.len(), 1, "{chosen:?}");
+}
+
+#[test]
+fn a_hub_cannot_keep_filling_the_drafts_with_parcels_that_do_not_exist() {
+    let (mut village, hubs) = town();
+    village.houses[SIZE - 1].expired = Some(Vec::new());
+    let drafted = overhear(&mut village, |_, frame| match frame {
+        Frame::Message(Message::Draft(part)) => Some((part.round, part.parts)),
+        _ => None,
+    });
+    let lie = |village: &mut Village| {
+        let round = round_under_way(village);
+        let phantom = |it: u32| (ParcelId { slot: Slot(it % 64), index: 1 + it / 64 }, [0xbd; 32]);
+        for some in Vec::from_iter((0..2000).map(phantom)).chunks(26) {
+            let report = Frame::Message(Message::Admitted(round, some.to_vec()));
+            hubs[1..].iter().for_each(|&hub| tell(village, hubs[0], hub, &report));
+        }
+    };
+    keep_busy(&mut village, 40, lie);
+    assert!(drafted.take().iter().any(|(_, _, (_, parts))| *parts > 10), "the lie works at first");
+    keep_busy(&mut village, 20, lie);
+    assert_eq!(drafted.take().iter().map(|(_, _, (_, parts))| *parts).max(), Some(1));
+}
+
+#[test]
+fn only_a_hub_that_was_sent_a_parcel_can_acknowledge_it() {
+    let (mut village, hubs) = town();
+    let publisher = first_honest(&hubs);
+    let liar = (publisher + 1..).find(|it| !hubs.contains(it)).unwrap();
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Message(Message::Submit(..)))))
+    }));
+    let submitted = overhear(&mut village, move |from, frame| match frame {
+        Frame::Message(Message::Submit(_, bytes)) if from == publisher => Header::peek(bytes).ok(),
+        _ => None,
+    });
+    village.publish(publisher, "lost on its way to the hubs").unwrap();
+    while submitted.borrow().is_empty() {
+        village.run(0.001);
+    }
+    let Header { round, name, .. } = submitted.take()[0].2;
+    tell(&mut village, liar, publisher, &Frame::Have(round, vec![name]));
+    village.run(0.25);
+    assert!(submitted.take().iter().any(|it| it.2.round > round), "it is stamped again at once");
 }

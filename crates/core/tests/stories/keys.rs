@@ -1,8 +1,9 @@
 //! A call with an idempotency key makes one event, and its game can find out which.
 
 use murmuration_core::{
-    Gap, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Receipt, Record, Refused, Round,
+    Gap, Key, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Receipt, Record, Refused, Round,
 };
+use murmuration_hooks::keyed;
 
 use crate::village::Village;
 
@@ -12,19 +13,21 @@ const CALLER: usize = 2;
 impl Village {
     /// Calls with the payload as the key, and waits for the answer. `None` is "unknown".
     fn call(&mut self, key: &'static str) -> Option<Receipt> {
-        let ticket = self.with(CALLER, |it, now| it.broadcast(now, key.into(), Some(key.as_ref())));
+        let ticket = self.with(CALLER, |it, now| it.broadcast(now, key.into(), keyed(key)));
         self.run(2.0);
         self.houses[CALLER].answers[&ticket.unwrap()]
     }
 
-    /// Makes calls, and cuts the power once they have been sent.
+    /// Makes calls, and cuts the power once they have been sent. The caller never hears what became of them.
     fn call_and_crash(&mut self, keys: &[String]) {
         for key in keys {
             let payload = key.clone().into();
-            self.with(CALLER, |it, now| it.broadcast(now, payload, Some(key.as_ref()))).unwrap();
+            self.with(CALLER, |it, now| it.broadcast(now, payload, keyed(key))).unwrap();
         }
+        self.censor = Some(Box::new(|_, to, _| to == CALLER));
         self.run(0.15);
         self.cut_power(CALLER);
+        self.censor = None;
     }
 
     fn fate(&mut self, key: &str, after: u64) -> KeyFate {
@@ -71,7 +74,7 @@ impl Village {
 fn a_key_is_looked_up_without_publishing() {
     let mut village = Village::of(3);
     assert_eq!(village.fate("a", 0), KeyFate::Never);
-    village.with(CALLER, |it, now| it.broadcast(now, "a".into(), Some(b"a"))).unwrap();
+    village.with(CALLER, |it, now| it.broadcast(now, "a".into(), keyed(b"a"))).unwrap();
     while village.houses[CALLER].events.is_empty() {
         assert_eq!(village.fate("a", 0), KeyFate::Pending);
         village.run(0.001);
@@ -111,7 +114,7 @@ fn a_retry_is_delivered_once_after_a_restart_from_a_checkpoint_with_an_empty_dis
     village.come_back();
     assert!(village.has_skipped());
     assert_eq!(village.call("once"), Some(village.only("once")));
-    let reused = village.with(CALLER, |it, now| it.broadcast(now, "other".into(), Some(b"once")));
+    let reused = village.with(CALLER, |it, now| it.broadcast(now, "other".into(), keyed(b"once")));
     assert_eq!(reused, Err(Refused::KeyReused));
 }
 
@@ -192,7 +195,7 @@ fn a_flood_of_keys_does_not_bloat_a_checkpoint() {
     let mut village = Village::of(3);
     for number in 0..120_000u32 {
         let key = number.to_le_bytes();
-        while village.with(CALLER, |it, now| it.broadcast(now, "".into(), Some(&key))).is_err() {
+        while village.with(CALLER, |it, now| it.broadcast(now, "".into(), keyed(&key))).is_err() {
             village.run(0.01);
         }
     }
@@ -211,7 +214,8 @@ fn a_restarted_peer_that_holds_refuses_a_new_key_but_not_one_that_may_be_in_flig
     village.isolate(&[CALLER]);
     village.start(CALLER, 0);
     village.run(5.0);
-    let new = village.with(CALLER, |it, now| it.broadcast_with_new_key(now, "new".into(), b"new"));
+    let key = Some(Key { bytes: b"new", is_new: true });
+    let new = village.with(CALLER, |it, now| it.broadcast(now, "new".into(), key));
     assert_eq!(new, Err(Refused::NotLive(Phase::Holding)));
     assert_eq!(village.call("in flight"), None);
     village.cut.clear();

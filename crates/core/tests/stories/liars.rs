@@ -186,11 +186,10 @@ fn one_false_outline_does_not_make_a_newcomer_give_up_its_checkpoint() {
     let mut liar = None;
     village.forger = Some(Box::new(move |from, _, frame| {
         if let Frame::Message(Message::Chunk(chunk)) = frame
-            && let Chunk { object: Object::Checkpoint(_, 0), bytes, version, .. } = chunk
+            && let Chunk { object: Object::Checkpoint(_, 0), bytes, .. } = chunk
             && *liar.get_or_insert(from) == from
         {
             *bytes = vec![7; bytes.len()].into();
-            *version = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
         }
     }));
     let newcomer = village.add(1);

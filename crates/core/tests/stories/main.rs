@@ -19,6 +19,9 @@ mod excess;
 mod gangs;
 mod histories;
 mod hubs;
+#[allow(dead_code, reason = "the lab uses the rest")]
+#[path = "../../../lab/src/inspect.rs"]
+mod inspect;
 mod keys;
 mod liars;
 mod owner;
@@ -28,11 +31,16 @@ mod reopening;
 mod roots;
 mod seating;
 mod snapshots;
+mod sources;
 mod surrounded;
+mod tangles;
+mod tentative;
+mod updating;
 mod village;
 mod waiting;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
+use murmuration_hooks::keyed;
 use village::{House, Village};
 
 fn assert_one_story(village: &Village, expected: &[&str]) {
@@ -164,7 +172,7 @@ fn an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publish
 fn a_retry_with_the_same_key_delivers_once_even_after_a_rolled_back_disk() {
     let mut village = Village::of(3);
     let call = |village: &mut Village, payload: &'static str| {
-        village.with(1, |peer, now| peer.broadcast(now, payload.into(), Some(b"key")))
+        village.with(1, |peer, now| peer.broadcast(now, payload.into(), keyed(b"key")))
     };
     let old_disk = village.houses[1].disk.clone();
     let tickets = [call(&mut village, "once").unwrap(), call(&mut village, "once").unwrap()];
@@ -380,7 +388,7 @@ fn an_idle_world_costs_under_100_kbit_a_second() {
 fn a_retry_after_a_lost_gap_gets_its_receipt_and_is_not_delivered_twice() {
     let mut village = Village::of(3);
     let call = |village: &mut Village| {
-        village.with(2, |peer, now| peer.broadcast(now, "once".into(), Some(b"key"))).unwrap()
+        village.with(2, |peer, now| peer.broadcast(now, "once".into(), keyed(b"key"))).unwrap()
     };
     call(&mut village);
     village.run(0.03);

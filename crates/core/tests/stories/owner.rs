@@ -1,4 +1,4 @@
-//! What the owner's key can do: certify, revoke and recover.
+//! What the owner's key can do: permit, revoke and recover.
 
 use std::time::Duration;
 
@@ -6,9 +6,10 @@ use murmuration_core::wire::{
     Application, Change, Frame, Header, Item, Message, Parcel, ParcelId, Slot,
 };
 use murmuration_core::{
-    Barred, Certificate, Date, MAX_DATAGRAM_BYTES, OwnerCommand, Phase, Record, Recovery, Rejected,
-    Revocation, Roll, Scheme, Survivor,
+    Barred, Date, MAX_DATAGRAM_BYTES, OwnerCommand, Permit, Phase, Record, Recovery, Rejected,
+    Revocation, Roll, Survivor,
 };
+use murmuration_hooks::Insecure;
 
 use crate::village::{Village, identity};
 
@@ -19,19 +20,18 @@ fn members(village: &mut Village, index: usize) -> usize {
     village.with(index, |peer, now| peer.status(now).members)
 }
 
-fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
+fn permit(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
     let (owner, player) = (identity(OWNER), identity(index).id());
-    let certificate =
-        Certificate::sign(&village.world, &owner, player, Date(issued_s * 1000), life);
-    village.certificates.insert(index, certificate);
+    let permit = Permit::sign(&village.world, &owner, player, Date(issued_s * 1000), life);
+    village.permits.insert(index, permit);
 }
 
-/// A village whose certificates were all issued at second 1,000, and last this long.
-fn certified(lives: &[Duration]) -> Village {
+/// A village whose permits were all issued at second 1,000, and last this long.
+fn with_permits(lives: &[Duration]) -> Village {
     let mut village = Village::of(0);
-    village.world.certified = true;
+    village.world.needs_permit = true;
     for (index, &life) in lives.iter().enumerate() {
-        certify(&mut village, index, 1000, life);
+        permit(&mut village, index, 1000, life);
         village.add(0);
     }
     village.settle();
@@ -39,8 +39,8 @@ fn certified(lives: &[Duration]) -> Village {
 }
 
 fn standing(village: &mut Village, index: usize) -> Result<(), Barred> {
-    let certificate = village.certificates[&index];
-    village.with(0, |peer, _| peer.gate().admits(certificate.player, Some(&certificate)))
+    let permit = village.permits[&index];
+    village.with(0, |peer, _| peer.gate().admits(permit.player, Some(&permit)))
 }
 
 pub fn call_roll(village: &mut Village, index: usize) -> Roll {
@@ -72,8 +72,8 @@ pub fn recover(village: &mut Village, index: usize) {
 }
 
 #[test]
-fn a_revoked_player_is_dismissed_and_gets_back_in_only_with_a_new_certificate() {
-    let mut village = certified(&[HOUR; 4]);
+fn a_revoked_player_is_dismissed_and_gets_back_in_only_with_a_new_permit() {
+    let mut village = with_permits(&[HOUR; 4]);
     let revoke = |village: &Village, signer| {
         let (signer, player) = (identity(signer), identity(3).id());
         OwnerCommand::Revoke(Revocation::sign(&village.world, &signer, player, Date(1_100_000)))
@@ -86,7 +86,7 @@ fn a_revoked_player_is_dismissed_and_gets_back_in_only_with_a_new_certificate() 
     assert!(village.publish(3, "thrown out").is_err(), "it has been applying all this time");
 
     village.cut_power(3);
-    certify(&mut village, 3, 1200, HOUR);
+    permit(&mut village, 3, 1200, HOUR);
     village.start(3, 0);
     village.settle();
     assert_eq!(members(&mut village, 0), 4);
@@ -95,9 +95,9 @@ fn a_revoked_player_is_dismissed_and_gets_back_in_only_with_a_new_certificate() 
 #[test]
 fn most_members_can_expire_at_once_and_one_that_renews_stays() {
     let minute = Duration::from_secs(60);
-    let mut village = certified(&[HOUR, minute, minute, minute, minute]);
+    let mut village = with_permits(&[HOUR, minute, minute, minute, minute]);
     village.cut_power(1);
-    certify(&mut village, 1, 1010, HOUR);
+    permit(&mut village, 1, 1010, HOUR);
     village.start(1, 0);
     for _ in 0..40 {
         village.run(1.0);
@@ -236,8 +236,7 @@ fn a_recovery_that_was_signed_and_abandoned_is_of_no_use_to_a_liar() {
     let (world, liar) = (village.world.id(), identity(1));
     let forgeries = [1, 0].map(|named| {
         let contact = village.with(named, |peer, now| peer.status(now).contact);
-        let application =
-            Application::new((&world, Scheme::Insecure), &liar, contact, roll.head, 0);
+        let application = Application::new((&world, &Insecure), &liar, contact, roll.head, 0);
         let (mut items, mut datagram) = (Vec::new(), Vec::new());
         Item::Change(Change::Recovery(Box::new(terms.clone()))).write(&mut items);
         Item::Change(Change::Join(Box::new(application))).write(&mut items);
@@ -344,7 +343,7 @@ fn when_only_followers_survive_one_of_them_takes_a_vote_key_to_recover() {
 
 #[test]
 fn the_largest_recovery_fits_a_datagram() {
-    let mut village = certified(&[HOUR; 2]);
+    let mut village = with_permits(&[HOUR; 2]);
     village.cut_power(1);
     let far = "[ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:65535".parse().unwrap();
     village.with(0, |peer, now| peer.set_address(now, far, Some(far)));

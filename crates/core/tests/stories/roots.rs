@@ -2,6 +2,7 @@
 
 use murmuration_core::wire::{Change, Frame, Message};
 use murmuration_core::{CheckpointId, Gap, MAX_PAYLOAD_BYTES, Peer, Phase, Record, Round};
+use murmuration_hooks::Hooks;
 
 use crate::owner::recover;
 use crate::village::Village;
@@ -10,7 +11,7 @@ use crate::village::Village;
 const LIAR: usize = 0;
 
 impl Village {
-    fn reason(&mut self, index: usize) -> String {
+    pub fn reason(&mut self, index: usize) -> String {
         self.with(index, |peer, now| peer.status(now).reason)
     }
 
@@ -19,7 +20,7 @@ impl Village {
     }
 
     /// Has a peer publish until there is a new checkpoint.
-    fn pass_checkpoint(&mut self, publisher: usize) -> CheckpointId {
+    pub fn pass_checkpoint(&mut self, publisher: usize) -> CheckpointId {
         let old = self.newest_checkpoint(publisher);
         while self.newest_checkpoint(publisher) == old {
             _ = self.publish(publisher, vec![b'x'; MAX_PAYLOAD_BYTES]);
@@ -30,7 +31,7 @@ impl Village {
     }
 
     /// Goes on until nobody retains anything that has happened so far.
-    fn outlive_retention(&mut self, publisher: usize) {
+    pub fn outlive_retention(&mut self, publisher: usize) {
         let start = self.pass_checkpoint(publisher).round + 1;
         self.houses.iter_mut().for_each(|house| house.retains_from = start);
     }

@@ -3,6 +3,7 @@
 use murmuration_core::wire::{Frame, Header};
 use murmuration_core::{Gap, Phase};
 
+use crate::owner::begin_recovery;
 use crate::village::Village;
 
 const HOST: usize = 0;
@@ -77,6 +78,27 @@ fn two_of_three_quit_while_the_third_loses_its_log() {
         village.run(25.0);
         assert!(village.houses[..2].iter().all(|house| house.left), "{phase}, {lost_after} s");
         assert!(village.accepts(2, "alone"), "{phase}, {lost_after} s");
+    }
+}
+
+/// Once the others have gone, the third may have sealed rounds alone, and nobody can tell how many.
+#[test]
+fn a_last_seat_that_loses_its_log_holds_until_the_owner_recovers_at_a_leaver() {
+    for lost_after in [3.0, 10.0] {
+        let mut village = Village::of(3);
+        assert!(village.accepts(2, "together"));
+        (0..2).for_each(|index| quit(&mut village, index));
+        village.run(lost_after);
+        village.swap_disk(2, Vec::new());
+        village.start(2, HOST);
+        village.start(HOST, 2);
+        village.run(25.0);
+        let status = village.with(HOST, |peer, now| peer.status(now));
+        assert!(status.reason.contains("only the owner's recovery"), "{status:?}");
+        begin_recovery(&mut village, HOST);
+        village.run(25.0);
+        assert!(village.accepts(2, "again"));
+        assert_eq!(village.story(2), ["together", "again"]);
     }
 }
 

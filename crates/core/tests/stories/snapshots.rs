@@ -4,6 +4,7 @@ use murmuration_core::wire::Change;
 use murmuration_core::{
     Desync, Gap, MAX_PAYLOAD_BYTES, Manifest, Phase, Position, Record, Snapshot,
 };
+use murmuration_hooks::Hooks;
 
 use crate::village::Village;
 

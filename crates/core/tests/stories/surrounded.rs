@@ -1,6 +1,6 @@
 //! What a gang can do to a member once it is all of that member's neighbours.
 //!
-//! Without certificates, liars can leave and join until the rings put them next to their victim.
+//! Without permits, liars can leave and join until the rings put them next to their victim.
 //! These stories start where that ends: whoever is linked to the victim is in the gang.
 
 use std::cell::RefCell;
@@ -9,7 +9,9 @@ use std::rc::Rc;
 
 use murmuration_core::wire::{Change, Frame, HELLO_INDEX, Header, Message};
 use murmuration_core::{MAX_PAYLOAD_BYTES, Refused};
+use murmuration_hooks::Hooks;
 
+use crate::inspect::Inspect;
 use crate::village::{Village, identity};
 
 /// The gang is a third of this, which is more than a world bears. It votes honestly.

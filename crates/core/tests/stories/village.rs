@@ -5,12 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_core::wire::{Frame, Line};
+use murmuration_core::internals::Signatures;
+use murmuration_core::params::VERSION;
+use murmuration_core::wire::{Frame, Line, Message};
 use murmuration_core::{
-    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
-    PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
-    Time, VoteSecret, World,
+    CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer, PeerId, Permit,
+    Phase, Read, Receipt, Record, Refused, Roots, Round, Shared, Snapshot, Tentative, Ticket, Time,
+    VoteSecret, World,
 };
+use murmuration_hooks::{Hooks, Insecure, genesis, signing_with};
 
 const DELAY: Duration = Duration::from_millis(20);
 const SYNC: Duration = Duration::from_millis(3);
@@ -30,6 +33,8 @@ pub struct House {
     pub holes: Vec<Range<Round>>,
     pub events: Vec<Event>,
     pub gaps: Vec<Gap>,
+    /// Its tentative stream, with the time of each item and how many events had been delivered by then.
+    pub tentative: Vec<(Tentative, Time, usize)>,
     pub answers: BTreeMap<Ticket, Option<Receipt>>,
     /// The calls that were refused after they had been taken, if the story allows for that.
     pub expired: Option<Vec<Ticket>>,
@@ -55,7 +60,7 @@ pub struct Village {
     pub now: Time,
     pub houses: Vec<House>,
     /// What each peer shows when it next starts.
-    pub certificates: BTreeMap<usize, Certificate>,
+    pub permits: BTreeMap<usize, Permit>,
     /// The checkpoint that each peer is given when it next starts.
     pub trusts: BTreeMap<usize, CheckpointId>,
     /// The peers that the world file lists as lasting contacts.
@@ -78,6 +83,8 @@ pub struct Village {
     pub followers: BTreeSet<usize>,
     /// The peers whose vote keys were lost or erased, and that have made new ones.
     pub rekeyed: BTreeSet<usize>,
+    /// How many versions newer than the world's first each peer's build is when it next starts.
+    pub newer: BTreeMap<usize, u16>,
     /// The peers that start at another address. Only a dial there, or theirs, opens a connection.
     pub moved: BTreeSet<usize>,
     connections: BTreeSet<(usize, usize)>,
@@ -111,7 +118,7 @@ impl Village {
             world: World::new(identity(255).id()),
             now: Time(0),
             houses: Vec::new(),
-            certificates: BTreeMap::new(),
+            permits: BTreeMap::new(),
             trusts: BTreeMap::new(),
             lasting_contacts: Vec::new(),
             cut: BTreeSet::new(),
@@ -123,12 +130,13 @@ impl Village {
             counterfeit: false,
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
+            newer: BTreeMap::new(),
             moved: BTreeSet::new(),
             connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
             serial: 0,
-            shared: Shared::new(Scheme::Insecure),
+            shared: signing_with(&Insecure),
         };
         prepare(&mut village);
         (0..size).for_each(|_| _ = village.add(0));
@@ -141,11 +149,11 @@ impl Village {
     pub fn on_strong_lines(size: usize, seed: u8, prepare: impl FnOnce(&mut Self)) -> Self {
         let mut village = Self::with_settings(0, prepare);
         let founder = |index| {
-            let key = Scheme::Insecure.key(identity(index).vote_secret().expect("it votes"));
+            let key = Insecure.key(identity(index).vote_secret().expect("it votes"));
             (contact(index, &village.moved), key, Line::Strong)
         };
         let founders = Vec::from_iter((0..size).map(founder));
-        let disks = Peer::genesis(&village.world, &founders, [seed; 32]);
+        let disks = genesis(&village.world, &founders, [seed; 32]);
         village.houses.extend(disks.into_iter().map(|disk| House { disk, ..House::default() }));
         village.addresses.extend((0..size).map(|index| (identity(index).id(), index)));
         village.serial = 1;
@@ -167,7 +175,7 @@ impl Village {
 
     /// Starts a peer from whatever its disk holds.
     pub fn start(&mut self, index: usize, via: usize) {
-        let mut identity = identity(index).with_certificate(self.certificates.get(&index).copied());
+        let mut identity = identity(index).with_permit(self.permits.get(&index).copied());
         if self.counterfeit || self.rekeyed.contains(&index) {
             identity = identity.with_vote_secret(Some(VoteSecret([index as u8; 32])));
         }
@@ -175,6 +183,7 @@ impl Village {
             identity = identity.with_vote_secret(None);
         }
         let config = Config {
+            shared: self.shared.clone(),
             world: self.world.clone(),
             identity,
             addr: contact(index, &self.moved).addr,
@@ -182,6 +191,7 @@ impl Village {
             roots: self.roots(index, via),
             found: self.serial == 0,
             never_ran: !std::mem::replace(&mut self.houses[index].has_run, true),
+            speaks: VERSION + self.newer.get(&index).unwrap_or(&0),
         };
         self.serial += 1;
         self.connections.retain(|&(a, b)| a != index && b != index);
@@ -194,10 +204,7 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        house.peer = Some(
-            Peer::simulated(config, self.shared.clone(), recovered, seed, self.now)
-                .expect("it starts"),
-        );
+        house.peer = Some(Peer::new(config, recovered, seed, self.now).expect("it starts"));
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);
@@ -253,6 +260,13 @@ impl Village {
         if self.houses[to].peer.is_some() {
             self.with(to, |peer, now| peer.handle_datagram(now, from, datagram));
         }
+    }
+
+    /// The same for one message.
+    pub fn tell(&mut self, from: usize, to: usize, message: Message) {
+        let mut datagram = Vec::new();
+        Frame::Message(message).write(&mut datagram);
+        self.inject(from, to, &datagram);
     }
 
     pub fn publish(&mut self, index: usize, payload: impl Into<Bytes>) -> Result<Ticket, Refused> {
@@ -386,6 +400,9 @@ impl Village {
                     house.peer.as_mut().expect("it runs").handle_read(self.now, ticket, records);
                 }
                 Output::Deliver(block) => house.events.extend_from_slice(block.events()),
+                Output::Tentative(item) => {
+                    house.tentative.push((item, self.now, house.events.len()))
+                }
                 Output::Gap(gap) => house.gaps.push(gap),
                 Output::Accepted(ticket, receipt) => {
                     _ = house.answers.insert(ticket, Some(receipt))

@@ -1,6 +1,7 @@
 //! How long a player waits: for a first event after a restart, and to be gone after quitting.
 
 use murmuration_core::Phase;
+use murmuration_hooks::keyed;
 
 use crate::village::Village;
 
@@ -27,7 +28,7 @@ fn range(size: usize, story: impl Fn(&mut Village) -> f64) -> (f64, f64) {
 /// How long a peer takes from now to be live and have an event accepted.
 fn seconds_to_first_event(village: &mut Village, index: usize) -> f64 {
     let until_live = seconds_until(village, |it| it.phase(index) == Phase::Live);
-    let ticket = village.with(index, |peer, now| peer.broadcast(now, "back".into(), Some(b"key")));
+    let ticket = village.with(index, |peer, now| peer.broadcast(now, "back".into(), keyed(b"key")));
     let ticket = ticket.expect("it is live");
     until_live
         + seconds_until(village, |it| {
@@ -109,7 +110,9 @@ fn a_peer_that_lost_its_log_has_an_event_accepted_within_five_seconds_of_fetchin
 
 #[test]
 fn some_of_up_to_eight_friends_are_gone_within_three_seconds_and_world_time_does_not_jump() {
-    for (size, leavers) in [(2, 1), (3, 1), (4, 1), (4, 2), (5, 3), (8, 1), (8, 6)] {
+    for (size, leavers) in
+        [(2, 1), (3, 1), (3, 2), (4, 1), (4, 2), (4, 3), (5, 3), (8, 1), (8, 6), (8, 7)]
+    {
         let (least, most) = range(size, |village| {
             let time = |it: &mut Village| it.with(size - 1, |peer, _| peer.world_time());
             assert!(village.accepts(size - 1, "before"));

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{Frame, Message, Signer, Signers, Statement, Sum};
-use murmuration_core::{Founder, PeerId, Round, VoteSecret};
+use murmuration_core::{PeerId, Round, VoteSecret};
+use murmuration_hooks::{Founder, Hooks, cancelling_pair};
 
 use super::{Cheater, Plot};
 use crate::council::OPEN_ROUNDS;
+use crate::inspect::Inspect;
 use crate::scenario::Cheat;
 
 /// The cheaters strike in this round of each term, when the votes that they overhear have its anchor.
@@ -21,9 +23,11 @@ const AGAIN: u64 = 2;
 /// Pairs these cheaters off, and gives each its vote secret.
 pub fn secrets(cheaters: impl Iterator<Item = PeerId>) -> BTreeMap<PeerId, VoteSecret> {
     let cheaters = Vec::from_iter(cheaters);
-    let pairs = cheaters.as_chunks::<2>().0.iter().flat_map(|&pair| {
-        pair.into_iter().zip(VoteSecret::cancelling_pair(pair[0].0.as_chunks().0[0]))
-    });
+    let pairs = cheaters
+        .as_chunks::<2>()
+        .0
+        .iter()
+        .flat_map(|&pair| pair.into_iter().zip(cancelling_pair(pair[0].0.as_chunks().0[0])));
     pairs.collect()
 }
 

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use murmuration_core::wire::{Change, Chunk, Message, Object};
-use murmuration_core::{
-    Bearings, Block, CheckpointId, Manifest, Peer, PeerId, Position, Record, Snapshot, Time,
+use murmuration_core::wire::{
+    Change, Chunk, Header, Item, Message, Object, Parcel, ParcelId, Slot,
 };
+use murmuration_core::{
+    Block, CheckpointId, Identity, Manifest, PeerId, Position, Record, Snapshot, Time,
+};
+use murmuration_hooks::{Hooks, name_of};
 
 use super::Cheater;
+use crate::inspect::{Bearings, Inspect};
 use crate::scenario::Cheat;
 
 pub const FALSE_STATE: Bytes = Bytes::from_static(b"the cheaters own every island");
@@ -25,7 +29,7 @@ impl Cheater {
             && !self.plot.members.contains(&from)
             && !std::mem::replace(&mut self.forked, true)
         {
-            self.peer.forge_rounds(now, FORK_ROUNDS);
+            (0..FORK_ROUNDS).for_each(|_| self.peer.forge_round(now));
         }
     }
 
@@ -37,8 +41,7 @@ impl Cheater {
         let rewrite = |record| match record {
             // One round in sixteen is enough, and the rest look right.
             Record::Block(block) if block.round().0.is_multiple_of(16) => {
-                let gift = Block::of_payloads(block.round(), block.after(), &[b"all my gold"]);
-                Record::Block(Arc::new(gift))
+                Record::Block(Arc::new(gift(&block)))
             }
             Record::Checkpoint(_) => self.plot.false_log.get().map_or(record, |log| log[0].clone()),
             other => other,
@@ -50,7 +53,7 @@ impl Cheater {
         let Record::Checkpoint(checkpoint) = self.plot.false_log.get()?.first()? else {
             return None;
         };
-        Peer::name_of(checkpoint)
+        name_of(checkpoint)
     }
 
     pub(super) fn lie_in_message(&mut self, message: &mut Message) {
@@ -69,14 +72,8 @@ impl Cheater {
             &mut Message::Missing(object @ Object::Snapshot(..))
                 if self.does(Cheat::FalseHistory) =>
             {
-                let version = blake3::hash(&FALSE_STATE).as_bytes().as_chunks().0[0];
-                *message = Message::Chunk(Chunk {
-                    object,
-                    version,
-                    index: 0,
-                    count: 1,
-                    bytes: FALSE_STATE,
-                });
+                let (length, bytes) = (FALSE_STATE.len() as u32, FALSE_STATE);
+                *message = Message::Chunk(Chunk { object, index: 0, length, bytes });
                 self.count(Cheat::FalseHistory);
             }
             Message::Chunk(_) if self.does(Cheat::FalseHistory) => {
@@ -102,4 +99,13 @@ impl Cheater {
             self.count(Cheat::FalseHistory);
         }
     }
+}
+
+/// A block to put in the place of a true one. It has one event, which a made-up publisher has signed.
+fn gift(block: &Block) -> Block {
+    let (name, mut items) = (ParcelId { slot: Slot(0), index: 0 }, Vec::new());
+    Item::Event(b"all my gold", None).write(&mut items);
+    let header = Header { round: block.round(), name, sequence: 0, fraction: 0 };
+    let parcel = Parcel::sign(&[0; 32], &Identity::from_secret([7; 32]), header, &items);
+    Block::empty(block.round(), block.after()).with_parcels([(Arc::new(parcel), true)])
 }

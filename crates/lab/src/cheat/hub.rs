@@ -5,6 +5,7 @@ use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
 use super::heartbeat::AMPLE_UPLINK;
+use crate::inspect::Inspect;
 use crate::scenario::Cheat;
 
 impl Cheater {

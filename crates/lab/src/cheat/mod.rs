@@ -23,12 +23,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
+use murmuration_core::internals::Scheme;
 use murmuration_core::wire::{Anchor, Frame, Heartbeat};
 use murmuration_core::{
-    Bearings, ClockJump, Contact, Founder, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer,
-    PeerId, Record, RecoverError, Refused, Round, Scheme, Status, Ticket, Time, VoteSecret, World,
+    Contact, Identity, LogIndex, MAX_DATAGRAM_BYTES, Output, Peer, PeerId, Record, RecoverError,
+    Refused, Round, Status, Ticket, Time, VoteSecret, World,
 };
+use murmuration_hooks::{ClockJump, Founder, genesis};
 
+use crate::inspect::{Bearings, Inspect};
 use crate::report::{Report, Verdict};
 use crate::scenario::{Cheat, Scenario, Scope};
 use crate::schedule::{Micros, PeerPlan, Schedule, micros};
@@ -107,7 +110,7 @@ impl Protocol for Gang {
         let mut cheaters = members.to_vec();
         cheaters.retain(|member| self.plot.members.contains(&member.0.id));
         if !cheaters.is_empty() {
-            self.plot.false_log.get_or_init(|| Peer::genesis(world, &cheaters, seed).remove(0));
+            self.plot.false_log.get_or_init(|| genesis(world, &cheaters, seed).remove(0));
         }
         Shipped.genesis(world, members, seed)
     }
@@ -279,7 +282,7 @@ impl Node for Cheater {
         bytes: Bytes,
         key: Option<&[u8]>,
     ) -> Result<Ticket, Refused> {
-        self.peer.broadcast(now, bytes, key)
+        Node::broadcast(&mut self.peer, now, bytes, key)
     }
 
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {

@@ -6,10 +6,11 @@ use murmuration_core::params::{NEIGHBOURS, balls};
 use murmuration_core::wire::{
     Change, Frame, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
 };
-use murmuration_core::{Bearings, Block, PeerId, Round};
+use murmuration_core::{Block, PeerId, Round};
 
 use super::Cheater;
 use super::relay::FAR;
+use crate::inspect::{Bearings, Inspect};
 use crate::scenario::Cheat;
 
 /// A cheater plays one trick in this many rounds, so a gang of a hundred plays ten in each.

@@ -1,9 +1,10 @@
 //! Leaving and joining again, to get a seat or to force a draw. It takes no forgery and no spare key.
 
-use murmuration_core::Bearings;
 use murmuration_core::wire::Change;
+use murmuration_hooks::Hooks;
 
 use super::Cheater;
+use crate::inspect::{Bearings, Inspect};
 use crate::scenario::Cheat;
 
 /// How often it acts, in rounds. A change takes about this long to be sealed.

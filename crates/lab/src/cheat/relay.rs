@@ -7,9 +7,10 @@ use murmuration_core::vote::Digest;
 use murmuration_core::wire::{
     Frame, HELLO_INDEX, Header, Item, Message, Object, Parcel, ParcelId, Statement,
 };
-use murmuration_core::{Bearings, PeerId, Round};
+use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
+use crate::inspect::{Bearings, Inspect};
 use crate::scenario::Cheat;
 
 /// The reach that has a ball pushed farthest.
@@ -141,13 +142,17 @@ impl Cheater {
         let names = self.recent_names(WANTS, |heard| heard == round);
         let mut names = Vec::from_iter(names.into_iter().cycle().take(WANTS));
         names.sort_unstable();
+        let lists = self
+            .loot
+            .sealed
+            .iter()
+            .map(|&(round, digest)| Message::AskRound(round, Some(digest), 0));
         let lists =
-            self.loot.sealed.iter().map(|&(round, digest)| Message::AskList(round, digest, 0));
+            lists.chain((1..=16).map(|back| Message::AskRound(bearings.head - back, None, 0)));
         let checkpoint = self.peer.status(self.now).checkpoint.unwrap_or_default().round;
         let others = [
             Message::Fetch(Object::Sets(bearings.head - self.rng.u64(..200), 1024), 0, u128::MAX),
             Message::Fetch(Object::Checkpoint(checkpoint, 0), 0, u128::MAX),
-            Message::AskProofs(bearings.head - 16, u16::MAX),
             Message::AskCheckpoint(checkpoint, checkpoint),
             Message::AskBootstrap(self.peer.status(self.now).contact),
         ];

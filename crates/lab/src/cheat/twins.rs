@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused, Status, Ticket, Time,
+    LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused, Status, Ticket, Time,
 };
+use murmuration_hooks::ClockJump;
 
 use super::{Plot, counter};
 use crate::scenario::Cheat;
@@ -102,7 +103,7 @@ impl Node for Twins {
         key: Option<&[u8]>,
     ) -> Result<Ticket, Refused> {
         self.now = now;
-        self.twins[0].broadcast(now, bytes, key)
+        Node::broadcast(&mut self.twins[0], now, bytes, key)
     }
 
     fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {

@@ -7,10 +7,12 @@ use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
     Frame, Header, Message, Parcel, SUGGESTION_INDEX, Signer, Signers, Statement, Sum,
 };
+use murmuration_hooks::Hooks;
 
 use super::Cheater;
 use super::heartbeat::AMPLE_UPLINK;
 use crate::council::OPEN_ROUNDS;
+use crate::inspect::Inspect;
 use crate::scenario::Cheat;
 
 /// The digest of the empty set, which any peer can deliver without fetching anything.
@@ -35,9 +37,8 @@ impl Cheater {
             let ours = self.plot.members.contains(&parcel.author);
             if round.0.is_multiple_of(3) { ours } else { !ours || to.0[0].is_multiple_of(2) }
         };
-        for parcel in
-            self.peer.suggest(round, name, keep).iter().filter(|it| it.header.name == name)
-        {
+        let parts = self.peer.suggest(round, name, keep).unwrap_or_default();
+        for parcel in parts.iter().filter(|it| it.header.name == name) {
             self.attack(Cheat::LieVotes, &[to], &[Frame::Ball(reach, &parcel.bytes)]);
         }
         true
@@ -115,7 +116,10 @@ impl Cheater {
                     memories.cycle().take(3 * seats.min(255)).map(own).collect::<Option<_>>()?;
                 let signers =
                     votes.iter().flat_map(|it| it.signers.unpack(seats).unwrap_or_default());
-                let signature = self.plot.scheme.sum(votes.iter().map(|vote| vote.signature))?;
+                let signature = self
+                    .plot
+                    .scheme
+                    .sum(&Vec::from_iter(votes.iter().map(|vote| vote.signature)))?;
                 Some(Sum { statement: nothing, signers: Signers::pack(signers)?, signature })
             }
             // True signatures, for another step, set or round.

@@ -37,8 +37,8 @@ pub(super) struct Owed {
 
 /// When an accepted event was called for, and when it is overdue.
 #[derive(Clone, Copy)]
-struct Debt {
-    called: Millis,
+pub(super) struct Debt {
+    pub called: Millis,
     deadline: Millis,
     /// Whether a fault ever strikes the peer that was called.
     struck: bool,
@@ -64,7 +64,7 @@ impl View<'_> {
                     live_pairs += u64::from(debt.live);
                 }
             }
-            each_paid(stream, life, &by_event, |at, debt| {
+            each_paid(stream, life, &by_event, |at, _, debt| {
                 let latency = at.saturating_sub(debt.called);
                 owed.in_time += u64::from(at <= debt.deadline + self.case.clock_error);
                 owed.latencies.add(latency);
@@ -92,7 +92,7 @@ impl View<'_> {
         let mut slices = vec![Histogram::default(); self.window.len().div_ceil(step as usize)];
         let stride = self.peers.len().div_ceil(PLOTTED_PEERS).max(1);
         for (_, stream, life) in self.peers.iter().step_by(stride) {
-            each_paid(stream, life, &by_event, |at, debt| {
+            each_paid(stream, life, &by_event, |at, _, debt| {
                 let slice = (debt.called - self.window.start) / step;
                 slices[slice as usize].add(at.saturating_sub(debt.called));
             });
@@ -119,7 +119,7 @@ impl View<'_> {
     }
 
     /// If one call became several events, only the first pays its debt.
-    fn debts_by_event(&self) -> Vec<Debt> {
+    pub fn debts_by_event(&self) -> Vec<Debt> {
         let mut seen = std::collections::HashSet::new();
         let events = self.case.history.events.iter().zip(&self.case.calls);
         let calls = events.map(|(event, call)| call.filter(|_| seen.insert(event.payload)));
@@ -127,15 +127,20 @@ impl View<'_> {
     }
 }
 
-/// Visits each event that was owed to a peer and that it delivered, with the time of delivery.
-fn each_paid(stream: &Stream, life: &Life, debts: &[Debt], mut visit: impl FnMut(Millis, Debt)) {
+/// Visits each event that was owed to a peer and that it delivered, with the time of delivery and its index.
+pub(super) fn each_paid(
+    stream: &Stream,
+    life: &Life,
+    debts: &[Debt],
+    mut visit: impl FnMut(Millis, usize, Debt),
+) {
     for span in healthy(life) {
         let mut next = 0;
         for (at, events) in stream.deliveries() {
             let fresh = events.start.max(next) as usize..events.end.max(next) as usize;
             next = events.end.max(next);
-            for debt in debts[fresh].iter().filter(|debt| debt.within(&span)) {
-                visit(at, *debt);
+            for event in fresh.filter(|&event| debts[event].within(&span)) {
+                visit(at, event, debts[event]);
             }
         }
     }
@@ -177,21 +182,21 @@ impl Histogram {
         self.0.iter().sum()
     }
 
-    fn add(&mut self, value: Millis) {
+    pub fn add(&mut self, value: Millis) {
         if self.0.len() <= value as usize {
             self.0.resize(value as usize + 1, 0);
         }
         self.0[value as usize] += 1;
     }
 
-    fn plus(mut self, other: Self) -> Self {
+    pub fn plus(mut self, other: Self) -> Self {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours += theirs);
         self
     }
 
     /// The least value that this share of `all` are at or below, if that many were counted.
-    fn quantile(&self, share: f64, all: u64) -> Millis {
+    pub fn quantile(&self, share: f64, all: u64) -> Millis {
         let (rank, mut below) = ((all as f64 * share).ceil() as u64, 0);
         let reached = self.0.iter().position(|count| {
             below += count;

@@ -68,6 +68,7 @@ impl<'a> View<'a> {
                 _ => None,
             }),
             latency_ms: owed.latency(),
+            tentative: self.tentative(),
             recovery: self.recovery(),
             upload: self.upload(),
             relays: self.relays(),

@@ -9,6 +9,7 @@ mod lines;
 mod measure;
 mod recovery;
 mod streams;
+mod tentative;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -65,6 +66,8 @@ pub enum Breach {
     NoProgress,
     /// A peer died or diverged with no injected cause.
     PeerFailed,
+    /// A guess of the tentative stream was not settled exactly once, or not as the real stream bears out.
+    Tentative,
 }
 
 /// The violations found so far.
@@ -85,6 +88,8 @@ struct Case<'a> {
     calls: Vec<Option<&'a CallRecord>>,
     /// For each event, when an honest peer first delivered it.
     first_delivered: Vec<Option<Millis>>,
+    /// For each event, the name that guesses give it. Empty if there are no guesses.
+    names: Vec<u64>,
     /// For each peer, whether any fault ever strikes it.
     struck: Vec<bool>,
     /// 40 rounds.
@@ -100,6 +105,7 @@ pub fn judge(history: &History, scope: &Scope) -> Report {
     let worlds = worlds::worlds(&case, &mut violations);
     let genuine = calls::check(&case, &worlds, &mut violations);
     streams::check(&case, &genuine, &mut violations);
+    tentative::check(&case, &mut violations);
 
     let total = violations.counts.values().sum();
     let mut measured: Vec<(Scope, Figures)> = Vec::new();
@@ -222,9 +228,11 @@ impl<'a> Case<'a> {
         for &peer in faults.filter_map(|fault| history.plan.groups.get(&fault.name)).flatten() {
             struck[peer as usize] = true;
         }
+        let is_watched = history.streams.iter().any(Stream::watches);
         Self {
             history,
             struck,
+            names: history.events.iter().filter(|_| is_watched).map(Seen::name).collect(),
             first_delivered: calls::first_deliveries(history),
             calls: history.events.iter().map(call).collect(),
             deadline: history.deadline(),

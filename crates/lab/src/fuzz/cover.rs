@@ -93,7 +93,8 @@ fn follows_from_a_fork(kind: Breach, example: &str) -> bool {
         Split | SilentSkip | FalseLateGap | AtMostOnce | IdReused | AcceptedLost | WrongReceipt
         | PublisherOrder | Causality => true,
         PeerFailed => example.contains("diverged"),
-        Order | OnlyIfBroadcast | RefusedDelivered | Resume | Positions | NoProgress => false,
+        Order | OnlyIfBroadcast | RefusedDelivered | Resume | Positions | NoProgress
+        | Tentative => false,
     }
 }
 

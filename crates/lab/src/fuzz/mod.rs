@@ -159,7 +159,7 @@ fn print_tally(outcomes: &[Outcome]) {
     for (excuse, words) in [
         (Excuse::NoQuorum, "held safely, with no quorum running"),
         (Excuse::Stranded, "went on without a peer that knew no live address"),
-        (Excuse::StaleContacts, "recovered once a newcomer's stale contacts were dropped"),
+        (Excuse::NoRoot, "recovered once a peer with too few witnesses was given a checkpoint"),
         (Excuse::Liars, "broke a promise, with more liars than a council bears"),
         (Excuse::Rollbacks, "broke a promise, with more rolled-back disks than a council bears"),
         (Excuse::Amnesia, "broke a promise, with a whole quorum of lost disks and liars"),

@@ -1,8 +1,9 @@
 //! One scenario, and the calm after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use murmuration_core::{Peer, Phase};
+use murmuration_core::{Cause, Phase};
+use murmuration_hooks::Hooks;
 
 use super::cover::{Cover, breaches};
 use super::terms::{Excuse, Terms};
@@ -10,13 +11,15 @@ use crate::cheat::Gang;
 use crate::check::Breach;
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::Scenario;
-use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
+use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
 const CALM_US: Micros = 60 * SECOND;
 /// How often a peer is asked to publish until it has.
 const PROBE_EVERY_US: Micros = 2 * SECOND;
+/// How long a peer lacks a root before it is given one. Its witnesses may be finding their own.
+const PLAYERS_PATIENCE_US: Micros = 10 * SECOND;
 /// The numbers of the calls made in the calm start here, above any in a schedule.
 const FIRST_PROBE: u32 = 1 << 31;
 
@@ -41,8 +44,9 @@ struct Trial<'a> {
     cover: Cover,
     /// The peers that have had a call accepted in the calm.
     published: BTreeSet<PeerIx>,
-    /// The newcomers that were restarted without their stale contacts.
-    advised: BTreeSet<PeerIx>,
+    /// When each peer was last seen not to lack a root, and whether any has been given one.
+    rootless: BTreeMap<PeerIx, Micros>,
+    gave_tickets: bool,
     next_probe: u32,
 }
 
@@ -66,7 +70,8 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         terms: Terms::new(&schedule),
         cover: Cover::default(),
         published: BTreeSet::new(),
-        advised: BTreeSet::new(),
+        rootless: BTreeMap::new(),
+        gave_tickets: false,
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
@@ -77,7 +82,7 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
         return Outcome::Failed(breaches.keys().copied().collect(), example.clone());
     }
     match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
-        (None, Some(0), _) if !trial.advised.is_empty() => Outcome::Excused(Excuse::StaleContacts),
+        (None, Some(0), _) if trial.gave_tickets => Outcome::Excused(Excuse::NoRoot),
         (None, Some(0), _) => Outcome::Recovered,
         (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
         (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
@@ -103,7 +108,9 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
 fn has_lost_a_set(simulation: &Simulation) -> bool {
     let head = simulation.furthest().map(|(_, head)| head);
     let foremost = simulation.statuses().filter(|(_, status)| Some(status.round) == head);
-    foremost.filter_map(|(peer, _)| simulation.peer(peer)).any(Peer::lacks_a_sealed_set)
+    foremost
+        .filter_map(|(peer, _)| simulation.peer(peer)?.inspect())
+        .any(|it| it.lacks_a_sealed_set)
 }
 
 impl Trial<'_> {
@@ -123,16 +130,20 @@ impl Trial<'_> {
         }
     }
 
-    /// Restarts a newcomer with only those of its contacts that run, if its status tells its player to
-    /// and the faults bear that out. Each gets this once.
-    fn drop_stale_contacts(&mut self) {
+    /// Gives a checkpoint to each peer that has lacked a root for a while, as its player would with a
+    /// fresh ticket, and another if that one is dropped too soon.
+    fn give_tickets(&mut self) {
+        let furthest = self.simulation.furthest().and_then(|it| self.simulation.status(it.0));
+        let Some(checkpoint) = furthest.and_then(|status| status.checkpoint) else { return };
+        let now = self.simulation.now();
         for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
-            if status.reason.contains("give it only contacts that are running")
-                && let Some(contacts) = self.terms.too_few_contacts(peer, &self.simulation)
-                && self.advised.insert(peer)
-            {
-                let (disk, new_address) = (Disk::Same, false);
-                self.simulation.act(&Action::Start { peer, disk, new_address, contacts });
+            if !self.terms.lacks_a_root(peer, &self.simulation) {
+                self.rootless.remove(&peer);
+            }
+            let since = *self.rootless.entry(peer).or_insert(now);
+            if now >= since + PLAYERS_PATIENCE_US || status.cause == Cause::GivenCheckpointGone {
+                self.simulation.give_checkpoint(peer, checkpoint);
+                self.gave_tickets |= !self.simulation.schedule().peers[peer as usize].cheater;
             }
         }
     }
@@ -142,7 +153,7 @@ impl Trial<'_> {
     fn recover(&mut self) -> Option<usize> {
         let mut stranded = None;
         for _ in 0..CALM_US / PROBE_EVERY_US {
-            self.drop_stale_contacts();
+            self.give_tickets();
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
             let honest = statuses.len();

@@ -145,6 +145,57 @@ pub struct Stream {
     pub uploads: Vec<Sent>,
     /// The seconds in which its line carried something for others, and what.
     pub meters: Vec<(usize, Meter)>,
+    /// Its tentative stream, if it is one of the few peers whose clients follow that.
+    pub guesses: Vec<Guess>,
+    /// How many items of that repeated an open guess, or settled one that was not open.
+    pub stray_guesses: u32,
+}
+
+/// One guess of a tentative stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guess {
+    /// The [name](Seen::name) of the event.
+    pub event: u64,
+    /// Its round.
+    pub round: u32,
+    /// When the client got the guess.
+    pub shown: Millis,
+    /// What became of it.
+    pub outcome: Outcome,
+}
+
+/// What became of a guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Nothing yet.
+    Open,
+    /// It was confirmed at this position.
+    Confirmed(u32),
+    /// It was withdrawn at this time.
+    Withdrawn(Millis),
+    /// The stream broke, and the client dropped the guess.
+    Crashed,
+}
+
+impl Guess {
+    /// The round that an event is in.
+    pub fn round_of(id: EventId) -> u32 {
+        (id.timestamp.0 >> 8) as u32
+    }
+}
+
+impl Seen {
+    /// A hash that stands for the event, whether or not any table holds it.
+    pub fn name(&self) -> u64 {
+        hash(self)
+    }
+}
+
+/// Whether a peer's client is one of about so many `watchers` of the tentative stream, in a world that starts
+/// with so many `peers`. Watching changes nothing that a peer sends, so a sample does.
+pub fn is_watcher(peer: PeerIx, peers: u32, watchers: u32) -> bool {
+    let stride = peers.div_ceil(watchers).max(1);
+    peer % stride == stride / 2
 }
 
 /// What left a peer's uplink.
@@ -252,6 +303,11 @@ impl Run {
 }
 
 impl Stream {
+    /// Whether its client has had anything from the tentative stream.
+    pub fn watches(&self) -> bool {
+        !self.guesses.is_empty() || self.stray_guesses > 0
+    }
+
     /// Its runs, in order.
     pub fn runs(&self) -> impl Iterator<Item = Run> + '_ {
         self.entries.iter().filter_map(|entry| match entry {

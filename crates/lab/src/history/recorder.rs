@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position, Receipt};
+use murmuration_core::{
+    Block, Event, EventId, Gap, HistoryId, PeerId, Position, Receipt, Tentative,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Stream,
-    fingerprint, hash, millis,
+    Arrival, CallRecord, Entry, Guess, History, Millis, Outcome, Payload, Plan, Run, Runner, Seen,
+    Sent, Stream, fingerprint, hash, millis,
 };
 use crate::council::Council;
 use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule, call_of};
@@ -75,6 +77,8 @@ pub enum What {
         /// The one that the game goes back to. It is earlier if the log had skipped or dropped the branch.
         resumes: Position,
     },
+    /// The peer's tentative stream gave this item, or else it broke.
+    Tentative(Option<Tentative>),
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -115,6 +119,8 @@ pub struct Recorder {
     /// When `batches` grows to this, those that nobody holds are dropped.
     sweep_at: usize,
     sittings: Vec<(Micros, Vec<Council>)>,
+    /// For each peer, where in its stream the guesses are that have no outcome yet.
+    open_guesses: HashMap<PeerIx, HashMap<EventId, usize>>,
 }
 
 impl Recorder {
@@ -129,8 +135,8 @@ impl Recorder {
             calls: Default::default(),
             streams: vec![Stream::default(); schedule.peers.len()],
         };
-        let (indexes, batches, sittings) = Default::default();
-        Self { history, indexes, batches, sweep_at: 1024, sittings }
+        let (indexes, batches, sittings, open_guesses) = Default::default();
+        Self { history, indexes, batches, sweep_at: 1024, sittings, open_guesses }
     }
 
     /// Adds an observation.
@@ -143,6 +149,9 @@ impl Recorder {
                     stream.ids.push(id);
                 }
                 stream.entries.push(Entry::Started { forgot });
+                if stream.entries.len() > 1 {
+                    self.guessed(peer, None, now);
+                }
             }
             What::Called(call) => self.called(call, now),
             What::Answered { call, answer } => self.answered(call, answer, now),
@@ -151,6 +160,7 @@ impl Recorder {
                 deliver(&mut self.history.streams[peer as usize], &runs, now);
             }
             What::DeliveredShared(batch) => self.delivered_shared(peer, &batch, now),
+            What::Tentative(item) => self.guessed(peer, item, now),
             What::Gap(gap) => stream.entries.push(Entry::Gap(now, gap)),
             What::Uploaded(sent) => {
                 // A runner's timer fires a little after the second that it reports on.
@@ -223,6 +233,28 @@ impl Recorder {
         record.unanswered.shrink_to_fit();
     }
 
+    fn guessed(&mut self, peer: PeerIx, item: Option<Tentative>, now: Millis) {
+        let Stream { guesses, stray_guesses, .. } = &mut self.history.streams[peer as usize];
+        let open = self.open_guesses.entry(peer).or_default();
+        let (id, outcome) = match item {
+            None => return open.drain().for_each(|(_, it)| guesses[it].outcome = Outcome::Crashed),
+            Some(Tentative::Likely { id, payload }) => {
+                *stray_guesses += u32::from(open.insert(id, guesses.len()).is_some());
+                let event = seen(self.history.scenario.seed, id, &payload).name();
+                let round = Guess::round_of(id);
+                return guesses.push(Guess { event, round, shown: now, outcome: Outcome::Open });
+            }
+            Some(Tentative::Confirmed { id, position }) => {
+                (id, Outcome::Confirmed(position.0 as u32))
+            }
+            Some(Tentative::Withdrawn { id }) => (id, Outcome::Withdrawn(now)),
+        };
+        match open.remove(&id) {
+            Some(index) => guesses[index].outcome = outcome,
+            None => *stray_guesses += 1,
+        }
+    }
+
     fn delivered_shared(&mut self, peer: PeerIx, batch: &Arc<dyn Batch>, now: Millis) {
         let address = Arc::as_ptr(batch).addr();
         if !self.batches.contains_key(&address) {
@@ -239,11 +271,7 @@ impl Recorder {
     fn examine(&mut self, events: &[Event]) -> Vec<Run> {
         let mut runs: Vec<Run> = Vec::new();
         for event in events {
-            let payload = match call_of(self.history.scenario.seed, &event.payload) {
-                Some(number) => Payload::Call(number),
-                None => Payload::Other(hash(&event.payload)),
-            };
-            let seen = Seen { id: event.id, payload };
+            let seen = seen(self.history.scenario.seed, event.id, &event.payload);
             let first = *self.indexes.entry(seen).or_insert_with(|| {
                 self.history.events.push(seen);
                 self.history.events.len() as u32 - 1
@@ -255,6 +283,12 @@ impl Recorder {
         }
         runs
     }
+}
+
+fn seen(seed: u64, id: EventId, payload: &[u8]) -> Seen {
+    let payload =
+        call_of(seed, payload).map_or_else(|| Payload::Other(hash(payload)), Payload::Call);
+    Seen { id, payload }
 }
 
 fn deliver(stream: &mut Stream, runs: &[Run], at: Millis) {

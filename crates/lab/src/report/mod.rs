@@ -102,6 +102,8 @@ pub struct Figures {
     pub evictions: u64,
     /// From when a call's first try was due to its delivery, over all owed pairs.
     pub latency_ms: Latency,
+    /// How early and how often right the tentative stream was.
+    pub tentative: TentativeFigures,
     /// How long the peers took to be usable, from the start of the scope.
     pub recovery: Recovery,
     /// What the peers sent.
@@ -154,6 +156,35 @@ pub struct Latency {
     pub unstruck_p99: Millis,
     /// The slowest delivery of a call whose first try found its peer live.
     pub max_live: Millis,
+}
+
+/// The tentative stream, at the sample of peers whose clients follow it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct TentativeFigures {
+    /// How many those are.
+    pub peers: u64,
+    /// The median time from a call to the guess that was confirmed, or else to the delivery.
+    pub p50: Millis,
+    /// Its 99th percentile.
+    pub p99: Millis,
+    /// The median time to the delivery, at the same peers.
+    pub final_p50: Millis,
+    /// Its 99th percentile.
+    pub final_p99: Millis,
+    /// How far the first 99th percentile is ahead of the second.
+    pub p99_lead_ms: Millis,
+    /// The share of the deliveries that had been guessed.
+    pub foreseen_share: f64,
+    /// The guesses that were withdrawn.
+    pub withdrawn: u64,
+    /// The pairs of a peer and a round that it guessed at.
+    pub rounds: u64,
+    /// Those in which it withdrew any guess.
+    pub wrong_rounds: u64,
+    /// Their share.
+    pub wrong_share: f64,
+    /// The rounds in which any of the peers withdrew a guess.
+    pub rounds_wrong_anywhere: u64,
 }
 
 /// How peers came back into use, healthy or not. Times are from the start of the scope.
@@ -309,6 +340,7 @@ impl Figures {
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
             Some("other_traffic") => self.other_traffic.packets > 0,
+            Some("tentative") => self.tentative.rounds > 0,
             Some("recovery") => self.recovery.peers > 0,
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);

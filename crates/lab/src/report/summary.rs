@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Contention, Group, Latency, NEVER, Report, Upload, Verdict};
+use super::{Contention, Group, Latency, NEVER, Report, TentativeFigures, Upload, Verdict};
 use crate::history::Millis;
 
 impl Report {
@@ -71,6 +71,25 @@ impl Report {
                 "{contested_rounds} of {rounds} rounds; {restamped_events} events restamped"
             );
             rows.push(("contested", text));
+        }
+        let tentative = figures.tentative;
+        if tentative.peers > 0 {
+            let TentativeFigures { peers, p50, p99, final_p50, final_p99, p99_lead_ms, .. } =
+                tentative;
+            let text = format!(
+                "p50 {p50}, p99 {p99} ms, where final is {final_p50}, {final_p99}: \
+                 {p99_lead_ms} ms ahead; {:.3}% foreseen, at {peers} peers",
+                tentative.foreseen_share * 100.0
+            );
+            rows.push(("tentative", text));
+            let TentativeFigures { withdrawn, rounds, wrong_rounds, rounds_wrong_anywhere, .. } =
+                tentative;
+            let text = format!(
+                "{withdrawn} guesses, in {wrong_rounds} of those peers' {rounds} rounds ({:.3}%); \
+                 {rounds_wrong_anywhere} distinct rounds",
+                tentative.wrong_share * 100.0
+            );
+            rows.push(("withdrawn", text));
         }
         let relays = figures.relays;
         if relays != Default::default() {

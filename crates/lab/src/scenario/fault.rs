@@ -1,10 +1,10 @@
 //! Timed faults, whom they strike, and cheaters.
 
-use std::time::Duration;
-
-use murmuration_core::{ClockJump, Peer};
+use murmuration_core::Peer;
+use murmuration_hooks::ClockJump;
 use serde::{Deserialize, Serialize};
 
+use crate::inspect::Inspect;
 use crate::link::OtherTraffic;
 
 /// One thing that goes wrong, once or repeatedly.
@@ -265,10 +265,10 @@ pub enum Jump {
 impl From<Jump> for ClockJump {
     fn from(jump: Jump) -> Self {
         match jump {
-            Jump::AheadS(seconds) => Self::Ahead(Duration::from_secs_f64(seconds)),
-            Jump::BehindS(seconds) => Self::Behind(Duration::from_secs_f64(seconds)),
-            Jump::Zero => Self::Zero,
-            Jump::NearMax => Self::NearMax,
+            Jump::AheadS(seconds) => Self((seconds * 1e6) as i64),
+            Jump::BehindS(seconds) => Self((seconds * -1e6) as i64),
+            Jump::Zero => Self(i64::MIN),
+            Jump::NearMax => Self(i64::MAX),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use murmuration_core::params::QUIET_BATCH;
 use murmuration_core::{LogIndex, Position, Read, Record, rewind};
+use murmuration_hooks::superseded;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -181,7 +182,7 @@ fn supersede(durable: &mut Vec<(Micros, Record)>) {
     durable.retain(|(_, record)| !matches!(record, Record::Note(_)));
     if let Some((_, Record::Checkpoint(last))) = durable.iter_mut().rfind(|it| is_checkpoint(&it.1))
     {
-        *last = Arc::new(last.superseded());
+        *last = Arc::new(superseded(last));
     }
 }
 

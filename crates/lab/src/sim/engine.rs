@@ -2,13 +2,17 @@
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::sync::Arc;
 
-use murmuration_core::{CheckpointId, Contact, Identity, Peer, PeerId, Round, Shared, Status};
+use murmuration_core::{
+    CheckpointId, Contact, HistoryId, Identity, Peer, PeerId, Phase, Round, Shared, Status,
+};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::host::{Host, Order};
+use super::memo::Memo;
 use super::node::Protocol;
 use super::shard::Shard;
 use super::stage::{Stage, entropy};
@@ -16,6 +20,7 @@ use super::totals::Totals;
 use super::transport::first_contact;
 use crate::council::{Council, Size};
 use crate::history::{Observation, What};
+use crate::inspect::Inspect;
 use crate::schedule::Micros;
 use crate::schedule::{Action, Call, Disk, PeerIx, SECOND, Schedule, Step};
 
@@ -68,8 +73,9 @@ impl<'a> Simulation<'a> {
         for (peer, host) in hosts(&stage).enumerate() {
             dealt[peer % count].push(host);
         }
-        let shared = Shared::new(options.scheme());
-        let shard = |hosts| Shard::new(&stage, hosts, count, shared.for_thread());
+        let memo = Memo::new(options.scheme());
+        let shared = || Shared(Arc::new(memo.for_thread()));
+        let shard = |hosts| Shard::new(&stage, hosts, count, shared());
         let calls: Box<dyn Iterator<Item = Call>> = Box::new(schedule.calls());
         Self {
             shards: dealt.into_iter().map(shard).collect(),
@@ -158,6 +164,22 @@ impl<'a> Simulation<'a> {
         let index = |id: &PeerId| self.indexes.get(id).copied();
         let settings = self.stage.world.council;
         self.peer(peer).map_or(Vec::new(), |peer| Council::known_to(peer, settings, index))
+    }
+
+    /// Whether, as far as `peer` knows, the next draw of a council may seat `member`.
+    pub fn is_candidate(&self, peer: PeerIx, member: PeerIx) -> bool {
+        self.peer(peer).is_some_and(|it| it.is_candidate(self.stage.ids[member as usize]))
+    }
+
+    /// Whether a peer has no history, or no honest peer that is live in `history` retains its next round.
+    pub fn must_skip(&self, peer: PeerIx, history: HistoryId) -> bool {
+        let Some(own) = self.status(peer) else { return false };
+        let could_serve = |(other, status): (PeerIx, Status)| {
+            (status.phase, status.history) == (Phase::Live, history)
+                && !self.schedule().peers[other as usize].cheater
+                && self.host(other).is_some_and(|it| it.retains(own.round + 1))
+        };
+        own.members == 0 || !self.statuses().any(could_serve)
     }
 
     /// Makes a call that is not in the schedule, once that has run out.

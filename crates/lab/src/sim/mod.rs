@@ -12,6 +12,7 @@ mod game;
 mod host;
 mod intercept;
 mod mail;
+mod memo;
 mod node;
 mod owner;
 mod processor;
@@ -30,7 +31,9 @@ mod transport;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use murmuration_core::{MAX_SNAPSHOT_BYTES, Scheme};
+use murmuration_core::MAX_SNAPSHOT_BYTES;
+use murmuration_core::internals::Scheme;
+use murmuration_hooks::{Cancelling, Insecure};
 
 pub use engine::Simulation;
 pub use node::{Boot, Node, Protocol, Shipped};
@@ -96,7 +99,7 @@ pub struct Options {
 impl Options {
     /// How votes are signed.
     pub fn scheme(&self) -> Scheme {
-        if self.real_signatures { Scheme::Bls } else { Scheme::Insecure }
+        if self.real_signatures { &Cancelling } else { &Insecure }
     }
 }
 

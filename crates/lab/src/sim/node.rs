@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use murmuration_core::{
-    ClockJump, Config, Founder, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused,
-    Shared, Status, Ticket, Time, World,
+    Config, LogIndex, Output, Peer, PeerId, Record, RecoverError, Refused, Status, Ticket, Time,
+    World,
 };
+use murmuration_hooks::{ClockJump, Founder, Hooks, genesis, keyed};
 
 use super::processor::reported_work_us;
 use crate::schedule::{Micros, PeerIx};
@@ -27,8 +28,6 @@ pub struct Boot {
     pub peer: PeerIx,
     /// Its settings.
     pub config: Config,
-    /// The memo that the simulated peers share.
-    pub shared: Shared,
     /// Its log, from the last checkpoint on.
     pub recovered: Vec<Record>,
     /// Its entropy.
@@ -44,8 +43,7 @@ pub struct Boot {
 impl Boot {
     /// Starts the shipped peer.
     pub fn into_peer(self) -> Result<Peer, RecoverError> {
-        let mut peer =
-            Peer::simulated(self.config, self.shared, self.recovered, self.seed, self.now)?;
+        let mut peer = Peer::new(self.config, self.recovered, self.seed, self.now)?;
         if self.is_first_run {
             peer.assume_first_run();
         }
@@ -93,66 +91,56 @@ pub trait Node: Send {
     }
 }
 
-/// Implements [`Node`] for a type that has all its methods already.
-macro_rules! forward_node {
-    ($peer:ty $(, $more:item)*) => {
-        impl Node for $peer {
-            $($more)*
-            fn broadcast(
-                &mut self,
-                now: Time,
-                payload: Bytes,
-                key: Option<&[u8]>,
-            ) -> Result<Ticket, Refused> {
-                self.broadcast(now, payload, key)
-            }
-            fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
-                self.handle_datagram(now, from, bytes);
-            }
-            fn handle_timeout(&mut self, now: Time) {
-                self.handle_timeout(now);
-            }
-            fn handle_synced(&mut self, now: Time, through: LogIndex) {
-                self.handle_synced(now, through);
-            }
-            fn handle_read(&mut self, now: Time, ticket: Ticket, records: Vec<Record>) {
-                self.handle_read(now, ticket, records);
-            }
-            fn leave(&mut self, now: Time) {
-                self.leave(now);
-            }
-            fn jump_clock(&mut self, now: Time, jump: ClockJump) {
-                self.jump_clock(now, jump);
-            }
-            fn poll_output(&mut self) -> Option<Output> {
-                self.poll_output()
-            }
-            fn poll_timeout(&self) -> Time {
-                self.poll_timeout()
-            }
-            fn status(&self, now: Time) -> Status {
-                self.status(now)
-            }
-        }
-    };
-}
-
-forward_node!(
-    Peer,
+impl Node for Peer {
     fn peer(&self) -> Option<&Peer> {
         Some(self)
-    },
+    }
     fn peer_mut(&mut self) -> Option<&mut Peer> {
         Some(self)
     }
-);
+    fn broadcast(
+        &mut self,
+        now: Time,
+        payload: Bytes,
+        key: Option<&[u8]>,
+    ) -> Result<Ticket, Refused> {
+        self.broadcast(now, payload, key.and_then(keyed))
+    }
+    fn handle_datagram(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
+        self.handle_datagram(now, from, bytes);
+    }
+    fn handle_timeout(&mut self, now: Time) {
+        self.handle_timeout(now);
+    }
+    fn handle_synced(&mut self, now: Time, through: LogIndex) {
+        self.handle_synced(now, through);
+    }
+    fn handle_read(&mut self, now: Time, ticket: Ticket, records: Vec<Record>) {
+        self.handle_read(now, ticket, records);
+    }
+    fn leave(&mut self, now: Time) {
+        self.leave(now);
+    }
+    fn jump_clock(&mut self, now: Time, jump: ClockJump) {
+        Hooks::jump_clock(self, now, jump);
+    }
+    fn poll_output(&mut self) -> Option<Output> {
+        self.poll_output()
+    }
+    fn poll_timeout(&self) -> Time {
+        self.poll_timeout()
+    }
+    fn status(&self, now: Time) -> Status {
+        self.status(now)
+    }
+}
 
 /// The protocol that players run.
 pub struct Shipped;
 
 impl Protocol for Shipped {
     fn genesis(&self, world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
-        Peer::genesis(world, members, seed)
+        genesis(world, members, seed)
     }
 
     fn start(&self, boot: Boot) -> Result<Box<dyn Node>, RecoverError> {

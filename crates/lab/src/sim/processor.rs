@@ -4,6 +4,7 @@
 //! is busy: packets and calls wait for it, and so do its timer and the news from its disk.
 
 use murmuration_core::Peer;
+use murmuration_hooks::Hooks;
 
 use crate::schedule::Micros;
 
@@ -41,9 +42,10 @@ mod tests {
     use bytes::Bytes;
 
     use murmuration_core::{
-        ClockJump, Contact, Founder, LogIndex, Output, PeerId, Record, RecoverError, Refused,
-        Status, Ticket, Time, World,
+        Contact, LogIndex, Output, PeerId, Record, RecoverError, Refused, Status, Ticket, Time,
+        World,
     };
+    use murmuration_hooks::{ClockJump, Founder};
 
     use super::*;
     use crate::history::What;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use murmuration_core::Status;
+use murmuration_hooks::Hooks;
 
 use super::Simulation;
 use crate::history::Observation;
@@ -56,8 +57,8 @@ impl Trace {
         for &peer in &self.watch {
             let line = simulation.status(peer).map_or("is not running".into(), |it| status(&it));
             eprintln!("{:8.3} peer {peer} {line}", seconds(now));
-            if let Some(core) = simulation.peer(peer) {
-                eprintln!("{:8.3} peer {peer} next round: {}", seconds(now), core.describe_vote());
+            if let Some(vote) = simulation.peer(peer).and_then(|it| it.describe_vote()) {
+                eprintln!("{:8.3} peer {peer} next round: {vote}", seconds(now));
             }
         }
     }

@@ -16,7 +16,7 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Event, Gap, Phase, Position, Receipt};
+use murmuration_core::{Event, EventId, Gap, Phase, Position, Receipt, Tentative, Timestamp};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -115,7 +115,7 @@ impl Api {
             anyhow::Ok(match status.as_u16() {
                 200 => {
                     let Item { id, position, .. } = serde_json::from_slice(&body)?;
-                    Answer::Accepted(Receipt { id: id.parse()?, position })
+                    Answer::Accepted(Receipt { id: read_id(id)?, position })
                 }
                 400..500 => Answer::Refused,
                 503 => Answer::NotLive,
@@ -138,7 +138,8 @@ impl Api {
     ) {
         let reading = async {
             loop {
-                let (mut body, mut unread) = (self.subscribe(&position).await?, Vec::new());
+                let path = format!("events?after={}", position.load(Ordering::Relaxed));
+                let (mut body, mut unread) = (self.subscribe(&path).await?, Vec::new());
                 while let Some(Ok(frame)) = body.frame().await {
                     surroundings.wait_for(|now| !now.unread).await?;
                     unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
@@ -153,10 +154,32 @@ impl Api {
         observe(What::Failed(format!("its stream is unreadable: {error:#}")));
     }
 
-    async fn subscribe(&self, position: &AtomicU64) -> anyhow::Result<Incoming> {
-        let path = format!("events?after={}", position.load(Ordering::Relaxed));
+    /// Reads the tentative stream in the same way.
+    pub async fn follow_tentative(self, observe: impl Fn(What)) {
+        let reading = async {
+            loop {
+                let (mut body, mut unread) = (self.subscribe("tentative").await?, Vec::new());
+                while let Some(Ok(frame)) = body.frame().await {
+                    unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+                    let whole = memchr::memrchr(b'\n', &unread).map_or(0, |end| end + 1);
+                    for line in std::str::from_utf8(&unread[..whole])?.lines() {
+                        read_guess(line)?
+                            .into_iter()
+                            .for_each(|it| observe(What::Tentative(Some(it))));
+                    }
+                    unread.drain(..whole);
+                }
+                observe(What::Tentative(None));
+                tokio::time::sleep(RECONNECT_PAUSE).await;
+            }
+        };
+        let Err::<std::convert::Infallible, anyhow::Error>(error) = reading.await;
+        observe(What::Failed(format!("its tentative stream is unreadable: {error:#}")));
+    }
+
+    async fn subscribe(&self, path: &str) -> anyhow::Result<Incoming> {
         loop {
-            let request = self.request(Method::GET, &path).body(Full::default())?;
+            let request = self.request(Method::GET, path).body(Full::default())?;
             if let Ok(response) = self.client.request(request).await {
                 ensure!(response.status() == StatusCode::OK, "status {}", response.status());
                 return Ok(response.into_body());
@@ -164,6 +187,29 @@ impl Api {
             tokio::time::sleep(RECONNECT_PAUSE).await;
         }
     }
+}
+
+/// Reads an event's ID, as the API prints it.
+fn read_id(text: &str) -> anyhow::Result<EventId> {
+    let [timestamp, broadcaster, sequence] = Vec::from_iter(text.split('-'))[..] else {
+        anyhow::bail!("{text} is not an event's ID");
+    };
+    let timestamp = Timestamp(timestamp.parse()?);
+    Ok(EventId { timestamp, broadcaster: broadcaster.parse()?, sequence: sequence.parse()? })
+}
+
+fn read_guess(line: &str) -> anyhow::Result<Option<Tentative>> {
+    let Item { r#type, id, payload, position, .. } =
+        serde_json::from_str(line).with_context(|| line.to_owned())?;
+    Ok(match r#type {
+        "likely" => Some(Tentative::Likely {
+            id: read_id(id)?,
+            payload: BASE64_STANDARD.decode(payload)?.into(),
+        }),
+        "confirmed" => Some(Tentative::Confirmed { id: read_id(id)?, position }),
+        "withdrawn" => Some(Tentative::Withdrawn { id: read_id(id)? }),
+        _ => None,
+    })
 }
 
 fn read_lines(lines: &str, position: &AtomicU64, observe: &impl Fn(What)) -> anyhow::Result<()> {
@@ -180,7 +226,7 @@ fn read_lines(lines: &str, position: &AtomicU64, observe: &impl Fn(What)) -> any
         match (item.r#type, item.reason) {
             ("event", _) => events.push(Event {
                 position: item.position,
-                id: item.id.parse()?,
+                id: read_id(item.id)?,
                 payload: BASE64_STANDARD.decode(item.payload)?.into(),
             }),
             ("gap", "late") => {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use murmuration::WorldFile;
 use murmuration::lab::{seed_identity, seed_log};
-use murmuration_core::{Identity, Peer, Position, Scheme};
+use murmuration_core::internals::{Bls, Signatures};
+use murmuration_core::{Identity, Position};
+use murmuration_hooks::genesis;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -73,10 +75,10 @@ impl Conductor {
         let member = |peer: PeerIx| {
             let identity = Identity::from_secret(schedule.peers[peer as usize].secret);
             let secret = identity.vote_secret().expect("it follows from the secret");
-            (self.layout.contact(peer), Scheme::Bls.key(secret), schedule.declared_line(peer))
+            (self.layout.contact(peer), Bls.key(secret), schedule.declared_line(peer))
         };
         let members: Vec<_> = (0..schedule.initial).map(member).collect();
-        let logs = Peer::genesis(&world.world, &members, world.world.id());
+        let logs = genesis(&world.world, &members, world.world.id());
         for peer in self.initial_peers().into_iter().filter(|&peer| !folders.peer(peer).exists()) {
             seed_identity(&folders.peer(peer), schedule.peers[peer as usize].secret)?;
             seed_log(&folders.peer(peer), &world, &logs[peer as usize])?;

@@ -22,8 +22,11 @@ use super::monitor::{Monitor, Sighting};
 use super::peer::orders::{Damage, Order, Setup, Surroundings};
 use super::process::{Entry, Process, Program};
 use super::stage::Stage;
-use crate::history::{Answer, Meter, Sent, What};
+use crate::history::{Answer, Meter, Sent, What, is_watcher};
 use crate::schedule::{Call, Disk, Exit, Micros, PeerIx};
+
+/// About how many games follow the tentative stream. It doubles the work of reading a peer.
+const WATCHERS: u32 = 2;
 
 /// What the conductor asks of a keeper.
 pub enum Cue {
@@ -203,8 +206,19 @@ impl Keeper {
         }
         let (stage, peer) = (self.stage.clone(), self.peer);
         let observe = move |what| stage.observe(peer, what);
-        let reader =
-            api.clone().follow(self.position.clone(), self.surroundings.subscribe(), observe);
+        let events = api.clone().follow(
+            self.position.clone(),
+            self.surroundings.subscribe(),
+            observe.clone(),
+        );
+        let watches = is_watcher(peer, self.stage.schedule.initial, WATCHERS);
+        let guesses = api.clone().follow_tentative(observe);
+        let reader = async move {
+            tokio::select! {
+                () = events => {}
+                () = guesses, if watches => {}
+            }
+        };
         running.client = Some((api, tokio::spawn(reader)));
     }
 

@@ -26,7 +26,8 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, OnceLock};
 
 use fastrand::Rng;
-use murmuration_core::{Contact, Founder, PeerId, Record, RecoverError, World};
+use murmuration_core::{Contact, PeerId, Record, RecoverError, World};
+use murmuration_hooks::Founder;
 
 use crate::sim::{Boot, Node, Protocol};
 

@@ -14,9 +14,10 @@ use super::view::{Entry, View};
 use super::wire::{Message, Pieces};
 use crate::sim::{Boot, Node};
 use murmuration_core::{
-    Block, ClockJump, Config, Contact, Counters, Gap, LinkStatus, LogIndex, MAX_PAYLOAD_BYTES,
-    Output, PeerId, Phase, Position, Record, Refused, Round, Status, Ticket, Time, Timestamp,
+    Config, Contact, Counters, Gap, LinkStatus, LogIndex, MAX_PAYLOAD_BYTES, Output, PeerId, Phase,
+    Position, Record, Refused, Round, Status, Ticket, Time, Timestamp,
 };
+use murmuration_hooks::{ClockJump, block_of};
 
 /// A joiner swaps every round for this long, which puts it in about as many views as anyone.
 const WARM_UP_ROUNDS: u64 = 30;
@@ -174,10 +175,8 @@ impl Node for Peer {
     fn jump_clock(&mut self, _now: Time, jump: ClockJump) {
         let clock = &mut self.dissemination.clock;
         *clock = match jump {
-            ClockJump::Ahead(span) => *clock + span.as_millis() as u64,
-            ClockJump::Behind(span) => *clock - span.as_millis() as u64,
-            ClockJump::Zero => Timestamp(0),
-            ClockJump::NearMax => Timestamp(u64::MAX - 16),
+            ClockJump(i64::MAX) => Timestamp(u64::MAX - 16),
+            ClockJump(by_us) => Timestamp(clock.0.saturating_add_signed(by_us / 1000)),
         };
     }
 
@@ -211,6 +210,8 @@ impl Node for Peer {
             history: Default::default(),
             stands_through: None,
             is_copy: false,
+            version: 0,
+            updated_voters: 0,
             phase,
             cause: match phase {
                 Phase::Live => murmuration_core::Cause::Publishing,
@@ -314,7 +315,7 @@ impl Peer {
         let events = self.ordering.take_stable(lemmas::time_to_live(peers));
         if !events.is_empty() {
             self.round = self.round + 1;
-            let block = Arc::new(Block::new(self.round, after, events));
+            let block = Arc::new(block_of(self.round, after, events));
             self.append(Record::Block(block.clone()));
             self.unsynced.push_back((self.appended, Output::Deliver(block)));
         }

@@ -75,20 +75,13 @@ const KNOWN: &[(&str, Case, &str)] = &[
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
         Sims("regressions/crowded-server", 100),
-        "slowest_join_ms",
+        FIXED,
     ),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
 pub fn fails(seed: u64) -> bool {
     KNOWN.iter().any(|(_, case, kind)| matches!(case, Seed(it) if *it == seed) && *kind != FIXED)
-}
-
-/// Whether a file is listed as failing in this way on a few of its seeds.
-pub fn sometimes_fails(file: &str, found: &[String]) -> bool {
-    KNOWN
-        .iter()
-        .any(|(_, case, kinds)| matches!(case, Sims(it, _) if *it == file) && are(kinds, found))
 }
 
 fn are(kinds: &str, found: &[String]) -> bool {

@@ -35,7 +35,7 @@ pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 /// Earlier formats have the same frames, but records that this version cannot read.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
 const RUN: u8 = 6;
@@ -162,7 +162,7 @@ impl Contents<'_> {
 }
 
 /// A note with parcels, and where its frame is in the last segment.
-pub struct Source {
+pub struct WrittenNote {
     pub note: Arc<Note>,
     pub bytes: Range<u64>,
 }
@@ -187,21 +187,21 @@ pub fn repeats(records: &[Record]) -> u8 {
 }
 
 /// A record, the number of its successors that go with it, and the note that may abridge it.
-pub type Entry<'a> = (&'a Record, u8, Option<&'a Source>);
+pub type Entry<'a> = (&'a Record, u8, Option<&'a WrittenNote>);
 
-fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
+fn write_body((record, repeats, written): Entry, out: &mut Vec<u8>) {
     let Label { kind, round, after, through, is_empty, .. } = Label::of(record);
     if repeats > 0 {
         out.extend([RUN, repeats]);
     }
     let label = [round.0, after.0, through.0].map(u64::to_le_bytes);
-    if let (Record::Block(block), Some(Source { note, bytes })) = (record, source)
+    if let (Record::Block(block), Some(WrittenNote { note, bytes })) = (record, written)
         && !is_empty
     {
         out.push(ABRIDGED);
         out.extend(label.as_flattened());
         out.extend([bytes.start, bytes.end].map(|at| small(at).to_le_bytes()).as_flattened());
-        block.abridge(note, out);
+        super::abridged::abridge(block, note, out);
     } else {
         out.push(if is_empty { EMPTY_BLOCK } else { kind as u8 });
         out.extend(label.as_flattened());
@@ -224,7 +224,7 @@ impl Place {
         hasher.finalize()
     }
 
-    /// Adds a frame to `out`: of a record, abridged if it has a source, or else a mark.
+    /// Adds a frame to `out`: of a record, abridged if it has a note, or else a mark.
     pub fn write(self, synced: u64, entry: Option<Entry>, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; FRAME_BYTES]);

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::certificate_check::Guest;
-use super::witnesses::Witness;
+use super::observers::Observer;
+use super::permit_check::Guest;
 use super::{Far, Packet, Path};
 
 /// How long after opening QUIC keeps its own timing, to repair the handshake's last packets.
@@ -39,7 +39,7 @@ pub struct Connection {
     pub far: Option<Far>,
     /// Whether the dialler's pass asked for our relay.
     pub is_client: bool,
-    /// Who passed the certificate check, once the connection is open.
+    /// Who passed the permit check, once the connection is open.
     pub guest: Option<Guest>,
     /// Where the far end said that our knock came from, if we dialled.
     pub sees_us_at: Option<SocketAddr>,
@@ -92,10 +92,10 @@ impl Connection {
     }
 
     /// Its word on our address, if it is open and direct, and has lately been heard from.
-    pub fn witness(&self, now: Instant) -> Option<Witness> {
+    pub fn observer(&self, now: Instant) -> Option<Observer> {
         let (Path::Direct(at), Some((key, _))) = (self.path, self.guest) else { return None };
         let is_fresh = now - self.heard? < QUIET_SILENCE && !self.is_silent(now);
-        is_fresh.then_some(Witness { key, at, sees_us_at: self.sees_us_at })
+        is_fresh.then_some(Observer { key, at, sees_us_at: self.sees_us_at })
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {

@@ -70,7 +70,9 @@ impl Invite {
     /// The TLS settings for dialling and for answering.
     pub fn tls(self, identity: Identity) -> (rustls::ClientConfig, rustls::ServerConfig) {
         let mut shown = vec![self.badge(identity.id())];
-        shown.extend(identity.certificate().map(|certificate| certificate.encode().into()));
+        shown.extend(
+            identity.permit().map(|it| postcard::to_stdvec(it).expect("it encodes").into()),
+        );
         let own = CertifiedKey::new(shown, Arc::new(OwnKey(identity)));
         let own = Arc::new(SingleCertAndKey::from(own));
         #[allow(deprecated, reason = "post-quantum key shares would double a handshake's packets")]

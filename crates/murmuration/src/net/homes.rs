@@ -1,6 +1,6 @@
 //! What a peer gives out as its contact, and its *homes*: the relays that reach it behind NAT.
 //!
-//! Whether a peer is behind NAT, and at what address, is for its witnesses to say. A relay has no
+//! Whether a peer is behind NAT, and at what address, is for its observers to say. A relay has no
 //! more say in that than any other member. Relays are learnt from the contacts that the core sends
 //! to, as *offers*. An offer only ever fills a vacancy at a peer that is known to be behind NAT,
 //! and is named in the peer's contact only after the relay has answered.
@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use murmuration_core::PeerId;
 
 use super::address_hints::Sighting;
+use super::observers::{Observer, agreed_address};
 use super::scope::Scope;
-use super::witnesses::{Witness, agreed_address};
 
 /// The relay in the contact of a peer that cannot be dialled directly and has no relay either.
 pub const NO_RELAY: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
@@ -58,7 +58,7 @@ pub struct Homes {
     /// Those of the world's lasting contacts. They are dialled like the player's, but have no more say
     /// than any member about where this peer is.
     pub listed: Vec<SocketAddr>,
-    /// Where the witnesses last agreed that we are.
+    /// Where the observers last agreed that we are.
     seen_at: Option<SocketAddr>,
     /// The outside address that our router says it forwards to us.
     mapped: Option<SocketAddr>,
@@ -120,7 +120,7 @@ impl Homes {
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         match (self.sighting(), self.mapped) {
             (None, _) => (self.own, None),
-            // A router behind a second one grants an address that the witnesses do not see.
+            // A router behind a second one grants an address that the observers do not see.
             (Some(seen), Some(mapped)) if mapped.ip() == seen.addr.ip() => {
                 (mapped, self.reached.is_none().then_some(seen.relay))
             }
@@ -145,7 +145,7 @@ impl Homes {
         }
     }
 
-    /// Whether the player or the witnesses have said where this peer is.
+    /// Whether the player or the observers have said where this peer is.
     pub fn knows_its_address(&self) -> bool {
         self.is_fixed || self.seen_at.is_some()
     }
@@ -197,21 +197,21 @@ impl Homes {
         }
     }
 
-    /// Gives out this address from now on, whatever the witnesses say.
+    /// Gives out this address from now on, whatever the observers say.
     pub fn fix(&mut self, own: SocketAddr) {
         (self.own, self.is_fixed, self.seen_at, self.named) = (own, true, None, None);
         self.homes.clear();
     }
 
     /// Takes the word of all the direct connections that work now.
-    pub fn observe(&mut self, witnesses: Vec<Witness>) {
-        for scope in witnesses.iter().filter_map(|it| Scope::of(it.at)) {
+    pub fn observe(&mut self, observers: Vec<Observer>) {
+        for scope in observers.iter().filter_map(|it| Scope::of(it.at)) {
             if !self.met_on.contains(&scope) {
                 self.met_on.push(scope);
             }
         }
         if !self.is_fixed {
-            let agreed = agreed_address(self.own, self.seen_at, &self.given, witnesses);
+            let agreed = agreed_address(self.own, self.seen_at, &self.given, observers);
             self.seen_at = agreed.or(self.seen_at);
         }
     }

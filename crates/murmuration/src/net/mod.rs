@@ -4,11 +4,11 @@
 //! |---|---|
 //! | `knock`, `backoff`, `scope` | The small exchange before a dial, how often, and at which addresses |
 //! | `credentials` | Proof of the invite: a code in the knock, a badge in the handshake |
-//! | `certificate_check` | The owner's certificates, where a world requires them |
+//! | `permit_check` | The owner's permits, where a world requires them |
 //! | `quic`, `connection` | One QUIC connection, driven so that acknowledgements ride on data |
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
-//! | `witnesses` | This peer's public address, by the word of most of its connections |
+//! | `observers` | This peer's public address, by the word of most of its connections |
 //! | `port_mapping` | Asking the home router to forward a port |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
@@ -21,7 +21,6 @@
 
 mod address_hints;
 mod backoff;
-mod certificate_check;
 mod connection;
 mod credentials;
 mod homes;
@@ -29,7 +28,9 @@ mod inbox;
 mod knock;
 pub(crate) mod lan;
 mod links;
-mod port_mapping;
+mod observers;
+mod permit_check;
+pub(crate) mod port_mapping;
 mod quic;
 pub(crate) mod reach;
 mod relay;
@@ -38,7 +39,6 @@ mod scope;
 mod socket;
 #[cfg(test)]
 mod tests;
-mod witnesses;
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -52,8 +52,8 @@ pub use self::{
     backoff::{Backoff, Target},
     homes::Homes,
     knock::KNOCK_BYTES,
+    observers::Observer,
     router::Router,
-    witnesses::Witness,
 };
 
 /// The first bytes of a key: how relays name their clients. A false match only misroutes packets,

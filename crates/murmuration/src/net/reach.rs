@@ -1,27 +1,13 @@
-//! Becoming reachable from the internet: by a port that the home router opens (UPnP), or by a host name.
-//!
-//! Other peers use `port_mapping` once members have shown them where they are. A host has no members yet, and
-//! needs the same outside port in every run, which that library does not let it ask for.
+//! Becoming reachable from the internet at the start: by a port that the home router opens, or by a host name.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use igd_next::{Gateway, PortMappingProtocol, SearchOptions};
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 
+use super::port_mapping::PortRequest;
 use super::scope::Scope;
 use crate::Options;
 use crate::roots::look_up;
-
-/// A router answers at once or never, and the peer's start waits this long for it.
-const SEARCH: Duration = Duration::from_secs(2);
-/// A router that answers the search and then hangs is given up on after this.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// A port is asked for again this often, which also notices a new public address.
-pub(crate) const RENEW_EVERY: Duration = Duration::from_secs(60);
-/// The port closes this long after the peer has stopped.
-const LEASE_SECONDS: u32 = 180;
 
 /// From where a peer can be dialled. Each variant's comment is also its sentence for people.
 #[repr(i32)]
@@ -50,8 +36,7 @@ pub enum Reach {
 pub(crate) enum Opener {
     Settled(Reach),
     Name(String),
-    /// It holds the port that the router gave last time.
-    Router(Option<u16>),
+    Router(PortRequest),
 }
 
 impl Opener {
@@ -67,7 +52,7 @@ impl Opener {
                     && !options.no_port_mapping
                     && own.is_ipv4() =>
             {
-                Self::Router(None)
+                Self::Router(PortRequest::new(own))
             }
             Some(_) => Self::Settled(Reach::NotAsked),
         }
@@ -81,39 +66,8 @@ impl Opener {
                 let found = look_up((name.clone(), own.port()), own).await;
                 (Reach::Public, found.ok_or(Reach::NameNotFound))
             }
-            Self::Router(port) => {
-                let wanted = port.unwrap_or(own.port());
-                let asking = spawn_blocking(move || ask_router(own, wanted));
-                let answer = tokio::time::timeout(PATIENCE, asking).await;
-                let opened = answer.ok().and_then(Result::ok).unwrap_or(Err(Reach::RouterRefused));
-                *port = opened.map(|it| it.port()).ok().or(*port);
-                (Reach::PortOpened, opened)
-            }
+            Self::Router(request) => (Reach::PortOpened, request.ask().await),
         };
         opened.map_or_else(|failure| (failure, None), |addr| (success, Some(addr)))
-    }
-}
-
-fn ask_router(own: SocketAddr, wanted: u16) -> Result<SocketAddr, Reach> {
-    let search = SearchOptions {
-        bind_addr: (own.ip(), 0).into(),
-        timeout: Some(SEARCH),
-        single_search_timeout: Some(SEARCH),
-        ..SearchOptions::default()
-    };
-    let router = igd_next::search_gateway(search).map_err(|_| Reach::NoUpnp)?;
-    // A router that has no public address says so by giving a private one, or none.
-    let public = router.get_external_ip().ok();
-    let public = public.filter(|&ip| Scope::of((ip, wanted).into()) == Some(Scope::Public));
-    Ok((public.ok_or(Reach::DoubleNat)?, map(&router, own, wanted).ok_or(Reach::RouterRefused)?)
-        .into())
-}
-
-/// Asks for the port that old tickets name, and else for any.
-fn map(router: &Gateway, own: SocketAddr, wanted: u16) -> Option<u16> {
-    let (udp, name) = (PortMappingProtocol::UDP, "Murmuration");
-    match router.add_port(udp, wanted, own, LEASE_SECONDS, name) {
-        Ok(()) => Some(wanted),
-        Err(_) => router.add_any_port(udp, own, LEASE_SECONDS, name).ok(),
     }
 }

@@ -1,6 +1,7 @@
 //! What a relay and its clients say, and how much a relay carries.
 
 use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,8 +11,11 @@ use super::Tag;
 
 /// The budget is handed out this often, which is also the longest burst that it allows.
 const PERIOD: Duration = Duration::from_millis(250);
-/// No client may use more than one part in this many.
-const SHARES: u64 = 4;
+/// The most of the budget, in sixteenths, for what one host sends or is sent, and for what it sends to
+/// any one other. Keys cost nothing, so hosts are counted. The second is less than the first, so a host
+/// can neither fill another's share nor have it filled with answers.
+const HOST_SHARE: u64 = 6;
+const PAIR_SHARE: u64 = 4;
 
 /// One datagram on the link between a relay and a client.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,12 +37,15 @@ impl<'a> Message<'a> {
     }
 }
 
+/// A sender and a receiver. `None` stands for any.
+type Account = (Option<IpAddr>, Option<IpAddr>);
+
 /// Keeps relaying within the uplink that its owner offered.
 pub struct Budget {
     bytes_per_period: u64,
     period_start: Instant,
     spent: u64,
-    spent_by: HashMap<Tag, u64>,
+    spent_by: HashMap<Account, u64>,
     answered: HashSet<Tag>,
 }
 
@@ -58,24 +65,32 @@ impl Budget {
         }
     }
 
-    /// Whether a client's keep-alive may be answered. One in each period may borrow from the next
-    /// period, so that a full relay does not seem dead.
-    pub fn answer(&mut self, now: Instant, client: Tag, bytes: u64) -> bool {
+    /// Whether the keep-alive of a client at `host` may be answered. One in each period may borrow from
+    /// the next period, so that a full relay does not seem dead.
+    pub fn answer(&mut self, now: Instant, (client, host): (Tag, IpAddr), bytes: u64) -> bool {
         self.renew(now);
-        let fits = self.spent + bytes <= 2 * self.bytes_per_period && self.answered.insert(client);
-        self.spent += if fits { bytes } else { 0 };
-        fits
+        let accounts = [((Some(host), Some(host)), HOST_SHARE)];
+        self.answered.insert(client) && self.charge(&accounts, 2 * self.bytes_per_period, bytes)
     }
 
-    /// Whether a client's packet may be carried.
-    pub fn spend(&mut self, now: Instant, client: Tag, bytes: u64) -> bool {
+    /// Whether a packet may be carried from one host to another.
+    pub fn spend(&mut self, now: Instant, (from, to): (IpAddr, IpAddr), bytes: u64) -> bool {
         self.renew(now);
-        let own = self.spent_by.entry(client).or_default();
-        let fits = self.spent + bytes <= self.bytes_per_period
-            && *own + bytes <= self.bytes_per_period / SHARES;
+        let (from, to) = (Some(from), Some(to));
+        let accounts =
+            [((from, None), HOST_SHARE), ((None, to), HOST_SHARE), ((from, to), PAIR_SHARE)];
+        self.charge(&accounts, self.bytes_per_period, bytes)
+    }
+
+    /// Charges all the accounts, if the bytes fit the share of each and leave the total within `most`.
+    fn charge(&mut self, accounts: &[(Account, u64)], most: u64, bytes: u64) -> bool {
+        let has_room = |(account, share): &(Account, u64)| {
+            self.spent_by.get(account).unwrap_or(&0) + bytes <= self.bytes_per_period * share / 16
+        };
+        let fits = self.spent + bytes <= most && accounts.iter().all(has_room);
         if fits {
             self.spent += bytes;
-            *own += bytes;
+            accounts.iter().for_each(|it| *self.spent_by.entry(it.0).or_default() += bytes);
         }
         fits
     }

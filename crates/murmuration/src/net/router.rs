@@ -8,10 +8,10 @@ use bytes::{Bytes, BytesMut};
 use murmuration_core::{Contact, PeerId, Roots};
 
 use super::address_hints::AddressHints;
-use super::certificate_check::CertificateCheck;
 use super::credentials::Invite;
 use super::homes::{ASK_EVERY, Homes};
 use super::links::{Lack, Links, News};
+use super::permit_check::PermitCheck;
 use super::relay::{Budget, Message};
 use super::scope::Scope;
 use super::{Far, Packet, Path, Tag};
@@ -52,7 +52,7 @@ impl Router {
     ) -> Self {
         let budget = options.relay_bytes_per_s.map(|rate| Budget::new(now, rate));
         let is_relay = budget.is_some();
-        let certificate_check = CertificateCheck::new(&options.world.world, options.certificate);
+        let permit_check = PermitCheck::new(&options.world.world, options.permit);
         let home = last.filter(|last| last.own == own).and_then(|last| last.home);
         let given = last.map(|last| last.given.clone()).unwrap_or_default();
         let is_fixed = is_relay || options.advertise.is_some();
@@ -61,7 +61,7 @@ impl Router {
             links: Links::new(
                 now,
                 Invite(options.world.link_key()),
-                certificate_check,
+                permit_check,
                 secret,
                 is_relay,
             ),
@@ -108,13 +108,13 @@ impl Router {
 
     /// The address of a connected member, on the widest network that any is on.
     pub fn farthest_member(&self, now: Instant) -> Option<SocketAddr> {
-        let members = self.links.connections().filter_map(|it| Some(it.witness(now)?.at));
+        let members = self.links.connections().filter_map(|it| Some(it.observer(now)?.at));
         members.max_by_key(|&at| (Scope::of(at), at))
     }
 
     /// Whom the links let in.
     pub fn gate(&self) -> SharedGate {
-        self.links.certificate_check.gate.clone()
+        self.links.permit_check.gate.clone()
     }
 
     /// The totals that need no socket.
@@ -218,13 +218,13 @@ impl Router {
         }
     }
 
-    fn consult_witnesses(&mut self, now: Instant) {
-        self.homes.observe(self.links.connections().filter_map(|it| it.witness(now)).collect());
+    fn consult_observers(&mut self, now: Instant) {
+        self.homes.observe(self.links.connections().filter_map(|it| it.observer(now)).collect());
     }
 
     fn ask_homes(&mut self, now: Instant) {
         self.next_ask = now + ASK_EVERY;
-        self.consult_witnesses(now);
+        self.consult_observers(now);
         self.homes.renew(now);
         self.report_contact();
         for home in self.homes.relays().collect::<Vec<_>>() {
@@ -240,7 +240,7 @@ impl Router {
         }
     }
 
-    /// Hangs up on everyone and blames their certificates, as an attacker would.
+    /// Hangs up on everyone and blames their permits, as an attacker would.
     #[cfg(feature = "lab")]
     pub fn turn_away_all(&mut self, now: Instant, why: murmuration_core::Barred) {
         self.links.turn_away_all(now, why);
@@ -269,13 +269,13 @@ impl Router {
                     self.serve_client(now, client, &bytes);
                 }
                 // A newcomer cannot wait for the next round of questions.
-                News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
+                News::Observer if !self.homes.knows_its_address() => self.ask_homes(now),
                 News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
                 News::Barred(Far::Peer(by), why) => {
                     self.incoming.push_back(Incoming::Barred(by, why))
                 }
-                News::Witness | News::Refused(_) | News::Barred(..) => {}
+                News::Observer | News::Refused(_) | News::Barred(..) => {}
             }
         }
     }
@@ -296,12 +296,15 @@ impl Router {
 
     fn serve_client(&mut self, now: Instant, client: Tag, bytes: &[u8]) {
         let cost = (bytes.len() + DATAGRAM_OVERHEAD_BYTES) as u64;
-        let Some(budget) = &mut self.budget else { return };
+        let host = |client| self.links.host_of(Far::Client(client));
+        let (Some(budget), Some(from)) = (&mut self.budget, host(client)) else { return };
         let (to, message) = match Message::decode(bytes) {
-            Some(Message::KeepAlive) if budget.answer(now, client, cost) => {
+            Some(Message::KeepAlive) if budget.answer(now, (client, from), cost) => {
                 (client, Message::KeepAlive)
             }
-            Some(Message::Envelope(to, packet)) if budget.spend(now, client, cost) => {
+            Some(Message::Envelope(to, packet))
+                if host(Tag(to)).is_some_and(|to| budget.spend(now, (from, to), cost)) =>
+            {
                 self.links.stats.relayed_bytes += cost;
                 (Tag(to), Message::Envelope(client.0, packet))
             }

@@ -21,6 +21,7 @@ struct Claims {
     hashes: BTreeMap<Position, blake3::Hash>,
     events: BTreeMap<Position, EventId>,
     compared: u64,
+    storms: u64,
     contradictions: Vec<String>,
 }
 
@@ -66,6 +67,7 @@ impl World {
     fn new() -> Self {
         let (mut file, _) = WorldFile::generate();
         file.world.round_ms = 50;
+        skyreach::prepare(&mut file.world);
         let (claims, contacts, players) = Default::default();
         Self { file, folder: TempDir::new().unwrap(), claims, contacts, players }
     }
@@ -171,7 +173,13 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
             Ok(Step::Applied { event, .. }) => {
                 claims.lock().unwrap().event(event.position, event.id)
             }
-            Ok(Step::Restored) => {}
+            Ok(Step::Skipped | Step::Greeted(_) | Step::Restored) => {}
+            // These take no position. What they did shows in the hash after the next item.
+            Ok(Step::Dawned) => continue,
+            Ok(Step::Stormed(_)) => {
+                claims.lock().unwrap().storms = game.economy().tally().storms;
+                continue;
+            }
             Ok(Step::Desynced(desync)) => panic!("{desync}"),
             Ok(Step::Behind) => {
                 progress.used_a_snapshot.store(true, SeqCst);
@@ -234,5 +242,6 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
 
     let claims = world.claims.lock().unwrap();
     println!("{} hashes compared at {} positions", claims.compared, claims.hashes.len());
+    assert!(claims.storms > 0, "the dice were never rolled");
     assert!(claims.compared > 3 * claims.hashes.len() as u64);
 }

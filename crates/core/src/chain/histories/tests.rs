@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::chain::change::{Application, Recovery};
-use crate::types::{Contact, Date, Identity, Roll, Scheme, World};
+use crate::schemes::Insecure;
+use crate::types::{Contact, Date, Identity, Roll, World};
 
 const RECOVERIES: u64 = 5;
 const ROUNDS: u64 = 5;
@@ -31,7 +32,7 @@ fn recovery(history: u64, previous: u64, after: u64) -> Countersigned {
         shortfall: Default::default(),
     };
     let contact = Contact { id: key.id(), addr: ([127, 0, 0, 1], 1).into(), relay: None };
-    let own = Application::new((&world.id(), Scheme::Insecure), &key, contact, Round(after), 0);
+    let own = Application::new((&world.id(), &Insecure), &key, contact, Round(after), 0);
     Countersigned::new(&world.id(), &key, Recovery::sign(&world, &key, &roll, Date(history)), own)
 }
 

@@ -1,9 +1,10 @@
 //! What liars can and cannot do to the roster.
 
 use super::*;
-use crate::types::{Date, Identity, MAX_CERTIFICATE_LIFE, World};
+use crate::types::Bls;
+use crate::types::{Date, Identity, MAX_PERMIT_LIFE, World};
 
-const SCHEME: Scheme = Scheme::Bls;
+const SCHEME: Scheme = &Bls;
 const VICTIM: Slot = Slot(0);
 
 fn identity(number: u32) -> Identity {
@@ -24,12 +25,12 @@ impl Roster {
 
 /// Whether the peer with this number is the victim's neighbour, once a round that ends in `chain`
 /// has let it in.
-fn lands_beside_victim(roster: &Roster, certified: bool, number: u32, chain: u8) -> bool {
+fn lands_beside_victim(roster: &Roster, needs_permit: bool, number: u32, chain: u8) -> bool {
     let owner = Identity::from_secret([255; 32]);
-    let world = World { certified, ..World::new(owner.id()) };
+    let world = World { needs_permit, ..World::new(owner.id()) };
     let id = identity(number).id();
-    let certificate = Certificate::sign(&world, &owner, id, Date(1), MAX_CERTIFICATE_LIFE);
-    let joiner = identity(number).with_certificate(Some(certificate));
+    let permit = Permit::sign(&world, &owner, id, Date(1), MAX_PERMIT_LIFE);
+    let joiner = identity(number).with_permit(Some(permit));
     let application =
         Application::new((&world.id(), SCHEME), &joiner, contact(number), Round(1), 0);
     let (mut roster, join) = (roster.clone(), Change::Join(Box::new(application)));
@@ -52,7 +53,7 @@ fn a_joiner_cannot_pick_a_key_that_sits_beside_its_victim() {
 }
 
 #[test]
-fn a_certified_member_that_rejoins_gets_the_same_neighbours() {
+fn a_member_with_a_permit_that_rejoins_gets_the_same_neighbours() {
     let roster = Roster::of(100);
     for number in 100..130 {
         let tries = Vec::from_iter((0..8).map(|it| lands_beside_victim(&roster, true, number, it)));

@@ -12,7 +12,7 @@ use crate::chain::change::{Change, Slot};
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::{Signers, Statement, Sum};
 use crate::council::fence::Fence;
-use crate::council::seat::{Cast, Seat};
+use crate::order::seat::{Cast, Seat};
 use crate::store::record::{self, NoteKind};
 use crate::types::{Identity, Round, Time, VoteSignature};
 use crate::vote::{Attempt, Digest, Memory, Step, Voter};
@@ -87,7 +87,7 @@ type Key = (Memory, Option<Voter>, Vec<Cast>, Vec<(Voter, Vec<(Attempt, Step, Di
 
 impl Driven {
     fn founder() -> Self {
-        let (seat, mut fence) = (Seat::new(0, NOW), Fence::new(0));
+        let (seat, mut fence) = (Seat::new(0), Fence::new(0));
         fence.lift();
         Self { seat, fence, unsynced: [].into(), synced: Vec::new(), logged_from: Some(Round(0)) }
     }
@@ -109,7 +109,7 @@ impl Driven {
             self.synced.clear();
             self.logged_from = (disk == Disk::RolledBack).then_some(Round(0));
         }
-        (self.seat, self.fence) = (Seat::new(0, NOW), Fence::new(0));
+        (self.seat, self.fence) = (Seat::new(0), Fence::new(0));
         self.synced.iter().for_each(|note| self.seat.recover(note));
         self.logged_from.into_iter().for_each(|round| self.fence.recover(&NoteKind::Memory(round)));
     }
@@ -229,7 +229,7 @@ impl Machine {
     /// highest of their attempts, and are suggested the latest certified set, or any if there is none.
     fn check_progress(&self, state: &Driven) {
         let (attempt, known) = (state.seat.voter().attempt(), state.seat.prevotes());
-        let mut shown = Seat::new(0, NOW);
+        let mut shown = Seat::new(0);
         state.seat.certificates().for_each(|certificate| shown.on_certificate(certificate));
         assert_eq!(
             shown.voter().attempt(),
@@ -237,9 +237,10 @@ impl Machine {
             "stuck: it cannot bring others to its attempt"
         );
 
-        let is_later = |it: &Arc<Sum>| state.seat.lacks(it);
-        let later = self.size.choices().map(|choice| self.prevotes(choice)).filter(is_later);
-        for latest in later.map(Some).chain([known.cloned()]) {
+        // Beyond the bound, the latest may be a rival of the seat's own, from the same attempt.
+        let is_as_late = |it: &Choice| known.is_none_or(|known| known.statement.attempt <= it.0);
+        let as_late = self.size.choices().filter(is_as_late).map(|choice| self.prevotes(choice));
+        for latest in as_late.map(Some).chain(known.is_none().then_some(None)) {
             for highest in attempt.max(latest.as_ref().map_or(0, |it| it.statement.attempt))
                 ..self.size.attempts
             {

@@ -12,6 +12,7 @@ use crate::chain::block::Block;
 use crate::chain::change::{Application, Change, Slot};
 use crate::council::fence::Fence;
 use crate::params::WINDOW;
+use crate::schemes::Insecure;
 use crate::store::record::NoteKind;
 use crate::types::{Identity, PeerId, Position, Round, Scheme};
 use crate::vote::Memory;
@@ -209,7 +210,7 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
     let [me, other] = &[1, 2].map(|byte| Identity::from_secret([byte; 32]));
     let block = |round, run: Run| {
         let greeting = |who: &Identity, run: Run| {
-            let rules = (&Default::default(), Scheme::Insecure);
+            let rules = (&Default::default(), &Insecure as Scheme);
             let join = Application::new(rules, who, contact(who), round, run.into());
             match is_joining {
                 true => parcel(other, (round, Slot(0), 0), Change::Join(Box::new(join))),
@@ -217,13 +218,7 @@ fn blocks((rounds, runs): (u64, Run), is_joining: bool) -> Blocks {
             }
         };
         let parcels = (1..=runs).map(|run| greeting(other, run)).chain([greeting(me, run)]);
-        Block::assemble(
-            round,
-            Position(0),
-            Vec::new(),
-            Arc::new(Vec::from_iter(parcels).into()),
-            Vec::new(),
-        )
+        Block::empty(round, Position(0)).with_parcels(parcels.map(|it| (it, false)))
     };
     let versions = |round| (0..=runs).map(|run| block(START + round, run)).collect();
     Blocks(me.id(), (1..=rounds).map(versions).collect())

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use murmuration_core::{
-    Block, Event, EventId, Gap, Identity, PeerId, Position, Receipt, Round, Timestamp,
+    Event, EventId, Gap, Identity, PeerId, Position, Receipt, Round, Timestamp,
 };
+use murmuration_hooks::block_of;
 
 mod figures;
 mod limits;
+mod tentative;
 
 use super::Breach::*;
 use super::*;
@@ -471,7 +473,7 @@ fn in_blocks(peers: u32, seconds: f64, machine: u32, machines: u32) -> History {
             record(call.peer, call.at, What::Called(*call));
             record(call.peer, at(call.peer), What::Answered { call: call.number, answer });
         }
-        let block = Arc::new(Block::new(Round(0), Position(calls[0].number.into()), events));
+        let block = Arc::new(block_of(Round(0), Position(calls[0].number.into()), events));
         ours().for_each(|peer| record(peer, at(peer), What::DeliveredShared(block.clone())));
     }
     recorder.finish()

@@ -1,7 +1,8 @@
 //! The trial of a scenario in which the owner recovers the world.
 //!
 //! In the calm every peer is started again, and the owner recovers the latest history once more if that
-//! holds. All must then come to be live in one history, with nothing that was given up. There is no excuse.
+//! holds. All must then come to be live in one history, with nothing that was given up.
+//! The only excuse is that a member of a world with no lasting contacts needed a checkpoint.
 
 mod draw;
 mod record;
@@ -10,10 +11,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use draw::redraw;
-use murmuration_core::{HistoryId, Phase, Status};
+use murmuration_core::{Cause, HistoryId, Phase, Status};
 use record::Record;
 
-use super::Outcome;
+use super::{Excuse, Outcome};
 use crate::check::{Breach, judge};
 use crate::history::{Answer, What};
 use crate::scenario::{Scenario, Scope};
@@ -34,6 +35,7 @@ struct Trial<'a> {
     record: Record,
     /// The peers that have had a call accepted in the calm, and the history of that.
     published: BTreeSet<(PeerIx, HistoryId)>,
+    gave_tickets: bool,
     next_probe: u32,
 }
 
@@ -44,6 +46,7 @@ pub fn trial(scenario: &Scenario, options: &Options, trace: &Trace) -> Outcome {
         trace,
         record: Record::default(),
         published: BTreeSet::new(),
+        gave_tickets: false,
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
@@ -60,6 +63,7 @@ pub fn trial(scenario: &Scenario, options: &Options, trace: &Trace) -> Outcome {
         Some((_, examples)) => {
             Outcome::Failed(breaches.keys().copied().collect(), examples[0].clone())
         }
+        None if is_one_world && trial.gave_tickets => Outcome::Excused(Excuse::NoRoot),
         None if is_one_world => Outcome::Recovered,
         None => Outcome::Stuck(census(&trial.simulation).join("; ")),
     }
@@ -132,6 +136,17 @@ impl Trial<'_> {
                     && self.simulation.status(peer).is_some_and(asks)
                 {
                     self.simulation.give_checkpoint(peer, checkpoint);
+                }
+            }
+            // Where a world lists none, a member that is beyond retention needs a ticket.
+            let is_unlisted = self.simulation.schedule().lasting_contacts().is_empty();
+            for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
+                if let Some(checkpoint) = checkpoint.filter(|_| is_unlisted && period >= PATIENCE)
+                    && matches!(status.cause, Cause::NoRoot | Cause::GivenCheckpointGone)
+                    && self.simulation.must_skip(peer, history)
+                {
+                    self.simulation.give_checkpoint(peer, checkpoint);
+                    self.gave_tickets = true;
                 }
             }
             idle =

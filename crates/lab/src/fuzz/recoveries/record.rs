@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use murmuration_core::{Gap, HistoryId, Phase, Position, Status};
+use murmuration_core::{Gap, HistoryId, Phase, Position, Status, Tentative};
 
 use crate::history::{Answer, Observation, What};
 use crate::schedule::PeerIx;
@@ -46,6 +46,7 @@ fn reach(what: &What) -> Option<Position> {
     match what {
         What::DeliveredShared(batch) => batch.events().last().map(|event| event.position),
         What::Gap(Gap::Lost { through, .. }) => Some(*through),
+        What::Tentative(Some(Tentative::Confirmed { position, .. })) => Some(*position),
         What::Answered { answer: Answer::Accepted(receipt), .. } => Some(receipt.position),
         _ => None,
     }
@@ -97,11 +98,16 @@ impl Record {
                         "peer {peer} got position {position} at {at} us, and was never told that it was given up"
                     ));
                 }
+                let is_undone =
+                    is_given_up || future.stands.is_some_and(|stands| position > stands);
                 match &mut what {
                     What::Answered { answer, .. } if is_given_up => *answer = Answer::Unknown,
                     What::Answered { .. } => {}
-                    _ if is_given_up => continue,
-                    _ if future.stands.is_some_and(|stands| position > stands) => continue,
+                    // The delivery that bore the guess out is taken from the record.
+                    &mut What::Tentative(Some(Tentative::Confirmed { id, .. })) if is_undone => {
+                        what = What::Tentative(Some(Tentative::Withdrawn { id }))
+                    }
+                    _ if is_undone => continue,
                     _ => {}
                 }
             }

@@ -1,8 +1,8 @@
 //! All that the hostile network knows of the wire format.
 
 use murmuration_core::vote::{Attempt, Step};
-use murmuration_core::wire::{Chunk, Frame, Header, Message, Object, Sum};
-use murmuration_core::{Peer, Round};
+use murmuration_core::wire::{Chunk, Frame, Header, Item, Message, Object, Parcel, Sum};
+use murmuration_core::{PeerId, Round};
 
 /// What a frame says about a round.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -28,6 +28,14 @@ pub enum Weight {
     Suggested,
 }
 
+/// The quorum certificate in a parcel, if the parcel is a suggestion of a certified set.
+fn certificate_in(parcel: &[u8]) -> Option<Sum> {
+    let parcel = Parcel::parse(PeerId([0; 32]), parcel.to_vec().into()).ok()?;
+    // The suggestion has one part. Its content is an enum, whose first variant is the certificate.
+    let Item::Piece([1, 0, certificate @ ..]) = parcel.items().next()? else { return None };
+    postcard::from_bytes(certificate).ok()
+}
+
 impl Claim {
     pub fn of(frame: &Frame) -> Option<Self> {
         let of_votes = |Sum { statement, .. }: &Sum, weight| Self {
@@ -41,7 +49,7 @@ impl Claim {
         Some(match frame {
             Frame::Ball(_, parcel) => match (Header::peek(parcel).ok()?, parcel) {
                 (Header { name, .. }, parcel) if name.is_suggestion() => {
-                    of_votes(&*Peer::certificate_in(parcel)?, Weight::Suggested)
+                    of_votes(&certificate_in(parcel)?, Weight::Suggested)
                 }
                 (Header { round, name, .. }, _) => of_round(round, None, name.slot.0, Weight::Some),
             },

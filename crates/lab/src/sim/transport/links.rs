@@ -7,7 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
-use murmuration::lab::{Backoff, Target, Witness};
+use murmuration::lab::{Backoff, Observer, Target};
 use murmuration_core::PeerId;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -112,15 +112,15 @@ impl Links {
     }
 
     /// What the direct connections that work say of this machine's address.
-    pub fn witnesses(&self, now: Micros) -> Vec<Witness> {
+    pub fn observers(&self, now: Micros) -> Vec<Observer> {
         let works = |open: &Connection| now < open.heard + QUIET_SILENCE_US && !open.is_silent(now);
         let open = self.open.iter().filter(|(far, it)| !matches!(far.1, Way::Via(_)) && works(it));
-        let witness = |(far, open): (&Far, &Connection)| Witness {
+        let observer = |(far, open): (&Far, &Connection)| Observer {
             key: far.0,
             at: address(open.remote.0.peer, open.remote.0.port),
             sees_us_at: open.sees_port.map(|port| address(self.wire.me.peer, port)),
         };
-        open.map(witness).collect()
+        open.map(observer).collect()
     }
 
     /// Forgets every connection. Only a graceful end tells the other sides, and never by a relay.

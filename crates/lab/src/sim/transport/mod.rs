@@ -368,7 +368,7 @@ impl Transport {
 
     fn ask_homes(&mut self, now: Micros, outside: &mut Outside) {
         let Some(homes) = &mut self.homes else { return };
-        homes.observe(self.links.witnesses(now));
+        homes.observe(self.links.observers(now));
         homes.renew(instant(now));
         let question = |relay| Some((locate(relay, outside.stage)?, Message::KeepAlive.encode(0)));
         self.links.wire.envelopes.extend(homes.relays().filter_map(question));

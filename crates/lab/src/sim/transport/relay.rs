@@ -9,7 +9,8 @@ use crate::schedule::{Micros, PeerIx};
 use crate::sim::mail::Kind;
 
 const BUDGET_PERIOD_US: Micros = 250_000;
-/// No client may use more of a budget than one part in this many.
+/// No client may use more of a budget than one part in this many. The library allows that much for each
+/// pair of hosts, and half as much again for all that one host sends or is sent.
 const SHARES: u64 = 4;
 
 /// One datagram between a relay and a client.

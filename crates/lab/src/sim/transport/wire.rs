@@ -130,6 +130,7 @@ impl Wire {
         let site = outside.stage.sites[to.peer as usize];
         let fate = self.link.send(now, wire_bytes, &outside.stage.network, site);
         let traffic = &mut self.traffic;
+
         if fate == Fate::Overflowed {
             traffic.packets_overflowed += 1;
             return;

@@ -14,6 +14,7 @@ use anyhow::Context;
 use murmuration::Node;
 use murmuration::seam::Seams;
 use murmuration_cli::{Daemon, RunArgs};
+use murmuration_hooks::Hooks;
 use tokio::sync::{mpsc, watch};
 
 use self::disk::FaultyDisk;
@@ -64,7 +65,9 @@ async fn obey(
                 timer.set_speed(Instant::now(), changed.timer_speed);
                 surroundings.send_replace(changed);
             }
-            Order::JumpClock(jump) => node.jump_clock(jump.into()),
+            Order::JumpClock(jump) => {
+                node.with_peer(move |peer, now| peer.jump_clock(now, jump.into()))
+            }
         }
     }
     Ok(())

@@ -21,10 +21,10 @@ use rustls::pki_types::CertificateDer;
 
 use self::dials::Attempt;
 use super::backoff::Backoff;
-use super::certificate_check::{self, CertificateCheck};
 use super::connection::Connection;
 use super::credentials::{Invite, Nonce, Purpose};
 use super::knock::{Greeting, Passes};
+use super::permit_check::{self, PermitCheck};
 use super::quic::{Settings, is_backlogged};
 use super::{Far, Packet, Path};
 use crate::WireStats;
@@ -48,7 +48,7 @@ pub enum News {
         bytes: Bytes,
     },
     /// A direct connection has opened, which may have word of our address.
-    Witness,
+    Observer,
     /// A member has knocked from a public IPv4 host that we never sent to, so no hole was punched for it.
     Reached,
     Refused(Far),
@@ -102,7 +102,7 @@ impl Link {
 pub struct Links {
     id: PeerId,
     settings: Settings,
-    pub certificate_check: CertificateCheck,
+    pub permit_check: PermitCheck,
     endpoint: Endpoint,
     passes: Passes,
     backoff: Backoff<RandomState>,
@@ -130,18 +130,17 @@ impl Links {
     pub fn new(
         now: Instant,
         invite: Invite,
-        certificate_check: CertificateCheck,
+        permit_check: PermitCheck,
         secret: [u8; 32],
         is_relay: bool,
     ) -> Self {
-        let identity =
-            Identity::from_secret(secret).with_certificate(certificate_check.certificate);
+        let identity = Identity::from_secret(secret).with_permit(permit_check.permit);
         let (id, settings) = (identity.id(), Settings::new(invite, identity));
         Self {
             id,
             endpoint: settings.endpoint(&secret),
             settings,
-            certificate_check,
+            permit_check,
             passes: Passes::new(now),
             backoff: Backoff::default(),
             knocks: HashMap::new(),
@@ -163,6 +162,11 @@ impl Links {
     /// Every connection, open or not.
     pub fn connections(&self) -> impl Iterator<Item = &Connection> {
         self.connections.values().map(|connection| &**connection)
+    }
+
+    /// The host at the far end of a link's newest connection.
+    pub fn host_of(&self, far: Far) -> Option<IpAddr> {
+        Some(self.connections[self.links.get(&far)?.open.last()?].path.host().0)
     }
 
     /// Whether a link's last dials all failed.
@@ -307,7 +311,7 @@ impl Links {
                         (connection.far, &reason)
                     {
                         self.news.extend(
-                            certificate_check::reason(close.error_code)
+                            permit_check::reason(close.error_code)
                                 .map(|why| News::Barred(far, why)),
                         );
                     }
@@ -331,7 +335,7 @@ impl Links {
         let badges = badges.and_then(|any| any.downcast::<Vec<CertificateDer<'_>>>().ok());
         let shown = badges.unwrap_or_default();
         let holder = shown.first().and_then(|badge| self.settings.invite.holder(badge).ok());
-        match holder.map(|holder| self.certificate_check.admit(holder, &shown)).transpose() {
+        match holder.map(|holder| self.permit_check.admit(holder, &shown)).transpose() {
             Ok(guest) => connection.guest = guest,
             Err(why) => return self.turn_away(now, handle, why),
         }
@@ -358,7 +362,7 @@ impl Links {
             self.close(now, stalest.expect("there are several"));
         }
         self.backoff.answered(self.target(far, path, false));
-        self.news.extend(matches!(path, Path::Direct(_)).then_some(News::Witness));
+        self.news.extend(matches!(path, Path::Direct(_)).then_some(News::Observer));
     }
 
     fn read(&mut self, now: Instant, handle: ConnectionHandle) {
@@ -380,12 +384,12 @@ impl Links {
     fn turn_away(&mut self, now: Instant, handle: ConnectionHandle, why: Barred) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         self.stats.refused += 1;
-        connection.quic.close(now, certificate_check::code(why), Bytes::new());
+        connection.quic.close(now, permit_check::code(why), Bytes::new());
         connection.transmit(now, &mut self.buffer, &mut self.packets);
         self.close(now, handle);
     }
 
-    /// Hangs up on everyone and blames their certificates, as an attacker would.
+    /// Hangs up on everyone and blames their permits, as an attacker would.
     #[cfg(feature = "lab")]
     pub fn turn_away_all(&mut self, now: Instant, why: Barred) {
         for handle in Vec::from_iter(self.connections.keys().copied()) {
@@ -395,7 +399,7 @@ impl Links {
 
     fn turn_away_barred(&mut self, now: Instant) {
         let barred = self.connections.iter().filter_map(|(&handle, connection)| {
-            Some((handle, self.certificate_check.may_stay(connection.guest?).err()?))
+            Some((handle, self.permit_check.may_stay(connection.guest?).err()?))
         });
         for (handle, why) in barred.collect::<Vec<_>>() {
             self.turn_away(now, handle, why);

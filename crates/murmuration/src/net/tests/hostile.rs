@@ -3,18 +3,19 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use bytes::Bytes;
 use murmuration_core::Contact;
 
 use super::bench::Site::{Nat, Public, RandomNat, Relay};
 use super::bench::{Internet, id};
 use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
-use crate::net::certificate_check::CertificateCheck;
-use crate::net::credentials::Invite;
+use crate::net::credentials::{Invite, Purpose};
 use crate::net::homes::NO_RELAY;
-use crate::net::knock::KNOCK_BYTES;
+use crate::net::knock::{Greeting, KNOCK_BYTES};
 use crate::net::links::Links;
+use crate::net::permit_check::PermitCheck;
 use crate::net::relay::Message;
-use crate::net::{Far, Path};
+use crate::net::{Far, Path, Tag};
 
 fn bystander(port: usize) -> SocketAddr {
     ([198, 51, 100, 9], port as u16).into()
@@ -134,7 +135,7 @@ fn one_members_word_changes_no_address_and_gives_no_relay_to_a_peer_that_can_be_
 }
 
 #[test]
-fn most_witnesses_overrule_a_contact_that_the_player_gave() {
+fn most_observers_overrule_a_contact_that_the_player_gave() {
     let mut net = Internet::new(&[Public, Relay, Public, Public, Public]);
     net.hosts[1].lie = Some(bystander(1));
     net.give_contact(0, 1);
@@ -229,7 +230,7 @@ fn one_host_with_many_keys_cannot_take_all_of_a_peers_connections() {
     let at = |host, port| Path::Direct(([198, 51, 100, host], port).into());
     let mut connects = |now, key: u16, from: Path| {
         let secret = blake3::hash(&key.to_le_bytes()).into();
-        let check = CertificateCheck::new(&net.world.world, None);
+        let check = PermitCheck::new(&net.world.world, None);
         let mut dialler = Links::new(now, invite, check, secret, false);
         dialler.dial(now, Far::Peer(id(0)), at(0, 1), false);
         while let Some(packet) = dialler.packets.pop_front() {
@@ -289,7 +290,7 @@ fn a_full_relay_still_answers_keep_alives() {
 /// QUIC keeps a record of each unacknowledged packet for as long as the connection lasts.
 #[test]
 fn a_client_that_never_acknowledges_loses_its_connection() {
-    let to_itself = Message::Envelope(crate::net::Tag::from(id(0)).0, &[0x40]);
+    let to_itself = Message::Envelope(Tag::from(id(0)).0, &[0x40]);
     for acknowledges in [true, false] {
         let mut net = Internet::new(&[Public, Relay]);
         pester_a_relay(&mut net, 1, &to_itself, 3);
@@ -298,4 +299,120 @@ fn a_client_that_never_acknowledges_loses_its_connection() {
         assert_eq!(net.hosts[1].router.stats().connections, u64::from(acknowledges));
         assert_eq!(net.hosts[0].router.stats().dials, 1);
     }
+}
+
+/// Moves a host that can be dialled to another address, and starts it again.
+fn place(net: &mut Internet, host: usize, addr: SocketAddr) {
+    (net.hosts[host].outside, net.hosts[host].options.listen) = (addr, addr);
+    net.restart(host);
+}
+
+#[test]
+fn one_machine_on_a_private_network_is_one_observer_whatever_its_keys() {
+    let mut net = Internet::new(&[Public; 6]);
+    for (host, machine) in [1, 2, 3, 9, 9, 9].into_iter().enumerate() {
+        place(&mut net, host, ([10, 0, 0, machine], 7000 + host as u16).into());
+        net.hosts[host].lie = (machine == 9).then_some(bystander(1));
+    }
+    for _ in 0..10 {
+        (1..6).for_each(|to| net.send(0, net.contact(to), 100));
+        net.run(500);
+    }
+    assert_eq!(net.contact(0).addr, net.hosts[0].outside);
+}
+
+/// Hosts 0 and 1 can talk only through the relay, host 2. For 5 s, so many keys on one machine each send
+/// the relay what `pester` makes for them, every millisecond. Returns how many of 100 datagrams got through.
+fn talk_through_a_pestered_relay(keys: usize, pester: impl Fn(usize) -> Bytes) -> usize {
+    let mut net = Internet::new(&[vec![RandomNat, RandomNat, Relay], vec![Public; keys]].concat());
+    net.hosts[2].options.relay_bytes_per_s = Some(250_000);
+    net.restart(2);
+    [0, 1].into_iter().for_each(|host| net.give_contact(host, 2));
+    (3..3 + keys).for_each(|key| place(&mut net, key, ([198, 51, 100, 1], key as u16).into()));
+    net.chat(&[(0, 2), (1, 2)], 100, 500, 3000);
+    assert!(net.chat(PAIR, 100, 50, 3000) > 40);
+    net.run(200);
+    net.hosts[1].received.clear();
+    for ms in 0..5000 {
+        let (now, relay) = (net.now(), net.hosts[2].outside);
+        (3..3 + keys).for_each(|key| net.hosts[key].router.send_to_relay(now, relay, pester(key)));
+        if ms % 50 == 0 {
+            net.send(0, net.contact(1), 300);
+        }
+        net.run(1);
+    }
+    net.run(200);
+    net.hosts[1].received.len()
+}
+
+#[test]
+fn one_machine_with_many_keys_cannot_take_all_that_a_relay_carries() {
+    let to_itself = |key| Message::Envelope(Tag::from(id(key)).0, &[0; 1000]).encode();
+    let arrived = talk_through_a_pestered_relay(6, to_itself);
+    assert_eq!(arrived, 100);
+}
+
+/// Every knock is answered, and the answer goes through the relay at its sender's expense.
+#[test]
+fn knocks_through_a_relay_cannot_use_up_their_targets_share_of_it() {
+    let knock = Greeting::Knock([0; 8], [0; 8], None).encode();
+    let to_victim = |_| Message::Envelope(Tag::from(id(0)).0, &knock).encode();
+    let arrived = talk_through_a_pestered_relay(4, to_victim);
+    assert_eq!(arrived, 100);
+}
+
+/// The liar is a client of the relay, and can watch all traffic. It sends changed copies of true packets,
+/// and greetings with true codes: directly, through the relay, and from other addresses than its own.
+#[test]
+fn mangled_and_misdirected_packets_break_no_link_and_leave_nothing_behind() {
+    let mut net = Internet::new(&[RandomNat, RandomNat, Relay, Public, Public]);
+    [0, 1].into_iter().for_each(|host| net.give_contact(host, 2));
+    let (pairs, invite) = ([(0, 1), (0, 2), (1, 2), (0, 3), (2, 3)], Invite(net.world.link_key()));
+    net.chat(&pairs, 100, 100, 6000);
+    let contacts = Vec::from_iter((0..4).map(|host| net.contact(host)));
+    let mut dice = blake3::Hasher::new().finalize_xof();
+    let mut draw = |below: usize| {
+        let mut bytes = [0; 4];
+        dice.fill(&mut bytes);
+        u32::from_le_bytes(bytes) as usize % below
+    };
+    let mut arrived = 0;
+    for _ in 0..300 {
+        for _ in 0..100 {
+            let (sent, target) = (&net.hosts[draw(4)].sent, draw(4));
+            let nonce = [draw(256) as u8; 8];
+            let purpose = [Purpose::Reach(id(target)), Purpose::UseRelay][draw(2)];
+            let (knock, code) = invite.codes(nonce, purpose);
+            let addr = Some((Ipv6Addr::from_bits(1 << draw(128)), draw(3) as u16).into());
+            let mut packet = match draw(6) {
+                0 => Greeting::Knock(nonce, knock, addr).encode().to_vec(),
+                1 => Greeting::Answer { nonce, code, pass: [0; 16], addr }.encode().to_vec(),
+                _ => sent[draw(sent.len())].to_vec(),
+            };
+            for _ in 0..draw(3) {
+                let at = draw(packet.len().min(40));
+                packet[at] = draw(256) as u8;
+            }
+            packet.truncate([usize::MAX, draw(64)][usize::from(draw(4) == 0)]);
+            let (now, relay) = (net.now(), net.hosts[2].outside);
+            let router = &mut net.hosts[4].router;
+            match draw(8) {
+                0 => router.send_to_relay(now, relay, packet.into()),
+                1 => {
+                    let envelope = Message::Envelope(Tag::from(id(target)).0, &packet);
+                    router.send_to_relay(now, relay, envelope.encode());
+                }
+                _ => {
+                    let from = [bystander(1 + draw(9)), net.hosts[draw(5)].outside][draw(2)];
+                    net.hosts[target].router.receive(now, now, from, None, &packet);
+                }
+            }
+        }
+        net.chat(&pairs, 100, 100, 100);
+        arrived += net.hosts[1].received.iter().filter(|it| it.0 == id(0)).count();
+    }
+    assert!(arrived > 290, "{arrived} of 300");
+    assert_eq!(Vec::from_iter((0..4).map(|host| net.contact(host))), contacts);
+    net.run(12_000);
+    assert_eq!(net.hosts[3].router.stats().connections, 0);
 }

@@ -14,10 +14,10 @@ use quinn_proto::{ClientConfig, ConnectionId, Event};
 use self::bench::Site::{Nat, Public, RandomNat, Relay};
 use self::bench::{Internet, Site, id, secret};
 use super::Path;
-use super::certificate_check::CertificateCheck;
 use super::credentials::{Invite, Purpose};
 use super::knock::{Greeting, Pass};
 use super::links::Links;
+use super::permit_check::PermitCheck;
 use super::quic::Settings;
 use crate::WorldFile;
 use crate::seam::DATAGRAM_OVERHEAD_BYTES;
@@ -33,8 +33,7 @@ fn linked_pair() -> Internet {
 
 /// A host's links alone, with no router around them.
 fn links_of(net: &Internet, host: usize) -> Links {
-    let (invite, check) =
-        (Invite(net.world.link_key()), CertificateCheck::new(&net.world.world, None));
+    let (invite, check) = (Invite(net.world.link_key()), PermitCheck::new(&net.world.world, None));
     Links::new(net.now(), invite, check, secret(host), false)
 }
 
@@ -153,7 +152,7 @@ fn a_stranger_is_refused_and_leaves_no_state() {
     let mut links = Links::new(
         net.now(),
         Invite(net.world.link_key()),
-        CertificateCheck::new(&net.world.world, None),
+        PermitCheck::new(&net.world.world, None),
         secret(0),
         true,
     );
@@ -174,15 +173,15 @@ fn a_stranger_is_refused_and_leaves_no_state() {
 }
 
 #[test]
-fn without_the_owners_certificate_the_invite_carries_nothing_either_way() {
+fn without_the_owners_permit_the_invite_carries_nothing_either_way() {
     let ((mut world, owner), (_, stranger)) = (WorldFile::generate(), WorldFile::generate());
-    world.world.certified = true;
+    world.world.needs_permit = true;
     let hour = Duration::from_secs(3600);
-    let [own, good] = [0, 1].map(|host| Some(owner.certify(&world.world, id(host), hour)));
-    let forged = Some(stranger.certify(&world.world, id(1), hour));
+    let [own, good] = [0, 1].map(|host| Some(owner.permit(&world.world, id(host), hour)));
+    let forged = Some(stranger.permit(&world.world, id(1), hour));
     let cases = [
         (good, None),
-        (None, Some(Barred::Uncertified)),
+        (None, Some(Barred::NoPermit)),
         (own, Some(Barred::OtherPlayer)),
         (forged, Some(Barred::Forged)),
     ];
@@ -190,9 +189,9 @@ fn without_the_owners_certificate_the_invite_carries_nothing_either_way() {
         cases.into_iter().flat_map(|case| [(case, (0, 1)), (case, (1, 0))])
     {
         let mut net = Internet::new(&[Public, Public]);
-        for (host, certificate) in [(0, own), (1, shown)] {
+        for (host, permit) in [(0, own), (1, shown)] {
             let options = &mut net.hosts[host].options;
-            (options.world, options.certificate) = (world.clone(), certificate);
+            (options.world, options.permit) = (world.clone(), permit);
             net.restart(host);
         }
         net.send(dialler, net.contact(dialled), 100);
@@ -205,8 +204,8 @@ fn without_the_owners_certificate_the_invite_carries_nothing_either_way() {
 /// Whether a dialler with a good pass, and a badge made from `badge_key`, gets a connection.
 fn badge_opens_a_connection(badge_key: [u8; 32]) -> bool {
     let (now, invite) = (Instant::now(), Invite([1; 32]));
-    let certificate_check = CertificateCheck::new(&WorldFile::generate().0.world, None);
-    let mut member = Links::new(now, invite, certificate_check, secret(0), false);
+    let permit_check = PermitCheck::new(&WorldFile::generate().0.world, None);
+    let mut member = Links::new(now, invite, permit_check, secret(0), false);
     let identity = Identity::from_secret(secret(1));
     let (mut tls, _) = Invite(badge_key).tls(identity.clone());
     tls.dangerous().set_certificate_verifier(Arc::new(invite));
