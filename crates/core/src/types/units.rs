@@ -55,8 +55,8 @@ counter! {
     Position
 }
 counter! {
-    /// Names one of a world's histories: zero for the first, and else the date of the owner's recovery
-    /// that began it. Of two histories the one with the greater name stands.
+    /// Names one of a world's histories: zero for the first, and else a number that grows with the
+    /// date of the owner's recovery that began it. Of two histories the one with the greater name stands.
     HistoryId
 }
 counter! {

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use murmuration_core::wire::{Frame, Message};
-use murmuration_core::{Cause, Date, Peer, Position, Record};
+use murmuration_core::{Cause, Date, OwnerCommand, Peer, Phase, Position, Record, Recovery};
 
 use crate::steps::{BOB, HOST, assert_gets_on, begin_recovery, begin_recovery_at, recover, status};
-use crate::village::Village;
+use crate::village::{Village, identity};
 
 #[test]
 fn a_host_that_has_recovered_restarts_although_a_friend_played_longer_in_the_old_history() {
@@ -188,8 +188,7 @@ fn a_live_peer_does_not_give_up_on_a_call_while_the_other_survivor_follows_the_r
 }
 
 #[test]
-#[should_panic(expected = "two recoveries have one name")]
-fn known_issue_two_recoveries_that_are_signed_at_one_instant_share_a_name() {
+fn two_recoveries_that_are_signed_at_one_instant_have_two_names() {
     let mut village = Village::of(2);
     village.isolate(&[HOST]);
     let date = Date(village.now.0);
@@ -198,4 +197,31 @@ fn known_issue_two_recoveries_that_are_signed_at_one_instant_share_a_name() {
     let [ann, bob] = [HOST, BOB].map(|index| status(&mut village, index).history);
     assert!(ann.0 > 0, "the host has recovered");
     assert_ne!(ann, bob, "two recoveries have one name");
+    village.cut.clear();
+    village.run(60.0);
+    let (loser, winner) = if ann < bob { (HOST, BOB) } else { (BOB, HOST) };
+    assert_eq!(status(&mut village, loser).cause, Cause::GivenUp);
+    assert!(village.accepts(winner, "one world"));
+}
+
+#[test]
+fn one_side_stops_if_two_recoveries_get_one_name_all_the_same() {
+    let mut village = Village::of(2);
+    village.isolate(&[HOST]);
+    for index in [HOST, BOB] {
+        village.with(index, |peer, now| peer.call_roll(now)).unwrap();
+    }
+    village.run(7.0);
+    let rolls = [HOST, BOB].map(|it| village.with(it, |peer, _| peer.roll().unwrap().clone()));
+    let owner = identity(255);
+    let sign = |date| rolls.each_ref().map(|it| Recovery::sign(&village.world, &owner, it, date));
+    let twins = (1..).map(Date).map(sign).find(|[a, b]| a.history() == b.history()).unwrap();
+    for (index, recovery) in [HOST, BOB].into_iter().zip(twins.map(OwnerCommand::Recovery)) {
+        village.with(index, |peer, now| peer.enact(now, &recovery)).unwrap();
+    }
+    village.run(20.0);
+    village.cut.clear();
+    village.run(60.0);
+    let phases = [HOST, BOB].map(|it| village.phase(it));
+    assert!(phases.contains(&Phase::Live) && phases.contains(&Phase::Diverged), "{phases:?}");
 }

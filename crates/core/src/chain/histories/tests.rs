@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::chain::change::{Application, Recovery};
-use crate::types::{Contact, Date, Identity, Roll, Scheme, World};
+use crate::types::{Contact, Identity, Roll, Scheme, World};
 
 const RECOVERIES: u64 = 5;
 const ROUNDS: u64 = 5;
@@ -32,7 +32,8 @@ fn recovery(history: u64, previous: u64, after: u64) -> Countersigned {
     };
     let contact = Contact { id: key.id(), addr: ([127, 0, 0, 1], 1).into(), relay: None };
     let own = Application::new((&world.id(), Scheme::Insecure), &key, contact, Round(after), 0);
-    Countersigned::new(&world.id(), &key, Recovery::sign(&world, &key, &roll, Date(history)), own)
+    let terms = Recovery::named(&world, &key, &roll, HistoryId(history));
+    Countersigned::new(&world.id(), &key, terms, own)
 }
 
 /// The first round that is a history's own. A peer is in that history only from then on.
