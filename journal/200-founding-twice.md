@@ -6,7 +6,7 @@
 
 **Fix.** Founding is now one step: the first checkpoint is synced, and then the file is marked, before anything is sent or answered. A start refuses to found if the file is marked, cannot be marked or came as text, or if the folder has run in the world. A contact to join through overrides `found`.
 
-The founder also draws a name for the founding. The ledger, the file, tickets and each handshake carry it, so founding with a copy of the file from before makes another world. Links, tickets, logs and checkpoints of the two refuse each other, and so does a bookmark, by its checksum. If such a copy lists lasting contacts, the founder asks them first, and refuses if one shows a founding.
+The founding also gets a name, [a hash of its first checkpoint](213-a-made-up-world.md). The ledger, the file, tickets and each handshake carry it, so founding with a copy of the file from before makes another world. Links, tickets, logs and checkpoints of the two refuse each other, and so does a bookmark, by its checksum. If such a copy lists lasting contacts, the founder asks them first, and refuses if one shows a founding.
 
 Two things were tried or weighed, and dropped. Refusing only in a folder that has run misses a folder that is gone. Hashing the name into the world's ID would lock out peers whose file was handed out before the founding, and void certificates that the founder itself needs. Such a peer takes the name from its first checkpoint instead.
 

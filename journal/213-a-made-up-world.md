@@ -1,13 +1,27 @@
-# 213. A newcomer's only contact can give it a made-up world
+# 213. A newcomer's only contact could give it a made-up world
 
 **How it showed.** A player founded again with a copy of the world's file, and a newcomer whose file named the true founder delivered that player's events (real peers).
+[Naming the founding](200-founding-twice.md) ended that. A liar with a modified program could still write the true name into a made-up checkpoint (simulated).
 
-**Cause.** The founding was no part of the world's identity, and a newcomer with no other root believes its contact's checkpoint.
+**Cause.** The name was a random number, which proved nothing, and a newcomer with no other root believed its one contact's checkpoint.
 
-**Fix.** **In part.** A newcomer whose file or ticket names the founding refuses any other: see [200](200-founding-twice.md). That ends the case as it was shown.
+**Fix.** The name is now the start of the first checkpoint's hash, so anybody may serve that checkpoint, and proofs lead on from it. That alone would not do, since a liar says that it no longer
+retains the start, as an honest contact often does. So a lone contact is no longer a root for a peer whose file names the founding. A later checkpoint needs the word of the founder too, whom the
+file names, and to whom any member carries the question. The founder was the whole first council, so every replay from the founding relies on it already. If it does not answer within 5 s, the newcomer
+replays from the founding. If nobody retains that either, it waits with the cause `lone_contact`. A founder that has lost its log starts from the checkpoint in its own `way-back`.
 
-**It is open** for a liar with a modified program, which writes the true name into a made-up checkpoint. Checking the first checkpoint against the name would not help: the liar claims a history whose start it no longer retains, as an honest contact often does. The two then send the newcomer messages that it cannot tell apart, so it must believe both or neither. Only keeping the proof of every change of council for ever would close that, and it was not built. A ticket, `--trust` or lasting contacts avoid it.
+| Option, weighed on paper | Why not |
+|---|---|
+| Keep the proof of every change of council | At 10,000 peers a council of 2,048 keys of 48 bytes is drawn every 64 s, which is 130 MB a day for ever. And no council signs its successor, which follows from sealed rounds and the whole ledger, so votes would have to change too |
+| Only ever replay from the founding | `--join CONTACT` would stop working in every world that outlives its retention |
+| The founder's vote key in place of its ordinary key | The founder erases that when it first leaves |
 
-**Tests.** `one_contact_cannot_lead_a_newcomer_whose_file_names_the_founding_into_another`. `known_issue_a_newcomers_only_contact_can_give_it_a_made_up_history` shows the rest, simulated.
+**What is still trusted.** Most of several contacts, as before. A lone contact that has the founder's key. Any lone contact, if the file is from before the founding: whoever holds such a file can found
+a world with it, and nothing in it tells those worlds apart.
 
-**Cost.** See 200.
+**Tests.** [`stories/founding.rs`](../crates/core/tests/stories/founding.rs), of which `a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_name` fails if the name is checked and the contact is
+still believed. `a_newcomers_only_contact_cannot_give_it_a_made_up_history`. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
+
+**Cost.** A newcomer with one contact, in a world with no lasting contacts, needs a second contact or a ticket while the founder is away and the first rounds are dropped. So does a founder that has lost
+its log and has no `way-back` that is still retained. `known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away` shows that. While the first rounds are retained, such a newcomer
+replays them all, where it would have skipped to a snapshot. A short history costs nothing.

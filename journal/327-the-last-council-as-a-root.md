@@ -14,7 +14,7 @@ and they must be at least 2f, so one is honest if that council keeps its bound. 
 | Let the seats' ordinary keys speak | Those are never erased, so any past member's stolen key would count for ever |
 
 **Still open:** a member stays out if half of those seats are off, or have left since, or if the council has over 64 seats. Once no key that it trusts has signed anything, a made-up world looks just like the true one.
-Only handovers that are kept for good could show the difference, and that was not built. The status asks for a checkpoint.
+Only handovers that are kept for good could show the difference, and [those would take 130 MB a day](213-a-made-up-world.md) at 10,000 peers, so they were not built. The status asks for a checkpoint.
 
 **The test.** `a_member_that_was_away_past_retention_gets_in_where_a_newcomer_does` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs). `a_host_that_was_away_past_retention_returns_on_the_word_of_its_guests`, `former_seats_cannot_lead_a_member_into_a_false_world`, `half_of_its_last_council_cannot_lead_a_member_into_a_false_world` in [`stories/roots.rs`](../crates/core/tests/stories/roots.rs).
 What is open: `known_issue_a_host_returns_to_a_guest_who_joined_later_and_skipped`. Two stories of a member with no root now first have most of its council leave and come back with new keys.

@@ -4,9 +4,11 @@
 
 **The cause.** A newcomer's only witnesses are the lasting contacts, and each must answer afresh.
 
-**It is open, and no fix was tried.** A ticket lets the newcomer in, and the status says so. To believe its own contacts after a wait would let whoever silences two machines lead it into a false world.
+**The fix, in part.** After 20 s a newcomer whose file names the founding [replays from there](213-a-made-up-world.md), which takes nobody's word.
+
+**It is open** once nobody retains the world's first rounds, and for a file from before the founding. A ticket lets the newcomer in, and the status says so. To believe its own contacts after a wait would let whoever silences two machines lead it into a false world.
 Lasting contacts could instead sign each checkpoint as it is written, and any member could hand those signatures on. That bridges a silence as long as the logs reach. It needs a bound on a signature's age, and peers have no shared clock for one.
 
-**The test.** `known_issue_a_newcomer_joins_while_two_of_three_lasting_contacts_are_silent` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
+**The tests.** `a_newcomer_replays_from_the_founding_while_two_of_three_lasting_contacts_are_silent` in [`stories/founding.rs`](../crates/core/tests/stories/founding.rs). What is open: `known_issue_a_newcomer_joins_while_two_of_three_lasting_contacts_are_silent` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
 
-**The cost.** None.
+**The cost.** Such a newcomer relies on every council since the founding, the founder first, as one that joins a short history always has.

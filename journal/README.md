@@ -137,7 +137,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [210](210-lock-removed.md) With `lock` removed, two peers wrote one log
 - [211](211-old-log-put-back.md) An old log that was put back was trusted
 - [212](212-no-time-of-birth.md) Where files have no time of birth, a backup passed for the original
-- [213](213-a-made-up-world.md) A newcomer's only contact can give it a made-up world
+- [213](213-a-made-up-world.md) A newcomer's only contact could give it a made-up world
 - [214](214-failed-log-line.md) The daemon died when it could not write a log line
 - [215](215-interrupted-checkpoint.md) A checkpoint that a crash interrupted was never written
 - [216](216-stamp-read-error.md) One read error on the stamp made a folder a copy for good

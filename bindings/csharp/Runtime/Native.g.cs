@@ -635,6 +635,10 @@ namespace Murmuration
         ///  its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
         /// </summary>
         DiskStalled,
+        /// <summary>
+        ///  it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
+        /// </summary>
+        LoneContact,
     }
 
     /// <summary>

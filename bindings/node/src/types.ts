@@ -120,6 +120,7 @@ export type Cause =
   | "lasting_contacts_silent"
   | "contacts_disagree"
   | "contacts_silent"
+  | "lone_contact"
   | "conflicting_proofs"
   | "given_up"
   | "stopped";

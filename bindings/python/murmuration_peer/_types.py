@@ -152,6 +152,7 @@ Cause = Literal[
     "lasting_contacts_silent",
     "contacts_disagree",
     "contacts_silent",
+    "lone_contact",
     "conflicting_proofs",
     "given_up",
     "stopped",

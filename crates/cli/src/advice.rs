@@ -13,6 +13,7 @@ pub(crate) fn explain(status: &Status) -> String {
         | Cause::RecoveriesUnknown
         | Cause::LastingContactsDisagree
         | Cause::LastingContactsSilent
+        | Cause::LoneContact
         | Cause::ContactsDisagree
         | Cause::ContactsSilent => "`murmuration roots`",
         _ => return status.reason.clone(),

@@ -324,6 +324,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_STOPPED,
   // its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
   MURMURATION_CAUSE_DISK_STALLED,
+  // it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
+  MURMURATION_CAUSE_LONE_CONTACT,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -1,6 +1,6 @@
 //! Founding, which happens once for each world.
 //!
-//! The founder draws a name for its [`Founding`], and that is part of the world's identity from then on:
+//! The hash of the founder's first checkpoint names its [`Founding`], and is part of the world's identity from then on:
 //! the ledger, tickets and links all carry it. A world is founded when its file has been marked with that
 //! name, which comes after the first checkpoint is synced and before anything is sent or answered. A
 //! marked file never founds, and nor does one that cannot be marked.

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::node::State;
 use crate::secret_file::write_whole;
-use crate::{NamedContact, Options, Phase};
+use crate::{NamedContact, Options, PeerId, Phase};
 
 /// A line for the world, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
@@ -20,10 +20,15 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(60);
 
 /// Gives a peer that has no log what an earlier run kept, unless its player has said where to start.
-pub(crate) fn take(options: &mut Options) {
+/// Nobody can second the founder's lone contact, so that is not enough to say it.
+pub(crate) fn take(options: &mut Options, me: PeerId) {
+    let world = &options.world;
+    let has_lone_contact = options.join.len() == 1
+        && world.founder == Some(me)
+        && world.lasting_contacts.iter().all(|it| it.id() == me);
     // A guest that is told to found is refused, since it never was the founder.
     if !(options.found && options.world.is_guests())
-        && options.join.is_empty()
+        && (options.join.is_empty() || has_lone_contact)
         && options.trust.is_none()
         && let Ok(text) = std::fs::read_to_string(options.data_dir.join(FILE))
         && let mut lines = text.lines()
@@ -32,7 +37,10 @@ pub(crate) fn take(options: &mut Options) {
         && let Ok(contacts) = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>()
         && !contacts.is_empty()
     {
-        (options.trust, options.join, options.found) = (Some(checkpoint), contacts, false);
+        (options.trust, options.found) = (Some(checkpoint), false);
+        if !has_lone_contact {
+            options.join = contacts;
+        }
     }
 }
 

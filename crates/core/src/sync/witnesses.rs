@@ -8,6 +8,8 @@
 //!   that are retained, and when a recovery has given up the one that was believed.
 //! - A member also asks the other *seats* of the last council that it knows. Each must first show that it
 //!   still has its vote key, so this assumes no more of that council than a replay does.
+//!
+//! A newcomer whose witnesses bring nothing replays from the founding, if its world file names that.
 
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use crate::chain::ledger::Ledger;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
-use crate::sync::trust::{Inquiry, Roots};
+use crate::sync::trust::{Inquiry, Origin, Roots};
 use crate::types::bls::Cosigners;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
@@ -28,6 +30,8 @@ use crate::wire::{Message, Object, Question};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Lasting contacts may retain more than the seats do, so they have this long to answer first.
 const LASTING_FIRST: Duration = Duration::from_secs(20);
+/// A replay of a long history is slow, so the founder has this long to second a lone contact. A guess.
+const FOUNDER_FIRST: Duration = Duration::from_secs(5);
 /// The second inquiry starts again this often while it brings nothing.
 const SECOND_LIFE: Duration = Duration::from_secs(10);
 /// Bounds the questions that a witness can cause in one pause, by changing its advice.
@@ -43,6 +47,12 @@ pub(super) struct Search {
     pub head: Option<Round>,
     pub began: Time,
     is_new: bool,
+    origin: Option<Origin>,
+    /// The world's first checkpoint, once a peer has named it, and whether it could not be fetched.
+    first: Option<(CheckpointId, bool)>,
+    /// The peer that was last asked for that, and whether that was since the last pause ended.
+    guide: Option<PeerId>,
+    has_asked_for_first: bool,
     main: Inquiry,
     /// With the time at which it began.
     second: Option<(Inquiry, Time)>,
@@ -87,13 +97,23 @@ impl Seats {
 }
 
 impl Search {
-    pub fn new(net: &mut Net, roots: &Roots, is_new: bool, head: Option<Round>) -> Self {
+    pub fn new(
+        net: &mut Net,
+        (roots, origin): (&Roots, Option<Origin>),
+        is_new: bool,
+        head: Option<Round>,
+    ) -> Self {
         let (main, secret) = (Inquiry::new(roots, is_new, head), net.rng.u64(..));
-        let (second, seats, asked, checked, backoff, failures) = Default::default();
-        Self {
+        let (first, guide, has_asked_for_first, second, seats) = Default::default();
+        let (asked, checked, backoff, failures) = Default::default();
+        let mut search = Self {
             head,
             began: net.now,
             is_new,
+            origin,
+            first,
+            guide,
+            has_asked_for_first,
             main,
             second,
             seats,
@@ -102,11 +122,38 @@ impl Search {
             checked,
             backoff,
             failures,
+        };
+        search.begin_main(roots);
+        search
+    }
+
+    fn begin_main(&mut self, roots: &Roots) {
+        self.main = match self.doubted(roots) {
+            Some(_) => Inquiry::among(self.witnesses(roots).iter().map(|it| it.id), self.head),
+            None => Inquiry::new(roots, self.is_new, self.head),
+        };
+    }
+
+    /// The peer's only contact, if the word of that alone will not do.
+    fn doubted(&self, roots: &Roots) -> Option<Contact> {
+        let founder = self.origin?.founder;
+        roots.lone_contact(self.is_new).filter(|it| Some(it.id) != founder)
+    }
+
+    fn witnesses(&self, roots: &Roots) -> Vec<Contact> {
+        match self.origin.zip(self.doubted(roots)) {
+            Some((origin, contact)) => origin.witnesses(contact),
+            None => roots.witnesses(self.is_new).to_vec(),
         }
     }
 
     /// Each checkpoint that it may skip to, and whether that could not be fetched.
     fn choices(&self) -> impl Iterator<Item = (CheckpointId, bool)> + Clone {
+        self.vouched().chain(self.first)
+    }
+
+    /// Those of them that the player or witnesses have named.
+    fn vouched(&self) -> impl Iterator<Item = (CheckpointId, bool)> + Clone {
         let choice = |it: &Inquiry| Some((it.believed?, it.is_unavailable));
         let main = choice(&self.main);
         let second = self.second.as_ref().and_then(|it| choice(&it.0)).filter(|&(id, _)| {
@@ -120,9 +167,10 @@ impl Search {
 
     /// The checkpoint that loses the fewest events. If none could be fetched, each has its turn.
     pub fn believed(&self) -> Option<CheckpointId> {
-        let available = self.choices().filter(|&(_, is_gone)| !is_gone);
-        let best = available.min_by_key(|(id, _)| id.position);
-        best.or_else(|| self.choices().cycle().nth(self.failures % 6)).map(|(id, _)| id)
+        let available = self.vouched().filter(|&(_, is_gone)| !is_gone);
+        // Anybody may have named the first, and can do so again, so it must not put off the others.
+        let best = available.min_by_key(|(id, _)| id.position).or(self.first.filter(|it| !it.1));
+        best.or_else(|| self.choices().cycle().nth(self.failures % 12)).map(|(id, _)| id)
     }
 
     /// Whether witnesses are being asked for a checkpoint that may be earlier than the main one.
@@ -134,6 +182,7 @@ impl Search {
     /// A checkpoint could not be fetched, so the witnesses are asked for a later one.
     pub fn on_unserved(&mut self, id: CheckpointId) {
         self.failures += 1;
+        self.first.iter_mut().for_each(|(first, is_gone)| *is_gone |= *first == id);
         let (second, seats) = (self.second.as_mut(), self.seats.as_mut());
         let others = second.map(|it| &mut it.0).into_iter().chain(seats.map(|it| &mut it.inquiry));
         for inquiry in others.chain([&mut self.main]) {
@@ -144,7 +193,7 @@ impl Search {
     /// The owner has given a checkpoint up. The witnesses are asked afresh, as they may have been told since.
     pub fn on_refused(&mut self, roots: &Roots, id: CheckpointId) {
         if self.main.believed == Some(id) {
-            self.main = Inquiry::new(roots, self.is_new, self.head);
+            self.begin_main(roots);
         }
         self.seats.take_if(|it| it.inquiry.believed == Some(id));
         self.on_unserved(id);
@@ -152,12 +201,15 @@ impl Search {
 
     /// Why it cannot skip, and what the player can do, if that is so.
     pub fn obstacle(&self, now: Time, roots: &Roots) -> Option<Cause> {
-        if now.since(self.began) <= PATIENCE || self.choices().any(|(_, is_gone)| !is_gone) {
+        let is_doubted = self.doubted(roots).is_some();
+        let patience = if is_doubted { FOUNDER_FIRST + PATIENCE } else { PATIENCE };
+        if now.since(self.began) <= patience || self.choices().any(|(_, is_gone)| !is_gone) {
             return None;
         }
-        Some(match self.choices().next() {
+        Some(match self.vouched().next() {
             Some((id, _)) if roots.checkpoint == Some(id) => Cause::GivenCheckpointGone,
             Some(_) => Cause::CheckpointNotServed,
+            None if is_doubted => Cause::LoneContact,
             None if roots.witnesses(self.is_new).is_empty() => Cause::NoRoot,
             None => match (roots.lasting_contacts.is_empty(), self.main.has_heard_most()) {
                 (false, true) => Cause::LastingContactsDisagree,
@@ -170,7 +222,7 @@ impl Search {
 
     /// Begins the inquiries that are due.
     fn widen(&mut self, now: Time, roots: &Roots, own: Option<&Ledger>, me: PeerId) {
-        let witnesses = roots.witnesses(self.is_new);
+        let witnesses = self.witnesses(roots);
         let is_stuck = self.choices().all(|(_, is_gone)| is_gone);
         self.second.take_if(|it| is_stuck && now.since(it.1) > SECOND_LIFE);
         let is_given = self.main.believed.is_some_and(|it| Some(it) == roots.checkpoint);
@@ -193,17 +245,39 @@ impl Search {
         self.nonce(seat, (Round(1), Round(0)), None)
     }
 
+    /// Asks for the first checkpoint, if there is no better start. A lone contact may advise it at once.
+    fn ask_for_first(&mut self, net: &mut Net, roots: &Roots, way: &Bootstrap) {
+        let can_start = self.origin.is_some() && self.head.is_none() && roots.checkpoint.is_none();
+        if !can_start || self.has_asked_for_first || self.choices().any(|it| !it.1) {
+            return;
+        }
+        let doubted = self.doubted(roots);
+        let wait = if doubted.is_some() { FOUNDER_FIRST } else { LASTING_FIRST };
+        let (whom, most) = match net.now.since(self.began) > wait {
+            true => (net.rng.choice(&way.answers).map(|it| it.0), Round(0)),
+            false => (doubted, Round(u64::MAX)),
+        };
+        if let Some(whom) = whom {
+            net.ask(whom, Message::AskCheckpoint(Round(0), most));
+            (self.guide, self.has_asked_for_first) = (Some(whom.id), true);
+        }
+    }
+
     /// Sends the questions that are new or due again.
     pub fn ask(&mut self, net: &mut Net, roots: &Roots, own: Option<&Ledger>, way: &Bootstrap) {
         self.widen(net.now, roots, own, way.me.id);
         if self.backoff.is_due(net.now) {
             self.asked.clear();
             self.checked.clear();
+            self.has_asked_for_first = false;
         }
-        let mut questions = Vec::new();
+        self.ask_for_first(net, roots, way);
+        let (witnesses, mut questions) = (self.witnesses(roots), Vec::new());
+        // Nothing tells a newcomer where the founder is.
+        let founder = self.doubted(roots).and(self.origin).and_then(|it| it.founder);
         for inquiry in [&self.main].into_iter().chain(self.second.iter().map(|it| &it.0)) {
             for (to, question) in inquiry.questions() {
-                let witness = roots.witnesses(self.is_new).iter().find(|it| it.id == to);
+                let witness = witnesses.iter().find(|it| it.id == to);
                 questions.extend(witness.map(|&it| (it, question, Some(inquiry.least()))));
             }
         }
@@ -223,7 +297,8 @@ impl Search {
             }
             net.ask(way.route(witness.id).unwrap_or(witness), question.1.clone());
             // The path to this very witness may be dead, so a slow inquiry goes through others too.
-            if let Some(least) = least.filter(|_| net.now.since(self.began) > PATIENCE)
+            let is_carried = net.now.since(self.began) > PATIENCE || Some(witness.id) == founder;
+            if let Some(least) = least.filter(|_| is_carried)
                 && let Some(&(carrier, _)) = net.rng.choice(&way.answers)
             {
                 let (rounds, lacks) = match question.1 {
@@ -241,6 +316,14 @@ impl Search {
     }
 
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
+        // The name covers only a part of the ID, so one that was not to be had gives way to another.
+        if let Message::Checkpoint(_, id) = *message
+            && self.guide == Some(from)
+            && self.origin.is_some_and(|it| it.begins_with(id))
+            && self.first.is_none_or(|(other, is_gone)| is_gone && other != id)
+        {
+            self.first = Some((id, false));
+        }
         self.main.on_message(from, message);
         self.second.iter_mut().for_each(|it| it.0.on_message(from, message));
         self.seats.iter_mut().for_each(|it| it.on_message(from, message));

@@ -65,4 +65,6 @@ pub enum Cause {
     Stopped,
     /// its disk has not finished a write for a while, and nothing is delivered until it has; check the disk
     DiskStalled,
+    /// it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
+    LoneContact,
 }

@@ -39,7 +39,7 @@ pub struct World {
     pub council: CouncilSettings,
 }
 
-/// Names a world's founding, and is drawn then. Two foundings with the same settings are two worlds.
+/// Names a world's founding: the start of its first checkpoint's hash. Two foundings with the same settings are two worlds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding(pub [u8; 16]);
 

@@ -77,14 +77,14 @@ fn a_newcomer_that_was_given_a_checkpoint_believes_no_other_start() {
 }
 
 /// What a newcomer delivers whose only contact is the liar, and whose world file names `founding`, or
-/// else the true one. The made-up history bears the true founding's name.
+/// else the true one.
 fn story_from_the_liar_alone(founding: Option<Founding>) -> Vec<String> {
     let mut village = Village::of(SIZE);
     let founding = founding.or(village.with(1, |peer, _| peer.founding())).unwrap();
     village.swap_disk(LIAR, counterfeit_disk());
     village.start(LIAR, LIAR);
     let newcomer = village.add(LIAR);
-    village.with(newcomer, |peer, _| peer.expect_founding(founding));
+    village.with(newcomer, |peer, _| peer.expect_founding(founding, None));
     village.cut.extend((1..SIZE).map(|from| (from, newcomer)));
     village.run(20.0);
     village.story(newcomer)
@@ -95,10 +95,8 @@ fn a_newcomer_starts_from_no_checkpoint_of_another_founding() {
     assert!(story_from_the_liar_alone(Some(Founding([7; 16]))).is_empty());
 }
 
-/// Nothing leads from the founding to a checkpoint once the proofs between them are dropped.
 #[test]
-#[should_panic(expected = "it delivers a made-up history")]
-fn known_issue_a_newcomers_only_contact_can_give_it_a_made_up_history() {
+fn a_newcomers_only_contact_cannot_give_it_a_made_up_history() {
     assert!(story_from_the_liar_alone(None).is_empty(), "it delivers a made-up history");
 }
 

@@ -20,6 +20,7 @@ mod drafts;
 mod evictions;
 mod excess;
 mod forgery;
+mod founding;
 mod gangs;
 mod ghosts;
 mod guests;

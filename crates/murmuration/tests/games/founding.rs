@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use murmuration::*;
 
-use crate::support::{Game, answer, assert_gets_on, next, publish, until};
+use crate::support::{
+    Game, answer, assert_gets_on, fast_world, next, pass_checkpoint, publish, until,
+};
 
 fn options(game: &Game, world: WorldFile, name: &str, contact: Option<&Node>) -> Options {
     let mut options = Options::new(world, game.dir.path().join(name));
@@ -166,6 +168,33 @@ fn one_contact_cannot_lead_a_newcomer_whose_file_names_the_founding_into_another
     let cat = game.run(options(&game, file(&game, "world"), "cat", Some(&eve)));
     let got = cat.subscribe(Position(0)).next_timeout(Duration::from_secs(20));
     assert!(!matches!(got, Ok(Some(Delivery::Event(_)))), "it reads {got:?}");
+}
+
+#[test]
+fn past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note() {
+    let game = Game { retention_bytes: 1000, ..fast_world(20) };
+    let path = |name| game.dir.path().join(name);
+    game.world.save(&path("world")).unwrap();
+    let start = |name, contact| game.run(options(&game, file(&game, "world"), name, contact));
+    let ann = start("ann", None);
+    let bob = start("bob", Some(&ann));
+    until(|| bob.status().council.seated);
+    while [&ann, &bob].iter().any(|it| it.stats().log.retained_after == Position(0)) {
+        pass_checkpoint(&ann);
+    }
+    let cat = start("cat", Some(&bob));
+    assert_gets_on(&cat);
+    until(|| cat.status().council.seated);
+    let friend = cat.id().to_string();
+    until(|| fs::read_to_string(path("ann/way-back")).is_ok_and(|it| it.contains(&friend)));
+    ann.leave().wait().unwrap();
+
+    let dan = start("dan", Some(&bob));
+    until(|| dan.status().cause == Cause::LoneContact);
+    fs::remove_dir_all(path("ann/log")).unwrap();
+    let ann = start("ann", Some(&bob));
+    assert_gets_on(&ann);
+    assert_gets_on(&dan);
 }
 
 #[test]

@@ -1,0 +1,128 @@
+//! Newcomers whose world file names the founding.
+
+use murmuration_core::{Cause, CheckpointId, Phase, Record, Round};
+
+use crate::steps::{BOB, HOST, assert_gets_on, lost_gaps, pass_checkpoint, status};
+use crate::village::{Village, identity};
+
+const CAT: usize = 2;
+
+fn join(village: &mut Village, via: usize) -> usize {
+    let (newcomer, founding) = (village.add(via), village.houses[HOST].disk[0].founding().unwrap());
+    village.with(newcomer, |peer, _| peer.expect_founding(founding, Some(identity(HOST).id())));
+    newcomer
+}
+
+/// Bob's log of a world that he has made up with keys of his own. It says that it began with `first`,
+/// and starts at a later checkpoint, as an honest log may.
+fn made_up_log(first: CheckpointId) -> Vec<Record> {
+    let mut forged = Village::with_settings(2, |it| it.counterfeit = true);
+    let own = status(&mut forged, BOB).checkpoint.unwrap();
+    pass_checkpoint(&mut forged, BOB);
+    for index in [HOST, BOB] {
+        let mut bytes = Vec::new();
+        let disk = &forged.houses[index].disk;
+        disk.iter().rfind(|it| matches!(it, Record::Checkpoint(_))).unwrap().encode(&mut bytes);
+        let place = bytes.windows(32).position(|it| it == own.hash).unwrap();
+        bytes[place..][..32].copy_from_slice(&first.hash);
+        forged.swap_disk(index, vec![Record::decode(&bytes).unwrap()]);
+    }
+    [HOST, BOB].into_iter().for_each(|index| forged.start(index, HOST));
+    forged.settle();
+    assert!(forged.accepts(BOB, "all islands are mine"));
+    forged.houses[BOB].disk.clone()
+}
+
+#[test]
+fn a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_name() {
+    for serves_the_founding in [false, true] {
+        let mut village = Village::of(4);
+        assert!(village.accepts(HOST, "true"));
+        let mut log = made_up_log(status(&mut village, HOST).checkpoint.unwrap());
+        let founding = village.houses[HOST].disk[0].clone();
+        assert_eq!(log[0].founding(), founding.founding());
+        log.splice(..0, serves_the_founding.then_some(founding));
+        village.swap_disk(BOB, log);
+        village.start(BOB, BOB);
+        let newcomer = join(&mut village, BOB);
+        village.cut.extend([HOST, CAT, 3].map(|from| (from, newcomer)));
+        village.run(100.0);
+        assert_eq!((village.story(newcomer), lost_gaps(&village, newcomer)), (vec![], vec![]));
+        assert_ne!(village.phase(newcomer), Phase::Live);
+
+        village.cut.clear();
+        village.renew_roots(newcomer, CAT);
+        assert_gets_on(&mut village, newcomer, HOST, 30.0);
+        assert_eq!(village.story(newcomer), ["true"]);
+    }
+}
+
+#[test]
+fn a_short_history_needs_neither_the_founder_nor_a_wait() {
+    let mut village = Village::of(4);
+    assert!(village.accepts(BOB, "true"));
+    village.cut_power(HOST);
+    let newcomer = join(&mut village, BOB);
+    village.run(2.0);
+    assert_eq!(village.story(newcomer), ["true"]);
+}
+
+/// A world of four with so many events that newcomers are advised to skip.
+fn with_a_long_history() -> Village {
+    let mut village = Village::of(4);
+    (0..5).for_each(|_| _ = pass_checkpoint(&mut village, BOB));
+    village
+}
+
+#[test]
+fn a_newcomer_skips_on_the_word_of_its_lone_contact_and_the_founder() {
+    let mut village = with_a_long_history();
+    for via in [HOST, BOB] {
+        let newcomer = join(&mut village, via);
+        // Bob must carry the question.
+        village.cut.extend((via == BOB).then_some((HOST, newcomer)));
+        village.run(3.0);
+        assert_eq!(lost_gaps(&village, newcomer).len(), 1);
+        village.cut.clear();
+        village.settle();
+    }
+}
+
+#[test]
+fn without_the_founder_a_newcomer_replays_from_the_founding() {
+    let mut village = with_a_long_history();
+    village.cut_power(HOST);
+    let newcomer = join(&mut village, BOB);
+    assert_gets_on(&mut village, newcomer, BOB, 40.0);
+    assert_eq!(village.houses[newcomer].events, village.houses[BOB].events);
+}
+
+#[test]
+#[should_panic(expected = "it needed a second contact")]
+fn known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away() {
+    let mut village = Village::of(4);
+    village.outlive_retention(BOB);
+    village.cut_power(HOST);
+    let newcomer = join(&mut village, BOB);
+    village.run(10.0);
+    let waits = (0..20).all(|_| {
+        village.run(0.3);
+        status(&mut village, newcomer).cause == Cause::LoneContact
+    });
+    village.more_contacts = vec![CAT];
+    village.renew_roots(newcomer, BOB);
+    assert_gets_on(&mut village, newcomer, BOB, 15.0);
+    assert!(!waits, "it needed a second contact");
+}
+
+#[test]
+fn a_newcomer_replays_from_the_founding_while_two_of_three_lasting_contacts_are_silent() {
+    let mut village = Village::of(7).listing(&[0, 1, 2]);
+    assert!(village.accepts(5, "true"));
+    (0..2).for_each(|index| village.cut_power(index));
+    let newcomer = join(&mut village, 5);
+    village.run(19.0);
+    assert_eq!(status(&mut village, newcomer).round, Round(0), "they may yet answer");
+    assert_gets_on(&mut village, newcomer, 5, 20.0);
+    assert_eq!(village.story(newcomer), ["true"]);
+}
