@@ -270,3 +270,79 @@ fn an_old_log_is_still_known_for_a_copy_after_a_run_that_was_killed_before_it_co
     village.run(30.0);
     assert_eq!(status(&mut village, 0).cause, Cause::FolderIsCopy);
 }
+
+/// The founder goes back to when it was alone, and is away until its two friends have evicted it. It is
+/// given nobody to ask.
+fn evicted_founder_with_an_old_disk() -> Village {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    (0..2).for_each(|_| _ = village.add(0));
+    village.settle();
+    village.run(15.0);
+    assert!(village.accepts(1, "accepted"));
+    village.swap_disk(0, old);
+    village.run(40.0);
+    assert_eq!(status(&mut village, 1).members, 2);
+    village
+}
+
+#[test]
+fn friends_call_an_evicted_founder_before_its_old_disk_can_go_on_alone() {
+    let mut village = evicted_founder_with_an_old_disk();
+    village.start(0, 0);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+    assert_eq!(village.story(0), ["accepted", "on we go"]);
+}
+
+/// Has the founder go on alone with its old disk while it is cut off, and then heals the cut.
+fn a_second_history_ends(mut village: Village, alone_s: f64) {
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(alone_s);
+    assert!(village.accepts(0, "in its place"), "nothing can tell it yet");
+    village.cut.clear();
+    village.run(3.0);
+    assert_eq!(village.phase(0), Phase::Diverged);
+    assert_eq!(village.story(1), ["accepted"]);
+}
+
+#[test]
+fn an_old_disk_that_has_gone_on_alone_stops_when_the_friends_who_evicted_it_call() {
+    a_second_history_ends(evicted_founder_with_an_old_disk(), 8.0);
+    a_second_history_ends(evicted_founder_with_an_old_disk(), 120.0);
+}
+
+#[test]
+fn an_old_disk_that_has_gone_on_alone_stops_when_it_meets_a_friend_who_waits_for_it() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.add(0);
+    village.settle();
+    village.run(15.0);
+    assert!(village.accepts(1, "accepted"));
+    village.swap_disk(0, old);
+    a_second_history_ends(village, 120.0);
+}
+
+#[test]
+fn a_founder_that_is_alone_again_is_not_stopped_by_its_word_that_it_once_was_not() {
+    let mut village = Village::of(1);
+    village.add(0);
+    village.settle();
+    village.run(15.0);
+    let with_the_founder = backup(&village, 1);
+    village.with(1, |peer, now| peer.leave(now));
+    village.run(20.0);
+    assert_eq!(status(&mut village, 0).members, 1);
+    // The friend now waits for the founder, and keeps showing it that word.
+    village.houses[0].retains_from = Round(u64::MAX);
+    village.swap_disk(1, with_the_founder);
+    village.start(1, 0);
+    village.cut.insert((0, 1));
+    village.run(20.0);
+    village.cut_power(0);
+    village.start(0, 0);
+    village.run(20.0);
+    assert!(village.accepts(0, "on we go"));
+}
