@@ -31,6 +31,6 @@ All simulated:
 
 In 1,000 such ambushes none was stuck, and no wrong answer lacked an excuse. In each of the 66 that had one, every seat had an old or an empty disk.
 
-**Open.** A council of nine or more still bears one old disk by default, as it seldom has every seat: `known_issue_two_old_disks_can_outvote_the_rest_of_a_quorum_of_nine_seats`. Its owner can raise `rollbacks`.
+That left a council of nine or more bearing one old disk. [470](470-old-disks-in-a-larger-council.md) extends the rule to every size.
 
 `known_issue_a_grown_quorum_of_rebooted_seats_waits_for_the_last` shows the price.

@@ -12,4 +12,4 @@ We did not try to remember the heads that neighbours had claimed: a liar could t
 
 **Cost.** After a reboot of seats, a call that was in flight may time out where it was refused.
 
-**What is left.** The event's first position is lost ([363](363-every-disk-that-had-an-event-goes-back.md)). A world of nine seats or more, or with `rollbacks` set, has no doubtful votes, and can still refuse such a call beyond its bound.
+**What is left.** The event's first position is lost ([363](363-every-disk-that-had-an-event-goes-back.md)). A council of over 64 does not look, and a world with `rollbacks` set has no doubtful votes. Those can still refuse such a call beyond its bound.

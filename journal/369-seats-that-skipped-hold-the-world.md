@@ -10,3 +10,6 @@
 
 **Open** where the retention is smaller than 64 rounds of traffic, or a player gives a younger checkpoint: the lab's `known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log`.
 We tried keeping those 64 rounds however many checkpoints they span. The lab's case then passed, but two tests of the bound on a log's size failed, so that was undone.
+
+Counting a skipped seat in full if seats had named its checkpoint would end the hold, but one misled seat could then make liars of others. That trades a stall for a wrong answer, and was not built.
+Nor was a vote that signs its council's hash, with which a false checkpoint could not borrow a true anchor. The seat would still check parcels against a roster that it took on trust.

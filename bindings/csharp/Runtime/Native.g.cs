@@ -240,7 +240,7 @@ namespace Murmuration
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_liars_percent;
         /// <summary>
-        ///  How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 8 waits for every seat after most were rebooted, and a larger one bears 1.
+        ///  How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
         /// </summary>
         public byte rollbacks;
         /// <summary>

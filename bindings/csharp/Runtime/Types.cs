@@ -25,7 +25,7 @@ namespace Murmuration
         public byte? LiarsPercent { get; set; }
         /// <summary>The most members that sit at once. 0 means as many as the share of liars calls for.</summary>
         public ushort Seats { get; set; }
-        /// <summary>How many seats may come back from an outage with an old copy of their logs. If null, a council of up to 8 waits for every seat once most have been rebooted, and a larger one bears 1.</summary>
+        /// <summary>How many seats may come back from an outage with an old copy of their logs. If null, a council of up to 9 waits for every seat once most have been rebooted, and a larger one for over two thirds.</summary>
         public byte? Rollbacks { get; set; }
         /// <summary>About how many rounds a council sits for. 0 means 640.</summary>
         public uint EpochRounds { get; set; }

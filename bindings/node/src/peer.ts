@@ -28,7 +28,7 @@ export interface WorldSettings {
   /** The most members that sit on the council at once. 2,048 by default. */
   seats?: number;
   /** How many seats may come back from an outage with an old copy of their logs. By default a
-   * council of up to 8 waits for every seat once most have been rebooted, and a larger one bears 1. */
+   * council of up to 9 waits for every seat once most have been rebooted, and a larger one for over two thirds. */
   rollbacks?: number;
   /** About how many rounds a council sits for. 640 by default. */
   epochRounds?: number;

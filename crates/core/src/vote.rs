@@ -84,6 +84,13 @@ impl Thresholds {
         (self.blocking() + self.rollbacks).clamp(self.quorum().min(self.seats), self.seats)
     }
 
+    /// The quorum when it needs doubtful seats. Each seat that it does without is one old disk fewer that
+    /// the council bears, so up to nine seats it is all of them. A larger council seldom has them all, and
+    /// does without one in three of those beyond seven. `journal/361` has what stricter rules cost.
+    pub fn wary_quorum(self) -> usize {
+        (self.seats - self.seats.saturating_sub(7) / 3).max(self.grown_quorum())
+    }
+
     /// Whether votes of these memories, one from each of some seats, are a certificate.
     pub fn is_quorum(self, votes: impl Iterator<Item = Memory>) -> bool {
         let (mut sure, mut undoubted, mut logged, mut all) = (0, 0, 0, 0);
@@ -93,9 +100,10 @@ impl Thresholds {
             logged += usize::from(memory != Memory::Blank);
             all += 1;
         }
-        // Blank and doubtful seats stand in for others only when there is nobody left to wait for.
+        // Blank seats stand in for others only when there is nobody left to wait for.
         sure >= self.quorum()
             || (undoubted >= self.quorum() && logged >= self.grown_quorum())
+            || logged >= self.wary_quorum()
             || (all == self.seats && logged >= self.blocking())
     }
 }

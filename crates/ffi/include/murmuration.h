@@ -394,7 +394,7 @@ typedef struct {
   uint8_t liars_percent;
   // Whether to use `liars_percent`.
   bool has_liars_percent;
-  // How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 8 waits for every seat after most were rebooted, and a larger one bears 1.
+  // How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
   uint8_t rollbacks;
   // Whether to use `rollbacks`.
   bool has_rollbacks;

@@ -53,7 +53,7 @@ pub struct WorldSettings {
     pub liars_percent: u8,
     /// Whether to use `liars_percent`.
     pub has_liars_percent: bool,
-    /// How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 8 waits for every seat after most were rebooted, and a larger one bears 1.
+    /// How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
     pub rollbacks: u8,
     /// Whether to use `rollbacks`.
     pub has_rollbacks: bool,

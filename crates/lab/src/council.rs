@@ -11,8 +11,6 @@ use crate::schedule::PeerIx;
 
 /// How many rounds can be under a vote at once.
 pub const OPEN_ROUNDS: u64 = 32;
-/// A council of up to this many is wary, unless its world says how many rollbacks it bears.
-const WARY_SEATS: usize = 8;
 /// A world must survive losing 35% at once, on top of those that churn has just taken.
 pub const CARRYING_SHARE: f64 = 0.62;
 
@@ -25,7 +23,7 @@ pub struct Council {
     pub liars: usize,
     /// How many seats may return from an outage with a disk that was secretly rolled back.
     pub rollbacks: usize,
-    /// Whether a seat that has been rebooted stands in for no other, so that any number may.
+    /// Whether it allows for an old disk in every seat that has been rebooted.
     #[serde(default)]
     pub is_wary: bool,
     /// Who decided its size.
@@ -63,7 +61,7 @@ impl Council {
             };
             let (seats, rollbacks) =
                 (members.iter().map(&index).collect(), settings.rollbacks.unwrap_or(1).into());
-            let is_wary = settings.rollbacks.is_none() && members.len() <= WARY_SEATS;
+            let is_wary = settings.rollbacks.is_none();
             Self { seats, liars: thresholds.liars, rollbacks, is_wary, size }
         };
         councils.into_iter().map(council).collect()
@@ -88,6 +86,22 @@ impl Council {
     /// Any two sets of this many share an honest seat that was not rolled back, unless it is all.
     pub fn quorum_after_restarts(&self) -> usize {
         self.seats.len().min((self.seats.len() + self.liars + self.rollbacks) / 2 + 1)
+    }
+
+    /// How many seats a wary council may wait for after reboots: seven, and two in three of the rest.
+    pub fn quorum_after_reboots(&self) -> usize {
+        let seats = self.seats.len();
+        (seats - seats.saturating_sub(7) / 3).max(self.quorum_after_restarts())
+    }
+
+    /// How many old disks it bears beside so many liars, if a quorum of its seats is left.
+    pub fn old_disks_borne(&self, liars: usize) -> usize {
+        let absent = self.seats.len() - self.quorum_after_reboots();
+        match (self.is_wary, absent) {
+            (false, _) => self.rollbacks,
+            (true, 0) => usize::MAX,
+            (true, _) => self.quorum().saturating_sub(absent + liars + 1).max(self.rollbacks),
+        }
     }
 
     /// How many seats the honest peers of one side must hold for it to count as healthy.

@@ -133,7 +133,7 @@ pub struct Council {
     seats: Option<u16>,
 
     /// How many seats may come back from an outage with an old copy of their disks. By default a
-    /// council of up to 8 waits for every seat once most have been rebooted, and a larger one bears 1
+    /// council of up to 9 waits for every seat once most have been rebooted, and a larger one for over two thirds
     #[arg(long, value_name = "N")]
     rollbacks: Option<u8>,
 

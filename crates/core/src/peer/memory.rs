@@ -15,7 +15,7 @@ impl Peer {
     }
 
     /// Takes the last run's [`watermark`](Self::watermark). Call it before anything else. A peer that
-    /// gets none cannot rule out that its log is an old copy, so a small council may wait for every seat.
+    /// gets none cannot rule out that its log is an old copy, so its council may wait for more seats.
     pub fn check_log(&mut self, watermark: Watermark) {
         match self.vote_count.resume(watermark) {
             Finding::Current => self.fence.on_current(watermark.whole_from),
@@ -26,8 +26,8 @@ impl Peer {
 
     /// What its votes in a round say of its memory.
     pub(super) fn memory_in(&self, round: Round) -> Memory {
-        let Some(replica) = &self.replica else { return Memory::Blank };
-        self.fence.memory_in(round, self.world.council, replica.ledger.term(round).council.len())
+        let memory = |_| self.fence.memory_in(round, self.world.council);
+        self.replica.as_ref().map_or(Memory::Blank, memory)
     }
 
     /// Looks at a checked certificate. A vote is synced before it is sent, so a log that lacks one of

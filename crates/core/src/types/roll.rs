@@ -60,8 +60,8 @@ pub struct Shortfall {
     pub keyless: usize,
     /// The seats that did not answer.
     pub absent: Vec<Contact>,
-    /// How many of those must start again with their logs. None if even all would be too few. A
-    /// small council may need more of them if their machines have been rebooted.
+    /// How many of those must start again with their logs. None if even all would be too few. The
+    /// council may need more of them if their machines have been rebooted.
     pub needed: Option<usize>,
     /// How many would do if they are still running, and were only cut off.
     pub needed_if_running: Option<usize>,
@@ -91,8 +91,9 @@ impl fmt::Display for Shortfall {
         if absent.len() > NAMED_SEATS {
             write!(f, " and {} more", absent.len() - NAMED_SEATS)?;
         }
-        if *seats <= CouncilSettings::FEW_SEATS && needed.is_some_and(|it| it < absent.len()) {
-            write!(f, "; it may need them all if their machines have been rebooted")?;
+        if needed.is_some_and(|it| it < absent.len()) {
+            let most = if *seats <= CouncilSettings::FEW_SEATS { "them all" } else { "more" };
+            write!(f, "; it may need {most} if their machines have been rebooted")?;
         }
         write!(f, "; if they have moved, give it a fresh ticket from one of them")?;
         write!(f, "; or else the owner's recovery can go on without them")

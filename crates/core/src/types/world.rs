@@ -52,8 +52,9 @@ pub struct CouncilSettings {
     /// The share of the members that may lie, from 0 to 25.
     pub liars_percent: u8,
     /// How many seats may come back from an outage with an old copy of their logs, unawares. If this is
-    /// not set, a council of up to [`FEW_SEATS`](Self::FEW_SEATS) bears any number short of a quorum, and a
-    /// larger one bears one. The small council then waits for every seat once most have been rebooted.
+    /// not set, a council of up to [`FEW_SEATS`](Self::FEW_SEATS) bears any number short of a quorum, and a larger
+    /// one a fifth of its seats, less the liars. Once most have been rebooted, the small council waits for
+    /// every seat, and the larger for over two thirds.
     pub rollbacks: Option<u8>,
     /// About how many rounds a council sits for.
     pub epoch_rounds: u32,
@@ -69,16 +70,16 @@ impl CouncilSettings {
     /// The largest council. Its proofs still fit one datagram.
     pub const MAX_SEATS: u16 = 2048;
     /// The largest council that waits for every seat by default. A larger one seldom has them all.
-    pub const FEW_SEATS: usize = 8;
+    pub const FEW_SEATS: usize = 9;
 
     /// How many seats a grown quorum has to spare for old copies.
     pub fn rollbacks_borne(&self) -> u8 {
         self.rollbacks.unwrap_or(1)
     }
 
-    /// Whether a council of so many seats doubts a log that is not shown to be current.
-    pub fn doubts_logs(&self, seats: usize) -> bool {
-        self.rollbacks.is_none() && seats <= Self::FEW_SEATS
+    /// Whether the council doubts a log that is not shown to be current.
+    pub fn doubts_logs(&self) -> bool {
+        self.rollbacks.is_none()
     }
 
     /// The default settings for a share of liars. `docs/math.md` derives the number of seats.

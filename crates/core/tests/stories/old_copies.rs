@@ -53,9 +53,43 @@ fn an_owner_can_choose_to_bear_one_old_disk_and_not_wait() {
 }
 
 #[test]
-#[should_panic(expected = "two old disks lost an event")]
-fn known_issue_two_old_disks_can_outvote_the_rest_of_a_quorum_of_nine_seats() {
-    assert!(!forgets_an_event(Village::of(9), 2), "two old disks lost an event");
+fn in_a_larger_council_several_old_disks_wait_for_those_that_remember() {
+    for (size, old) in [(9, 2), (9, 4), (10, 4), (16, 5)] {
+        assert!(!forgets_an_event(Village::of(size), old), "{old} of {size}");
+    }
+}
+
+/// No peer can tell this from a power cut after which one seat of ten stays away.
+#[test]
+#[should_panic(expected = "old disks lost an event")]
+fn known_issue_five_old_disks_of_ten_outvote_the_seat_that_remembers() {
+    assert!(!forgets_an_event(Village::of(10), 5), "old disks lost an event");
+}
+
+#[test]
+fn nine_of_ten_go_on_after_a_power_cut_and_fewer_say_that_they_may_need_more() {
+    let mut village = Village::of(10);
+    (0..10).for_each(|index| village.cut_power(index));
+    (0..5).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    let reason = status(&mut village, 0).reason;
+    assert!(reason.contains("may need more if their machines have been rebooted"), "{reason}");
+    (5..8).for_each(|index| village.start(index, 0));
+    village.run(30.0);
+    let Status { phase, shortfall, .. } = status(&mut village, 0);
+    assert_eq!((phase, shortfall.unwrap().needed), (Phase::Holding, Some(1)));
+    village.start(8, 0);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+}
+
+#[test]
+fn seven_of_ten_go_on_after_all_were_killed() {
+    let mut village = Village::of(10);
+    (0..10).for_each(|index| village.kill(index));
+    (0..7).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
 }
 
 /// No peer can tell this from a power cut at the time of the backups, after which it must go on.

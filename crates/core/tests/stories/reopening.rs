@@ -98,7 +98,7 @@ fn a_holding_peer_names_who_is_needed_and_is_right() {
 
 #[test]
 fn in_a_large_world_a_roll_call_says_who_is_needed() {
-    let mut village = Village::of(60);
+    let mut village = Village::bearing_one_rollback(60);
     (25..60).for_each(|index| village.cut_power(index));
     let needs = call_roll(&mut village, 0).shortfall;
     assert_eq!(shortfall(&mut village, 0).0, needs);

@@ -33,7 +33,9 @@ impl Case {
     fn is_borne(self) -> bool {
         let Self { council, liars, rolled_back, emptied, doubted, all_sure } = self;
         let old = rolled_back + doubted;
-        let is_remembered = (rolled_back == 0 || old <= council.rollbacks)
+        let spared = council.seats - council.wary_quorum();
+        let is_doubt_borne = old == 0 || liars + old + spared < council.quorum();
+        let is_remembered = ((rolled_back == 0 && is_doubt_borne) || old <= council.rollbacks)
             && (liars + old + emptied < council.quorum()
                 || (old == 0 && liars + emptied < council.seats));
         liars <= council.liars && (all_sure || is_remembered)
@@ -245,6 +247,13 @@ fn a_council_seals_one_set_and_can_always_go_on() {
     no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 1 }, most);
 }
 
+/// The smallest councils whose doubtful seats do without one or two.
+#[test]
+fn a_council_seals_one_set_without_every_doubtful_seat() {
+    let most = Thresholds { seats: 13, liars: 1, rollbacks: 1 };
+    no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 1 }, most);
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn a_council_seals_one_set_in_four_attempts() {
@@ -283,7 +292,8 @@ fn one_fault_past_the_bound_splits_a_council() {
         if let Some(emptied) = quorum.checked_sub(liars + rollbacks).filter(|_| rollbacks > 0) {
             past.push(Case { rolled_back: rollbacks, emptied, ..case });
         }
-        past.extend(quorum.checked_sub(liars).map(|doubted| Case { doubted, ..case }));
+        let shared = quorum + case.council.wary_quorum() - seats;
+        past.extend(shared.checked_sub(liars).map(|doubted| Case { doubted, ..case }));
         for case in past {
             assert!(!case.is_borne() && search.split(case).is_some(), "{case:?}");
         }
