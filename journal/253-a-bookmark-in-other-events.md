@@ -7,8 +7,18 @@
 **The fix.** A bookmark has a checksum: 32 bits of the chain's hash at its position. A stream compares it with the log before it gives anything, and so does `put_snapshot`. Items carry it in every language, and the clients reconnect with it.
 A hash of the last event's ID would have been weaker, since a restored host uses the same rounds and sequence numbers again.
 
-**What is open.** A place with no checksum says nothing by which the peer could tell it from one that it has just served. Server-Sent Events had none until [entry 418](418-two-places-with-no-checksum.md). Nor can a peer compare a position that it no longer retains.
+**A place with no checksum** was first held to be beyond help. But the peer knows where its log ended when it was trusted, and how far it has served readers since. A place past both cannot be from this log, and is refused.
+That survives restarts until a reader has been served past the old end. Server-Sent Events had no checksum until [entry 418](418-two-places-with-no-checksum.md).
 
-**The test.** `a_bookmark_from_after_a_backup…` and `known_issue_a_place_without_its_checksum_resumes_in_a_restored_backups_other_events` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
+**What is open.** Once another reader has had the new events, such a place is the same request as that reader's. A peer that uses positions again must serve both or refuse both. Nor can it compare a position that it no longer retains.
+
+| Other cure | Why not |
+|---|---|
+| Trust begins a new named history | A bare position names none, so the same requests stay alike |
+| Trust skips far ahead, and reports a gap | It would work if no two restores skipped to the same positions. But positions are sealed state, and one seat's trust would tell every game in the world of lost events, even where a folder was only moved. Not built |
+| Refuse every later place with no checksum, for good | Such readers could never resume at that folder again |
+
+**The tests.** `a_bookmark_from_after_a_backup…`, `a_place_without_its_checksum_is_refused…` and `known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another_reader_has_had` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
 
 **The cost.** One more field in `Bookmark`, in items, and in C's options and items, so C programs must be built again. One more read when a stream opens.
+After `--trust-folder`, a reader that takes a bare position from a receipt, a status or another peer can be sent back to the old end for nothing. The file `stream` has one more field.

@@ -149,7 +149,7 @@ impl Source {
         }
         let mut reached = Cursor::default();
         deliveries.iter().for_each(|(delivery, ..)| reached.pass(delivery));
-        judge.served = judge.served.max(reached.position);
+        judge.on_served(reached.position, &self.disk);
         if place.history.is_none() && !deliveries.is_empty() {
             judge.end_doubt(&self.disk);
         }

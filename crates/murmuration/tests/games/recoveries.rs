@@ -187,18 +187,51 @@ fn a_reader_is_told_if_the_world_knows_nothing_of_its_history() {
 
 #[test]
 fn a_bookmark_from_after_a_backup_is_refused_once_that_is_restored_and_trusted() {
-    resume_in_a_restored_backup(|bookmark| bookmark);
+    resume_in_a_restored_backup(|bookmark| bookmark, |_, ann| ann);
 }
 
-/// Such a place says nothing by which the peer could tell it from one that it has just served.
+#[test]
+fn a_place_without_its_checksum_is_refused_there_too_and_also_after_a_restart() {
+    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, |_, ann| ann);
+    resume_in_a_restored_backup(|bookmark| bookmark.position.into(), restart);
+}
+
+#[test]
+fn a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    publish(&ann, &["before"]);
+    ann.stop().wait();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    options.trust_folder = true;
+    let ann = game.run(options);
+    publish(&ann, &["moved", "on we go"]);
+    let told = GivenUp { stands: Position(1), needs_repair: false };
+    assert_eq!(next(&mut ann.subscribe(Position(2))), Err(told));
+    assert_eq!(next(&mut ann.subscribe(Position(1))).unwrap(), "moved");
+    assert_eq!(next(&mut ann.subscribe(Position(2))).unwrap(), "on we go");
+    ann.stop().wait();
+    assert_eq!(next(&mut game.start("ann", None).subscribe(Position(2))).unwrap(), "on we go");
+}
+
+/// Such a place says nothing by which the peer could tell it from the one that it has just served.
 #[test]
 #[should_panic(expected = "it reads Ok(\"built on the island\")")]
-fn known_issue_a_place_without_its_checksum_resumes_in_a_restored_backups_other_events() {
-    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark });
+fn known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another_reader_has_had() {
+    let read_all = |_: &Game, ann: Node| {
+        assert_eq!(next(&mut ann.subscribe(Position(1))).unwrap(), "kept the island");
+        ann
+    };
+    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, read_all);
+}
+
+fn restart(game: &Game, ann: Node) -> Node {
+    ann.stop().wait();
+    game.start("backup", None)
 }
 
 /// docs/operations.md advises this for a lone host, and says that the positions are used again.
-fn resume_in_a_restored_backup(save: fn(Bookmark) -> Bookmark) {
+fn resume_in_a_restored_backup(save: fn(Bookmark) -> Bookmark, meanwhile: fn(&Game, Node) -> Node) {
     let game = Game::new(20);
     let [folder, backup] = ["ann", "backup"].map(|name| game.dir.path().join(name));
     let ann = game.start("ann", None);
@@ -221,6 +254,7 @@ fn resume_in_a_restored_backup(save: fn(Bookmark) -> Bookmark) {
     options.trust_folder = true;
     let ann = game.run(options);
     publish(&ann, &["kept the island", "built on the island"]);
+    let ann = meanwhile(&game, ann);
     let resumed = next(&mut ann.subscribe(save(stream.bookmark())));
     assert!(resumed.is_err(), "after \"sold the island\" it reads {resumed:?}");
 }
