@@ -5,9 +5,13 @@
 **Cause.** Since [364](364-one-heartbeat-holds-a-lone-seat.md) a claim lapses unless it comes with a proof that has the seat's own signature. The friend's proof was of a later council, which the backup did not know, and was ignored.
 
 **Fix.** A claim that comes with a proof of a round past the log does not lapse, unless a watermark vouches for the log. One with no proof at all lapses as before.
+At first that was kept in memory only, so one more restart with no friend in reach lost the events after all. Now it marks the log as a copy.
 
-**Tests.** `old_copies::an_old_disk_that_was_the_only_seat_still_holds…`, and `guests::a_made_up_proof_cannot_keep…`.
+**Tests.** `old_copies::an_old_disk_that_was_the_only_seat_still_holds…`, `old_copies::it_remembers_those_friends…` and `guests::a_made_up_proof_cannot_keep…`.
 
-**Cost.** The seat cannot tell that proof from a made-up one. So a holder of the invite can keep a lone seat that was just rebooted holding until it is restarted, as before 364, unless it is the only named voter: `guests::known_issue_a_made_up_proof_keeps_a_rebooted_last_friend_holding`.
+**Cost.** The seat cannot tell that proof from a made-up one. So a holder of the invite can keep a lone seat that was just rebooted holding until its folder is trusted, unless it is the only named voter: `guests::known_issue_a_made_up_proof_keeps_a_rebooted_last_friend_holding`.
 
-**Open.** The claim is not written to the log, which would let that liar stop the seat for good. An old disk that is restarted with no friend in reach goes on, like one that never met any ([363](363-every-disk-that-had-an-event-goes-back.md)).
+**Open.** That liar. The backup knows no key of the later council, and its friends keep no proof with its own signature once retention has dropped those rounds. So they send nothing that a holder of the invite could not make up,
+and the seat must hold for both or for neither. We chose to lose no events. Telling them apart would take every checkpoint to carry a last proof of each key that ever sat alone, which has no bound. That was not built.
+
+A world with `rollbacks` above 0 marks no lone seat's log, so there a restart still forgets the claim.

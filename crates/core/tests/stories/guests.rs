@@ -171,9 +171,9 @@ fn a_made_up_proof_cannot_keep_a_last_friend_holding_that_was_only_killed() {
 }
 
 #[test]
-#[should_panic(expected = "it holds until it is restarted")]
+#[should_panic(expected = "it holds until its folder is trusted")]
 fn known_issue_a_made_up_proof_keeps_a_rebooted_last_friend_holding() {
-    assert!(outlasts_a_made_up_proof(Village::cut_power), "it holds until it is restarted");
+    assert!(outlasts_a_made_up_proof(Village::cut_power), "it holds until its folder is trusted");
 }
 
 #[test]

@@ -262,6 +262,28 @@ fn an_old_disk_that_was_the_only_seat_still_holds_once_the_friends_that_are_ahea
 }
 
 #[test]
+fn it_remembers_those_friends_when_it_is_restarted_and_goes_on_when_they_serve_it() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    let friend = village.add(0);
+    village.settle();
+    assert!(village.accepts(friend, "accepted"));
+    let retained = std::mem::replace(&mut village.houses[friend].retains_from, Round(u64::MAX));
+    village.swap_disk(0, old);
+    village.start(0, friend);
+    village.run(30.0);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.start(0, friend);
+    village.run(90.0);
+    assert!(!village.accepts(0, "in its place"));
+    village.houses[friend].retains_from = retained;
+    village.start(friend, 0);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+    assert_eq!(village.story(0), ["accepted", "on we go"]);
+}
+
+#[test]
 fn a_log_that_goes_back_twice_is_known_for_a_copy_both_times() {
     let mut village = Village::of(1);
     let old = backup(&village, 0);
