@@ -5,7 +5,9 @@
 Each disk in reach is then as it would be after a power cut at the time of the backups, and a world must go on after one of those. [The guarantees](../docs/guarantees.md#the-bound) have the argument.
 Only state that does not go back can tell: a watermark until the next reboot, or a counter file. Either can stop the world, and neither brings the event back.
 
-A virtual machine that is resumed with an old copy of its memory is the same case for one seat: its watermark and its nonce go back too. It counts as a liar.
+A virtual machine that is resumed with an old copy of its memory needs no quorum to go back: its watermark and its nonce go back too, and it counts as a liar. If it is shown a vote that it has forgotten, [it notices](471-a-resumed-machine-is-shown-its-own-votes.md).
+Otherwise no design can. Let A and B seal a round while C is cut off, then cut A off, and resume B from before that round. B and C have just the memory, timers and messages that they would have if B had been frozen at that moment and A had died.
+Three seats must go on after one death and one pause, so they go on here. Waiting for every seat after a jump of the clock would not do, since a resumed machine's clocks need not jump. Only the hypervisor knows.
 `known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event` shows that.
 
 **The fuzzer** excuses a wrong answer in a small council only if old disks, with empty ones and liars, are a whole quorum. Empty disks alone used to be an excuse, and no longer are.

@@ -15,7 +15,7 @@
 
 **Why not every seat.** A world that does without k seats after a power cut cannot bear q − k old disks, whatever its design: [the guarantees](../docs/guarantees.md#the-bound) have the argument. So the choice is of k alone.
 We first did without a fifth of the seats, less one. At 30 peers `power-loss` then held for half a minute on seeds 4 and 7 of twelve, since five and six seats had just died. Waiting for every seat is stricter still.
-With the rule that we took, those twelve seeds give the verdicts that they gave before. Seed 7 fails with either: a newcomer waits there for its lasting contacts.
+With the rule that we took, those twelve seeds give the verdicts that they gave before. Seed 7 fails before and after, while a newcomer waits for its lasting contacts.
 
 **Tests.** `old_copies::in_a_larger_council…`, `old_copies::nine_of_ten…`, `old_copies::seven_of_ten…`, and the search `a_council_seals_one_set_without_every_doubtful_seat`.
 `reopening::in_a_large_world…` asserted that a grown quorum goes on after reboots, so it now sets `rollbacks = 1`. The fuzzer excuses a hold short of the wary quorum, and no longer a wrong answer within the new bound.
@@ -31,4 +31,4 @@ Simulated, on the 408 fuzzer seeds from 7,000 to 8,199 that have 9 to 40 peers:
 
 In one simulated power cut of all of 2,100 peers, rounds were sealed 3 s after the power was back, and most peers were live after 7 s.
 
-**Open.** More old disks than that: `known_issue_five_old_disks_of_ten_outvote_the_seat_that_remembers`. A higher `rollbacks` waits for more seats, up to all of them.
+**Open.** More old disks than that: `known_issue_five_old_disks_of_ten_outvote_the_seat_that_remembers`. A high `rollbacks` waits for more seats, and bears more.

@@ -47,6 +47,11 @@ impl Peer {
         Self::start(config, shared, recovered, seed, now)
     }
 
+    /// Has it go on as before when it sees votes of its key that it has not cast.
+    pub fn be_liar(&mut self) {
+        self.is_liar = true;
+    }
+
     /// Where it stands, once it is on the roster.
     pub fn bearings(&self, now: Time) -> Option<Bearings> {
         let Replica { ledger, clock, .. } = self.replica.as_ref()?;

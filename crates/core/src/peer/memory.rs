@@ -4,6 +4,7 @@ use super::Peer;
 use crate::chain::sum::Sum;
 use crate::council::watermark::{Finding, Watermark};
 use crate::types::Round;
+use crate::types::codec::{pack, prefix};
 use crate::vote::Memory;
 
 impl Peer {
@@ -31,24 +32,33 @@ impl Peer {
     }
 
     /// Looks at a checked certificate. A vote is synced before it is sent, so a log that lacks one of
-    /// the votes in it is an old copy.
+    /// the votes in it is an old copy. Past the fence, so is the memory of this run.
     pub(super) fn look_for_forgotten_vote(&mut self, certificate: &Sum) {
         let Some(replica) = &self.replica else { return };
         let statement = certificate.statement;
-        let is_forgotten = |round| {
+        let is_forgotten = |&round: &Round| {
             let Some(seat) = replica.window.open(round).and_then(|it| it.seat.as_ref()) else {
                 return false;
             };
             let seats = replica.ledger.term(round).council.len();
             let signers = || certificate.signers.unpack(seats).unwrap_or_default();
-            matches!(self.fence.memory(round), Memory::Restarted | Memory::Doubtful)
+            self.fence.memory(round) != Memory::Blank
                 && self.heeds_forgotten_votes(seats)
                 && !seat.may_have_sent(statement.attempt, statement.step)
                 && signers().iter().any(|it| it.seat == seat.number)
         };
-        if statement.rounds().any(is_forgotten) {
-            self.on_forgotten_vote();
+        let Some(round) = statement.rounds().find(is_forgotten) else { return };
+        if self.fence.memory(round) == Memory::Sure {
+            if self.is_liar {
+                return;
+            }
+            // The same copy may be resumed again, and would draw the same numbers.
+            let seed = pack(&(self.fence.nonce, self.net.now.0, certificate));
+            self.fence.on_resumed(u64::from_le_bytes(prefix(blake3::hash(&seed).as_bytes())));
+            self.publisher.give_up(&mut self.net);
+            self.never_ran = false;
         }
+        self.on_forgotten_vote();
     }
 
     /// A lone seat that is blank stops the world. An owner that has chosen to bear rollbacks lets it

@@ -106,7 +106,8 @@ fn known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back() {
     assert!(village.story(0) == ["accepted"], "the event is lost");
 }
 
-/// A village is deterministic, so the peer of its twin is a copy of the same process.
+/// A village is deterministic, so the peer of its twin is a copy of the same process. No peer in reach
+/// has seen a later vote of it, so none can tell this from a pause.
 #[test]
 #[should_panic(expected = "the event is lost")]
 fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
@@ -121,6 +122,30 @@ fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
     village.run(10.0);
     village.accepts(2, "other");
     assert!(village.story(2).first().is_none_or(|it| it == "accepted"), "the event is lost");
+}
+
+#[test]
+fn a_machine_with_its_old_memory_that_is_shown_a_later_vote_of_its_own_waits_for_every_seat() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    // So 1 signs these rounds.
+    village.isolate(&[0]);
+    assert!(village.accepts(1, "seen"));
+    village.cut.clear();
+    village.run(2.0);
+    village.isolate(&[2]);
+    assert!(village.accepts(0, "accepted"));
+    village.cut_power(1);
+    village.run(0.1);
+    village.cut.clear();
+    village.isolate(&[0]);
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.run(30.0);
+    assert!(!village.accepts(2, "other"));
+    village.cut.clear();
+    village.settle();
+    assert!(village.accepts(1, "on we go"));
+    village.assert_one_world(0..3);
+    assert_eq!(village.story(1), ["seen", "accepted", "on we go"]);
 }
 
 #[test]

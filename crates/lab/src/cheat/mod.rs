@@ -123,11 +123,14 @@ impl Protocol for Gang {
             return Ok(Box::new(twins::Twins::new(self.plot.clone(), boot)?));
         }
         let Boot { ref config, seed, now, at, .. } = boot;
+        let (identity, world) = (config.identity.clone(), config.world.id());
+        let mut peer = boot.into_peer()?;
+        peer.be_liar();
         Ok(Box::new(Cheater {
             plot: self.plot.clone(),
-            identity: config.identity.clone(),
-            world: config.world.id(),
-            peer: boot.into_peer()?,
+            identity,
+            world,
+            peer,
             rng: fastrand::Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
             now,
             behaves_until: Time(now.0 + cheats_from.saturating_sub(at)),

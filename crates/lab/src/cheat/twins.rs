@@ -51,7 +51,8 @@ impl Twins {
     pub fn new(plot: Arc<Plot>, boot: Boot) -> Result<Self, RecoverError> {
         let Boot { seed, now, at, .. } = boot;
         let second = Boot { seed: seed.map(|byte| !byte), ..boot.clone() };
-        let twins = [boot.into_peer()?, second.into_peer()?];
+        let mut twins = [boot.into_peer()?, second.into_peer()?];
+        twins.iter_mut().for_each(Peer::be_liar);
         Ok(Self { plot, twins, appended: LogIndex(0), started: (now, at), now, deeds: 0 })
     }
 
