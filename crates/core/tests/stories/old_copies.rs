@@ -53,9 +53,43 @@ fn an_owner_can_choose_to_bear_one_old_disk_and_not_wait() {
 }
 
 #[test]
-#[should_panic(expected = "two old disks lost an event")]
-fn known_issue_two_old_disks_can_outvote_the_rest_of_a_quorum_of_nine_seats() {
-    assert!(!forgets_an_event(Village::of(9), 2), "two old disks lost an event");
+fn in_a_larger_council_several_old_disks_wait_for_those_that_remember() {
+    for (size, old) in [(9, 2), (9, 4), (10, 4), (16, 5)] {
+        assert!(!forgets_an_event(Village::of(size), old), "{old} of {size}");
+    }
+}
+
+/// No peer can tell this from a power cut after which one seat of ten stays away.
+#[test]
+#[should_panic(expected = "old disks lost an event")]
+fn known_issue_five_old_disks_of_ten_outvote_the_seat_that_remembers() {
+    assert!(!forgets_an_event(Village::of(10), 5), "old disks lost an event");
+}
+
+#[test]
+fn nine_of_ten_go_on_after_a_power_cut_and_fewer_say_that_they_may_need_more() {
+    let mut village = Village::of(10);
+    (0..10).for_each(|index| village.cut_power(index));
+    (0..5).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    let reason = status(&mut village, 0).reason;
+    assert!(reason.contains("may need more if their machines have been rebooted"), "{reason}");
+    (5..8).for_each(|index| village.start(index, 0));
+    village.run(30.0);
+    let Status { phase, shortfall, .. } = status(&mut village, 0);
+    assert_eq!((phase, shortfall.unwrap().needed), (Phase::Holding, Some(1)));
+    village.start(8, 0);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+}
+
+#[test]
+fn seven_of_ten_go_on_after_all_were_killed() {
+    let mut village = Village::of(10);
+    (0..10).for_each(|index| village.kill(index));
+    (0..7).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
 }
 
 /// No peer can tell this from a power cut at the time of the backups, after which it must go on.
@@ -72,7 +106,8 @@ fn known_issue_an_event_is_lost_if_every_disk_that_had_it_goes_back() {
     assert!(village.story(0) == ["accepted"], "the event is lost");
 }
 
-/// A village is deterministic, so the peer of its twin is a copy of the same process.
+/// A village is deterministic, so the peer of its twin is a copy of the same process. No peer in reach
+/// has seen a later vote of it, so none can tell this from a pause.
 #[test]
 #[should_panic(expected = "the event is lost")]
 fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
@@ -87,6 +122,30 @@ fn known_issue_a_machine_that_is_resumed_with_its_old_memory_loses_an_event() {
     village.run(10.0);
     village.accepts(2, "other");
     assert!(village.story(2).first().is_none_or(|it| it == "accepted"), "the event is lost");
+}
+
+#[test]
+fn a_machine_with_its_old_memory_that_is_shown_a_later_vote_of_its_own_waits_for_every_seat() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    // So 1 signs these rounds.
+    village.isolate(&[0]);
+    assert!(village.accepts(1, "seen"));
+    village.cut.clear();
+    village.run(2.0);
+    village.isolate(&[2]);
+    assert!(village.accepts(0, "accepted"));
+    village.cut_power(1);
+    village.run(0.1);
+    village.cut.clear();
+    village.isolate(&[0]);
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.run(30.0);
+    assert!(!village.accepts(2, "other"));
+    village.cut.clear();
+    village.settle();
+    assert!(village.accepts(1, "on we go"));
+    village.assert_one_world(0..3);
+    assert_eq!(village.story(1), ["seen", "accepted", "on we go"]);
 }
 
 #[test]
@@ -225,6 +284,28 @@ fn an_old_disk_that_was_the_only_seat_still_holds_once_the_friends_that_are_ahea
     village.run(180.0);
     assert!(!village.accepts(0, "in its place"));
     assert_eq!(status(&mut village, 0).cause, Cause::FolderIsBehind);
+}
+
+#[test]
+fn it_remembers_those_friends_when_it_is_restarted_and_goes_on_when_they_serve_it() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    let friend = village.add(0);
+    village.settle();
+    assert!(village.accepts(friend, "accepted"));
+    let retained = std::mem::replace(&mut village.houses[friend].retains_from, Round(u64::MAX));
+    village.swap_disk(0, old);
+    village.start(0, friend);
+    village.run(30.0);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.start(0, friend);
+    village.run(90.0);
+    assert!(!village.accepts(0, "in its place"));
+    village.houses[friend].retains_from = retained;
+    village.start(friend, 0);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+    assert_eq!(village.story(0), ["accepted", "on we go"]);
 }
 
 #[test]
