@@ -11,4 +11,20 @@ To spare young links was rejected on paper: more keys than places would then win
 
 **The cost.** A crowded peer answers every stranger's heartbeat, where it ignored them.
 
-**Still open:** a member that stays can add followers faster than voters evict them (`known_issue_a_guest_that_stays_adds_followers_faster_than_they_are_evicted`). Without certificates, any limit on joins would keep true newcomers out too.
+## A member that stays
+
+**How it showed.** In simulation, one guest added 16 made-up followers a round, where a voter evicts about two a second. Nothing bounded that but the roster's 2²⁰ places.
+
+**The fix** ([`sponsors.rs`](../crates/core/src/chain/roster/sponsors.rs)). Without certificates, each follower is charged to its sponsor. All followers together may sponsor 512, and the voters divide 65,536 places evenly, with 16 to 16,384 each.
+A newcomer applies where there is room. So no liar can use up an honest voter's share by what it publishes.
+
+Anyone can also apply to an honest voter, and a plain limit would then keep players out. So once a share is three quarters full, each application makes four of its followers suspects, by lot. Those that run answer, and the silent are evicted as fast as others come.
+
+A share for each follower was rejected on paper, since each made-up follower would bring one of its own.
+
+**Tests.** `a_guest_that_stays_cannot_fill_the_roster_with_made_up_followers`, and in the roster's own tests `no_member_can_use_up_another_voters_share…` and `a_host_takes_ten_thousand_players_and_then_evicts…`.
+Three older stories that need over 512 made-up followers now have a voter sponsor them.
+
+**The cost.** A member takes 1 to 10 more bytes in a checkpoint. A host without certificates takes at most 16,384 guests, and past 12,288 each join has four of them say hello.
+
+**What no design can cure.** Keys that each run a peer, and answer, are players as far as anyone can tell. Enough of them fill a world, as so many players would.

@@ -37,7 +37,7 @@ pub fn hand_over(village: &mut Village, liar: usize, whom: &[usize], parcel: &Pa
     }
 }
 
-/// Has a guest publish applications for so many followers that never run. Returns their keys.
+/// Has a member publish applications for so many followers that never run. Returns their keys.
 pub fn make_up(village: &mut Village, guest: usize, count: u32) -> Vec<Identity> {
     let mut keys = Vec::new();
     for number in 0..count {

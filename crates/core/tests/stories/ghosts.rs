@@ -82,13 +82,13 @@ fn say_two_faced_hellos(village: &mut Village, puppets: &[Identity], round: Roun
     }
 }
 
-/// A guest of four named voters makes up some 1,400 followers. For 3 s each of those gives every voter
+/// A guest of four named voters has one of them sponsor some 1,400 made-up followers. For 3 s each of those gives every voter
 /// another hello in each round, and the voters make ten calls.
 #[test]
 fn hundreds_of_two_faced_hellos_do_not_have_rounds_sealed_empty() {
     let mut village = world(4, 1);
     village.houses.iter_mut().for_each(|house| house.expired = Some(Vec::new()));
-    let puppets = make_up(&mut village, GUEST, 2400);
+    let puppets = make_up(&mut village, 0, 2400);
     village.run(2.0);
     let first = round_under_way(&mut village, 0) + 1;
     for step in 0..30 {
@@ -125,19 +125,19 @@ fn a_crowd_of_followers_hellos_does_not_keep_a_restarted_voter_from_publishing()
 
 /// Without certificates nothing tells a made-up follower from a player.
 #[test]
-#[should_panic(expected = "one guest has filled the roster")]
-fn known_issue_a_guest_that_stays_adds_followers_faster_than_they_are_evicted() {
+fn a_guest_that_stays_cannot_fill_the_roster_with_made_up_followers() {
     let mut village = world(1, 1);
     make_up(&mut village, 1, 5000);
     let members = village.with(0, |peer, _| peer.members());
     assert!(members < 1000, "one guest has filled the roster with {members} members in 20 s");
+    assert_a_new_guest_can_play(&mut village);
 }
 
 /// They say that they are ahead, near and on fast lines. None of them serves anything.
 #[test]
 fn made_up_followers_that_claim_to_have_history_cannot_keep_a_member_from_catching_up() {
     let mut village = world(4, 1);
-    let puppets = make_up(&mut village, GUEST, 1200);
+    let puppets = make_up(&mut village, 0, 1200);
     village.run(2.0);
     village.cut_power(3);
     for _ in 0..100 {

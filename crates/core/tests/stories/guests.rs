@@ -374,14 +374,14 @@ fn revoking_a_player_again_does_not_let_it_back_in() {
     assert_eq!(open.count(), 0, "tenths of a second in which every peer takes its connections");
 }
 
-/// Has a guest sponsor made-up members with no vote, twenty a second, and then go for good.
+/// Has a guest bring made-up members with no vote to the host, which sponsors them, and then go for good.
 fn sponsor_and_go(village: &mut Village, guest: usize, count: u16) {
     for number in 0..count {
         let mut secret = [200; 32];
         secret[..2].copy_from_slice(&number.to_le_bytes());
         let ghost = Identity::from_secret(secret).with_vote_secret(None);
         let (world, contact) = (village.world.id(), Contact::unresolved(ghost.id()));
-        village.with(guest, |peer, now| {
+        village.with(HOST, |peer, now| {
             let from = peer.bearings(now).expect("it is a member").head;
             let application =
                 Application::new((&world, Scheme::Insecure), &ghost, contact, from, 0);

@@ -64,9 +64,9 @@ impl Roster {
         }
     }
 
-    /// Whether anyone has accused a member since it last published.
+    /// Whether a member has been accused or suspected since it last published.
     pub fn is_accused(&self, slot: Slot) -> bool {
-        self.member(slot).is_some_and(|member| !member.accusers.0.is_empty())
+        self.member(slot).is_some_and(|it| !it.accusers.0.is_empty() || it.suspected.is_some())
     }
 
     /// Drops the accusations against a member that has shown itself to be running.

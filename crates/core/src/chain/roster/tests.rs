@@ -152,3 +152,54 @@ fn followers_cannot_make_a_voter_a_suspect_at_any_size() {
         assert!(roster.member(VICTIM).unwrap().suspected.is_some());
     }
 }
+
+/// Has a sponsor publish the application of the follower with this number. Returns its slot, if it is let in.
+fn sponsor(roster: &mut Roster, sponsor: Slot, number: u32, round: Round) -> Option<Slot> {
+    let world = World::new(PeerId([0; 32]));
+    let application =
+        Application::new((&world.id(), SCHEME), &identity(number), contact(number), round, 0);
+    let rules = (&world.id(), &mut Gate::new(&world), SCHEME);
+    roster.apply(rules, (round, &[0; 32]), sponsor, &Change::Join(application.into())).unwrap()
+}
+
+#[test]
+fn no_member_can_use_up_another_voters_share_of_followers() {
+    let (mut roster, mut numbers) = (Roster::of(64), 64..);
+    let mut fill = |roster: &mut Roster, slot| {
+        let mut next = || sponsor(roster, slot, numbers.next()?, Round(1));
+        Vec::from_iter(std::iter::from_fn(&mut next).take(2000))
+    };
+    let followers = fill(&mut roster, Slot(0));
+    let theirs = fill(&mut roster, followers[0]);
+    assert_eq!((followers.len(), theirs.len()), (1024, 512));
+    roster = crate::types::codec::unpack(&pack(&roster)).unwrap();
+    roster.index().unwrap();
+    let more = [Slot(0), followers[1], theirs[0], Slot(1)].map(|it| fill(&mut roster, it).len());
+    assert_eq!(more, [0, 0, 0, 1024]);
+}
+
+/// Nobody accuses the made-up followers. The players answer half a window after they are suspected.
+#[test]
+fn a_host_takes_ten_thousand_players_and_then_evicts_silent_followers_as_fast_as_they_come() {
+    let (mut roster, mut numbers) = (Roster::of(1), 1..);
+    let (players, mut refused, mut most) = (1..=10_000, 0, 0);
+    for round in (1..1400).map(Round) {
+        for number in numbers.by_ref().take(16) {
+            refused += usize::from(sponsor(&mut roster, Slot(0), number, round).is_none());
+        }
+        let is_suspect = |it: &Slot| roster.member(*it).is_some_and(|it| it.suspected.is_some());
+        if round.0.is_multiple_of(WINDOW / 2) {
+            let suspects = Vec::from_iter(players.clone().map(Slot).filter(is_suspect));
+            assert!(suspects.is_empty() || round.0 > 700, "the players alone are not checked");
+            assert!(suspects.iter().all(|&it| roster.is_accused(it)), "a parcel would acquit it");
+            suspects.into_iter().for_each(|it| roster.acquit(it));
+        }
+        if round.0.is_multiple_of(WINDOW) {
+            roster.evict_after(round);
+        }
+        roster.tidy(round);
+        most = most.max(roster.listed());
+    }
+    assert!(players.into_iter().all(|it| roster.find(contact(it).id).is_some()));
+    assert!(most <= 1 + (1 << 14) && refused < 600, "{most} members, and {refused} refused");
+}
