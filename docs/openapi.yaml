@@ -636,6 +636,12 @@ paths:
         Anyone on the machine can listen on the port of a peer that is down. So a client should start
         each connection with a challenge, and send the token on that connection only if the proof is right.
         Any other path answers a challenge too, even as it refuses the request.
+
+        A process at another port can pass the challenge on to the peer, as a tunnel does. A client that cannot rule
+        that out should keep the token, and sign the request: `Authorization: Murmuration NONCE DIGEST CODE`. `DIGEST` is
+        the SHA-256 of the body, and `CODE` the HMAC-SHA256 of `request NONCE DIGEST METHOD PATH?QUERY` under the token, both in
+        lowercase hexadecimal. For each of `idempotency-key`, `idempotency-key-is-new` and `last-event-id` that the request has,
+        in that order, a line feed and `name:value` are added to that text.
       security: []
       parameters:
         - name: Murmuration-Challenge
@@ -650,6 +656,9 @@ paths:
               description: |
                 If there was a challenge: `PORT CODE`. `PORT` is the one that the peer listens on, and `CODE` is
                 the HMAC-SHA256 of `peer PORT CHALLENGE` under the token, in lowercase hexadecimal.
+              schema: { type: string }
+            Murmuration-Nonce:
+              description: If there was a challenge, the `NONCE` for one signed request to this run of the peer.
               schema: { type: string }
           content:
             text/plain: {}

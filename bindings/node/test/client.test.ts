@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -108,4 +109,17 @@ test("the token is not sent to whoever has taken the peer's port", async (t) => 
     await assert.rejects(client.status());
     assert.ok(!heard.join().includes(token));
   }
+});
+
+test("a go-between that can answer the challenge does not get the token", async (t) => {
+  const [token, heard] = ["a token that must stay secret", [] as string[]];
+  const other = createServer((request, response) => {
+    heard.push(...request.rawHeaders);
+    const code = createHmac("sha256", token).update(`peer 1 ${request.headers["murmuration-challenge"]}`).digest("hex");
+    response.writeHead(200, { "Murmuration-Proof": `1 ${code}`, "Content-Length": 2 }).end("{}");
+  });
+  await once(other.listen(0, "127.0.0.1"), "listening");
+  t.after(() => other.close());
+  await new Client(`127.0.0.1:${(other.address() as AddressInfo).port}`, token).status().catch(() => {});
+  assert.ok(heard.includes("Authorization") && !heard.join().includes(token));
 });

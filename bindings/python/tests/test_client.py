@@ -1,5 +1,6 @@
 import itertools
 import json
+import select
 import signal
 import socket
 import subprocess
@@ -187,3 +188,23 @@ def test_the_token_is_not_sent_to_whoever_has_the_peers_old_port(
         with pytest.raises((Refused, Unknown)):
             Client.from_data_dir(stale, timeout=1).status()
     assert heard and token.encode() not in heard
+
+
+def test_a_go_between_at_a_given_address_does_not_get_the_token(peers: list[Daemon]) -> None:
+    token = (peers[0].data / "api-token").read_text().strip()
+    host, port = json.loads((peers[0].data / "addresses.json").read_text())["api"].split(":")
+    heard = bytearray()
+
+    def relay(listener: socket.socket) -> None:
+        with listener.accept()[0] as client, socket.create_connection((host, port)) as real:
+            while True:
+                source = select.select([client, real], [], [])[0][0]
+                if not (data := source.recv(4096)):
+                    return
+                heard.extend(data)
+                (real if source is client else client).sendall(data)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        pool.submit(relay, listener)
+        Client(f"127.0.0.1:{listener.getsockname()[1]}", token).status()
+    assert b"GET /v1/status" in heard and token.encode() not in heard

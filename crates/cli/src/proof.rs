@@ -3,6 +3,9 @@
 //! Any user of the machine can listen on a peer's port while the peer is down. So a client starts each
 //! connection with a random challenge, which only a holder of the token can answer. The answer covers the
 //! peer's own port, so one that was fetched from the peer at another port can be told.
+//!
+//! A client that is given an address cannot tell such a go-between from a tunnel. So it never sends the token,
+//! and signs each request with it instead, for a nonce that the peer honours once.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,7 +13,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use axum::http::Uri;
+use axum::http::{Request, Uri};
 use hyper_util::rt::TokioIo;
 use ring::hmac;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -18,6 +21,11 @@ use tokio::net::TcpStream;
 
 pub(crate) const CHALLENGE: &str = "murmuration-challenge";
 pub(crate) const PROOF: &str = "murmuration-proof";
+pub(crate) const NONCE: &str = "murmuration-nonce";
+/// The scheme in the `Authorization` of a signed request.
+pub(crate) const SIGNED: &str = "Murmuration";
+/// The headers that change what a request does.
+const SIGNED_HEADERS: [&str; 3] = ["idempotency-key", "idempotency-key-is-new", "last-event-id"];
 /// Far more than the headers of a peer's answer take.
 const MAX_ANSWER_BYTES: u64 = 4096;
 
@@ -33,6 +41,20 @@ impl Prover {
     pub fn answer(&self, port: u16, challenge: &str) -> String {
         let code = hmac::sign(&self.0, format!("peer {port} {challenge}").as_bytes());
         format!("{port} {}", hex::encode(code))
+    }
+
+    /// What signs a request whose body has this SHA-256 `digest`. No part can hold a line break, and the
+    /// peer takes none with a space on the first line, so the text has one reading.
+    pub fn credentials<B>(&self, nonce: &str, digest: &str, request: &Request<B>) -> String {
+        let target = request.uri().path_and_query().map_or("", |it| it.as_str());
+        let mut text =
+            format!("request {nonce} {digest} {} {target}", request.method()).into_bytes();
+        for name in SIGNED_HEADERS {
+            for value in request.headers().get_all(name) {
+                text.extend([b"\n", name.as_bytes(), b":", value.as_bytes()].concat());
+            }
+        }
+        format!("{nonce} {digest} {}", hex::encode(hmac::sign(&self.0, &text)))
     }
 }
 

@@ -16,27 +16,30 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tower_http::cors::{AllowHeaders, AllowMethods, Any, CorsLayer};
 
+use super::signed::Nonces;
 use super::{ApiError, page, request};
 use crate::PeerArgs;
-use crate::proof::{CHALLENGE, PROOF, Prover};
+use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
 pub(super) struct Guard {
     /// Hashes compare in constant time.
     token: blake3::Hash,
     prover: Prover,
+    nonces: Nonces,
     hosts: Vec<String>,
     origins: Vec<HeaderValue>,
 }
 
 impl Guard {
-    pub fn new(token: &str, args: &PeerArgs) -> Self {
-        Self {
+    pub fn new(token: &str, args: &PeerArgs) -> anyhow::Result<Self> {
+        Ok(Self {
             token: blake3::hash(token.as_bytes()),
             prover: Prover::new(token),
+            nonces: Nonces::new().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?,
             hosts: args.allow_host.clone(),
             origins: args.allow_origin.clone(),
-        }
+        })
     }
 
     pub fn cors(&self) -> CorsLayer {
@@ -78,14 +81,17 @@ impl Guard {
         self.prover.answer(port, challenge).try_into().ok()
     }
 
-    fn admits(&self, request: &Request) -> bool {
+    fn admits(&self, request: &mut Request) -> bool {
         let right = |token: &str| blake3::hash(token.trim().as_bytes()) == self.token;
-        match request.headers().get(AUTHORIZATION) {
-            Some(header) => (header.to_str().ok().and_then(|header| header.split_once(' ')))
-                .is_some_and(|(scheme, token)| {
-                    scheme.eq_ignore_ascii_case("bearer") && right(token)
-                }),
-            None => token_in_query(request).is_some_and(|token| right(&token)),
+        let Some(header) = request.headers().get(AUTHORIZATION).cloned() else {
+            return token_in_query(request).is_some_and(|token| right(&token));
+        };
+        match header.to_str().ok().and_then(|header| header.split_once(' ')) {
+            Some((scheme, credentials)) if scheme.eq_ignore_ascii_case(SIGNED) => {
+                self.nonces.admit(&self.prover, credentials, request).is_some()
+            }
+            Some((scheme, token)) => scheme.eq_ignore_ascii_case("bearer") && right(token),
+            None => false,
         }
     }
 }
@@ -114,16 +120,18 @@ pub(super) async fn refuse_hostile_pages(
     };
     if let Some(proof) = proof {
         response.headers_mut().insert(PROOF, proof);
+        let nonce = guard.nonces.issue().try_into().expect("a nonce is ASCII");
+        response.headers_mut().insert(NONCE, nonce);
     }
     response
 }
 
 pub(super) async fn require_token(
     State(guard): State<Arc<Guard>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
-    let is_admitted = guard.admits(&request);
+    let is_admitted = guard.admits(&mut request);
     if is_admitted && let Some(connection) = request.extensions().get::<Authenticated>() {
         connection.set();
     }

@@ -11,6 +11,7 @@ mod page;
 mod publish;
 mod request;
 mod roots;
+mod signed;
 mod snapshots;
 mod socket;
 mod status;
@@ -49,7 +50,7 @@ impl Api {
         let token = data_dir::read_or_create_token(&args.data)?;
         Ok(Arc::new(Self {
             node,
-            guard: Arc::new(Guard::new(&token, args)),
+            guard: Arc::new(Guard::new(&token, args)?),
             cursors: Cursors::open(&args.data)?,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),

@@ -160,17 +160,22 @@ function show(part) {
   document.querySelector("main").hidden = part !== "main";
 }
 
-// Whether what answers has the token. Anyone can take the port of a peer that is down.
-async function hasToken(token) {
+// Gets a path, or null if what answers does not have the token. Anyone can take the port of a peer that is down,
+// and pass a challenge on to the peer, so the token only signs the request.
+async function get(token, path) {
+  const send = (headers) => fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(3000) });
   // Browsers give no cryptography to a page that came over plain HTTP from another machine.
-  if (!crypto.subtle) return true;
+  if (!crypto.subtle) return send({ Authorization: `Bearer ${token}` });
   const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
-  const options = { headers: { "Murmuration-Challenge": challenge }, cache: "no-store", signal: AbortSignal.timeout(3000) };
-  // A refusal carries the proof too.
-  const [port, code] = (await fetch("v1/status", options)).headers.get("Murmuration-Proof").split(" ");
+  const hex = (buffer) => Array.from(new Uint8Array(buffer), (byte) => byte.toString(16).padStart(2, "0")).join("");
   const key = await crypto.subtle.importKey("raw", bytes(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  const right = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`peer ${port} ${challenge}`)));
-  return code === Array.from(right, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const sign = async (text) => hex(await crypto.subtle.sign("HMAC", key, bytes(text)));
+  // A refusal carries the proof too.
+  const { headers } = await send({ "Murmuration-Challenge": challenge });
+  const [port, code] = headers.get("Murmuration-Proof").split(" ");
+  if (code !== (await sign(`peer ${port} ${challenge}`))) return null;
+  const start = `${headers.get("Murmuration-Nonce")} ${hex(await crypto.subtle.digest("SHA-256", bytes("")))}`;
+  return send({ Authorization: `Murmuration ${start} ${await sign(`request ${start} GET /${path}`)}` });
 }
 
 async function refresh() {
@@ -182,14 +187,14 @@ async function refresh() {
   }
   if (!sessionStorage.token) return show("login");
   try {
-    const isPeer = await hasToken(sessionStorage.token);
-    const options = { headers: { Authorization: `Bearer ${sessionStorage.token}` }, signal: AbortSignal.timeout(3000) };
-    const answers = isPeer && (await Promise.all(["v1/status", "v1/history"].map((path) => fetch(path, options))));
-    if (!isPeer || answers[0].status === 401) {
+    const answers = await Promise.all(["v1/status", "v1/history"].map((path) => get(sessionStorage.token, path)));
+    if (answers.includes(null) || (!crypto.subtle && answers[0].status === 401)) {
       sessionStorage.removeItem("token");
       $("refused").hidden = false;
       return show("login");
     }
+    // A restart between a challenge and its request voids the nonce.
+    if (answers.some((answer) => !answer.ok)) throw new Error("the peer refused");
     const [status, { samples }] = await Promise.all(answers.map((answer) => answer.json()));
     show("main");
     drawStatus(status);

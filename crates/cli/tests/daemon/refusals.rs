@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::harness::{World, eventually, payloads};
+use crate::harness::{Peer, World, eventually, payload, payloads};
 
 const ANY_PORTS: &str = "--listen 127.0.0.1:0 --api 127.0.0.1:0";
 
@@ -232,29 +232,59 @@ fn no_command_sends_the_token_to_whoever_has_taken_a_dead_peers_port() {
     }
 }
 
+/// Runs a command through a go-between, which passes on each request as `change` leaves it. Returns what the
+/// command sent.
+fn overhear(world: &World, peer: &Peer, command: &str, change: fn(String) -> String) -> String {
+    let other_user = TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = format!("{command} --data a --api {}", other_user.local_addr().unwrap());
+    other_user.set_nonblocking(true).unwrap();
+    std::thread::scope(|scope| {
+        let (client, mut relays) = (scope.spawn(|| world.run(&command, b"")), Vec::new());
+        eventually("the command ends", || {
+            while let Ok((mut client, _)) = other_user.accept() {
+                client.set_nonblocking(false).unwrap();
+                let mut real = TcpStream::connect(&peer.api).unwrap();
+                let [mut answers, mut back] = [&real, &client].map(|it| it.try_clone().unwrap());
+                scope.spawn(move || std::io::copy(&mut answers, &mut back));
+                relays.push(scope.spawn(move || {
+                    let (mut heard, mut bytes) = (String::new(), [0; 4096]);
+                    while let Ok(count @ 1..) = client.read(&mut bytes) {
+                        let text = String::from_utf8_lossy(&bytes[..count]).into_owned();
+                        heard += &text;
+                        _ = real.write_all(change(text).as_bytes());
+                    }
+                    _ = real.shutdown(Shutdown::Both);
+                    heard
+                }));
+            }
+            client.is_finished().then_some(())
+        });
+        relays.into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
 /// A client that is given an address cannot tell such a process from a tunnel.
 #[test]
-#[should_panic(expected = "the token went to a go-between")]
-fn known_issue_a_process_at_a_given_address_can_pass_the_challenge_on_to_the_peer() {
+fn a_process_that_passes_the_challenge_on_to_the_peer_does_not_get_the_token() {
     let world = World::new();
     let peer = world.found("a");
-    let other_user = TcpListener::bind("127.0.0.1:0").unwrap();
-    let command = format!("status --data a --api {}", other_user.local_addr().unwrap());
-    let heard = std::thread::scope(|scope| {
-        scope.spawn(|| world.run(&command, b""));
-        other_user.set_nonblocking(true).unwrap();
-        let (mut client, _) = eventually("the client connects", || other_user.accept().ok());
-        client.set_nonblocking(false).unwrap();
-        let mut real = TcpStream::connect(&peer.api).unwrap();
-        let [mut answers, mut back] = [&real, &client].map(|it| it.try_clone().unwrap());
-        scope.spawn(move || std::io::copy(&mut answers, &mut back));
-        let (mut heard, mut bytes) = (Vec::new(), [0; 4096]);
-        while let Ok(count @ 1..) = client.read(&mut bytes) {
-            heard.extend(&bytes[..count]);
-            _ = real.write_all(&bytes[..count]);
-        }
-        _ = real.shutdown(Shutdown::Both);
-        String::from_utf8_lossy(&heard).into_owned()
-    });
+    let heard = overhear(&world, &peer, "status", |it| it);
+    assert!(heard.contains("GET /v1/status"), "{heard}");
     assert!(!heard.contains(&peer.token), "the token went to a go-between");
+}
+
+#[test]
+fn a_go_between_can_neither_change_a_request_nor_send_it_again() {
+    let world = World::new();
+    let peer = world.found("a");
+    overhear(&world, &peer, "publish gold", |it| it.replace("gold", "lead"));
+    overhear(&world, &peer, "publish gold --key first", |it| it.replace("first", "other"));
+    let heard = overhear(&world, &peer, "publish gold", |it| it);
+    let mut again = TcpStream::connect(&peer.api).unwrap();
+    again.write_all(heard[heard.find("POST").unwrap()..].as_bytes()).unwrap();
+    let mut answer = [0; 12];
+    again.read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 401");
+    peer.publish(b"last").ok();
+    assert_eq!(Vec::from_iter(peer.events(0).take(2).map(|it| payload(&it))), [b"gold", b"last"]);
 }
