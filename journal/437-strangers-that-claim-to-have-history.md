@@ -15,4 +15,4 @@ Only the order of downloads changes now.
 
 **Cost.** A peer that was long away may fetch from slow old members rather than fast new ones.
 
-**Not tried.** Strangers still count in the median of the heads. A newcomer has no roster to rank by, and neither has a peer whose every old member has gone.
+[481](481-strangers-that-stall-a-replay.md) has what strangers could still do after this.

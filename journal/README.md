@@ -286,3 +286,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [450](450-an-old-disk-outwaits-its-friends.md) An old disk outwaits its friends
 - [451](451-old-logs-that-the-watermark-missed.md) Old logs that the watermark missed
 - [452](452-far-friends-could-not-publish.md) Far friends could not publish
+- [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near
+- [481](481-strangers-that-stall-a-replay.md) Strangers that stall a replay

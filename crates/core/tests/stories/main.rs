@@ -14,6 +14,7 @@
 mod attacks;
 mod costs;
 mod council;
+mod crowds;
 mod desyncs;
 mod disks;
 mod drafts;

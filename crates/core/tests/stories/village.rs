@@ -86,6 +86,8 @@ pub struct Village {
     pub moved: BTreeSet<usize>,
     /// The peers that name the founder as their relay. Once anyone has moved, nobody can dial them.
     pub behind_nat: BTreeSet<usize>,
+    /// How much longer datagrams take to and from each peer that is far away.
+    pub far: BTreeMap<usize, Duration>,
     connections: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(Time, u64), (usize, usize, Bytes)>,
     addresses: BTreeMap<PeerId, usize>,
@@ -136,6 +138,7 @@ impl Village {
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
             behind_nat: BTreeSet::new(),
+            far: BTreeMap::new(),
             connections: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -395,7 +398,9 @@ impl Village {
                     }
                     self.serial += 1;
                     house.bytes_sent += datagram.len() + 66;
-                    self.in_flight.insert((self.now + DELAY, self.serial), (index, to, datagram));
+                    let far: Duration = [index, to].iter().filter_map(|it| self.far.get(it)).sum();
+                    self.in_flight
+                        .insert((self.now + DELAY + far, self.serial), (index, to, datagram));
                 }
                 Output::Append(record) => {
                     house.unsynced.push(record);
