@@ -289,3 +289,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [455](455-an-evicted-founder-goes-on-alone.md) A founder's old disk went on alone beside its running friends
 - [470](470-old-disks-in-a-larger-council.md) Old disks in a larger council
 - [471](471-a-resumed-machine-is-shown-its-own-votes.md) A resumed machine is shown its own votes
+- [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near
+- [481](481-strangers-that-stall-a-replay.md) Strangers that stall a replay
