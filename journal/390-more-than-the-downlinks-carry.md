@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it shows.** Simulated: a burst of four times the reference rate is accepted, and peers on 10 Mbit/s deliver about 100,000 of its events later than 40 rounds. They skip nothing.
+**How it shows.** Simulated: a burst of four times the reference rate is accepted, and peers on 10 Mbit/s deliver about 100,000 of its events later than 40 rounds. They skip nothing. In the same run 130 calls got no answer within 40 rounds.
 
 **Cause.** Admission goes by the uplinks and by the world's capacity, which is 10.5 Mbit/s by default.
 

@@ -95,15 +95,15 @@ fn roots_that_are_given_straight_after_the_start_are_taken() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let cat = Node::spawn(options).await.unwrap();
-        for _ in 0..20 {
+        let (start, mut given_while_live) = (std::time::Instant::now(), 0);
+        // Being given them again must not put it out.
+        while given_while_live < 20 || cat.publish("from Cat").await.is_err() {
             cat.set_roots(roots.clone());
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            if cat.status().phase == Phase::Live {
-                return;
-            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let Status { phase, reason, .. } = cat.status();
+            given_while_live += u32::from(phase == Phase::Live);
+            assert!(start.elapsed().as_secs() < 20, "given a contact, it is {phase:?}: {reason}");
         }
-        let Status { phase, reason, .. } = cat.status();
-        panic!("given a contact 20 times, it is {phase:?}: {reason}");
     });
 }
 
