@@ -19,8 +19,12 @@ sys.dont_write_bytecode = True
 import checks
 import councils  # noqa: F401, for its trials
 import machines  # noqa: F401, for its trials
+import outsiders  # noqa: F401, for its trials
+import pasts  # noqa: F401, for its trials
 import plants
+import power  # noqa: F401, for its trials
 import record
+import showdowns  # noqa: F401, for its trials
 from trials import TRIALS
 from world import Stuck, World
 

@@ -5,16 +5,15 @@ from math import inf
 
 from clients import name_of
 from facts import Facts, group, has_position, is_refusal, is_unknown
-from world import is_settled
+from world import PUBLISH_TIMEOUT_S, is_settled
 
-PUBLISH_TIMEOUT_S = 10
 KEY_LIFE_MS = 600_000
 SNAPSHOTS_KEPT = 4
 SLACK_S = 2  # On top of a promised time, for the way to the daemon and back.
 
 CHECKS = {}
 # A trial can stop early only by breaking one of these.
-LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42"}
+LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42", "P45"}
 
 
 def promise(number, title):
@@ -138,7 +137,11 @@ def at_most_once(f):
 
 @promise(3, "only if broadcast")
 def only_if_broadcast(f):
-    for event in (it for it in f["item"] if it["type"] == "event"):
+    # A peer makes a showdown's events itself, and P44 judges those.
+    is_own = lambda it: it["tag"].startswith("showdown ") and any(
+        f.ids[call["peer"], call["run"]] == it["broadcaster"] and call["t0"] < it["t"] for call in f["showdown"]
+    )
+    for event in (it for it in f["item"] if it["type"] == "event" and not is_own(it)):
         is_source = lambda call: (
             call["t0"] < event["t"]
             and call["crc"] == event["crc"]
@@ -620,12 +623,32 @@ def wrong_clock(f):
     return unpaid(f, "P40")
 
 
-@promise(41, "a lying member")
-def lying_member(f):
-    return unpaid(f, "P41")
+@promise(41, "liars and strangers")
+def liars_and_strangers(f):
+    yield from direct(f, "P41")
+    yield from unpaid(f, "P41")
 
 
 @promise(42, "a failing disk")
 def failing_disk(f):
     yield from direct(f, "P42")
     yield from unpaid(f, "P42")
+
+
+@promise(44, "a showdown has one result")
+def one_result(f):
+    for name, answers in group(f["showdown"], "name").items():
+        results = [it for it in answers if it["status"] == 200]
+        for other in [it for it in results if it["result"] != results[0]["result"]][:1]:
+            yield f"{name} ended as {results[0]['result']} for {at(results[0])}, and as {other['result']} for {at(other)}"
+        offered = {(f.ids[it["peer"], it["run"]], it["value"]) for it in answers}
+        for result in results[:1]:
+            for player, value in set(result["result"]["values"].items()) - offered:
+                yield f"{at(result)} says that {player[:8]} gave {value} in {name}, and it did not"
+    yield from direct(f, "P44")
+
+
+@promise(45, "certificates keep players out")
+def certificates(f):
+    yield from direct(f, "P45")
+    yield from unpaid(f, "P45")

@@ -296,6 +296,8 @@ class Clients:
                 if item["type"] == "event":
                     payload = base64.b64decode(item.pop("payload"))
                     item["tag"] = payload[:40].partition(b" ")[0].decode(errors="replace")
+                    if payload.startswith(b"\xffshowdown"):  # A peer makes these itself, and may repeat one.
+                        item["tag"] = f"showdown {item['id']}"
                     item["crc"] = zlib.crc32(payload)
                 row = self.write("item", reading=reading, **item)
                 if "history" in row or row.get("reason") == "given_up" or row["type"] == "desync":

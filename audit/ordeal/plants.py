@@ -300,7 +300,7 @@ def never_pays(promise):
     plant(promise)(spoil)
 
 
-for name in ("P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42"):
+for name in ("P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42", "P45"):
     never_pays(name)
 
 
@@ -346,3 +346,19 @@ def joins_twice(f, rows):
 @plant("P42")
 def goes_on_with_a_failed_disk(f, rows):
     first(f["asked"], promise="P42")["got"] = None
+
+
+@plant("P41")
+def a_stranger_gets_in(f, rows):
+    first(f["asked"], promise="P41", want=[])["got"] = ["p50"]
+
+
+@plant("P44")
+def two_results(f, rows):
+    answer = first(f["showdown"], status=200)
+    rows.append({**answer, "result": {**answer["result"], "seed": "another"}})
+
+
+@plant("P45")
+def a_revoked_player_gets_in(f, rows):
+    first(f["asked"], promise="P45", want=False)["got"] = True

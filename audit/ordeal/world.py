@@ -19,6 +19,7 @@ from pathlib import Path
 import clients
 from api import Api
 
+PUBLISH_TIMEOUT_S = 10
 RECOVERY_S = 90  # No time is promised for a recovery. This is far more than any needs.
 
 
@@ -36,6 +37,7 @@ class Peer:
         self.port, self.dir = 17700 + number, world.folder / self.name
         self.flags = []  # For every start.
         self.env = {}  # The same.
+        self.disk = None  # If a reboot is to lose what it has not synced.
         self.id = self.process = self.api = None
         self.run = 0
         self.up = asyncio.Event()
@@ -79,6 +81,7 @@ class World:
         self.file = folder / "world"
         self.peers, self.tasks, self.failures = [], set(), []
         self.retention_mib = None
+        self.make_disk = lambda peer: None
         self.watermarks = set()
         self.last_fault = 0
         self.cores = os.sched_getaffinity(0)  # The peers'.
@@ -149,6 +152,7 @@ class World:
         peer.flags = list(flags)
         self.peers.append(peer)
         peer.id = (await self.cli("id", "--data", peer.dir))[1]
+        peer.disk = self.make_disk(peer)
         self.clients.attach(peer)
         return peer
 
@@ -243,6 +247,8 @@ class World:
                 raise Misfire(f"the watermark of {peer.name} was not found")
             for file in peer.watermarks:
                 file.unlink(missing_ok=True)
+            if peer.disk:
+                peer.disk.lose_power()
 
     async def leave(self, *peers):
         async def leave(peer):
@@ -400,6 +406,8 @@ class World:
 
     async def repair(self, peer):
         code, said = await self.cli("repair", "--data", peer.dir, "--json", check=False)
+        if peer.disk:  # The command is not watched.
+            peer.disk.take_as_durable()
         self.write("disk", what="repair", peer=peer.name, code=code, said=said)
 
     # What the world owes.
@@ -411,6 +419,8 @@ class World:
         is_kept = all(await asyncio.gather(*probes))
         if not is_kept and not go_on:
             raise Stuck
+        if not is_kept:
+            await sleep(PUBLISH_TIMEOUT_S)  # Or a call that is still open could pay, thanks to what comes next.
         return is_kept
 
     async def owe_state(self, promise, after, peers, state):
