@@ -63,9 +63,10 @@ impl Roster {
     ) -> bool {
         let (taken, share) = self.load(sponsor);
         if sponsor != Sponsor::Follower && 4 * taken >= 3 * share {
-            let mut dice = fastrand::Rng::with_seed(u64::from_le_bytes(lot(chain, applicant)));
-            for _ in 0..SPOT_CHECKS {
-                let slot = self.sponsored[&sponsor][dice.u32(..taken as u32) as usize];
+            // Every peer must draw alike, whatever version of a library it was built with.
+            for &dice in &lot(chain, applicant).as_chunks().0[..SPOT_CHECKS] {
+                let slot =
+                    self.sponsored[&sponsor][(usize::from(u16::from_le_bytes(dice)) * taken) >> 16];
                 let member = self.member_mut(slot).expect("the sponsored are listed");
                 // A recovery may have given it a vote since, and only voters judge a voter.
                 if member.is_active(round) && member.until.is_none() && member.vote_key.is_none() {
