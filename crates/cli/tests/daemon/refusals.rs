@@ -281,7 +281,7 @@ fn a_go_between_can_neither_change_a_request_nor_send_it_again() {
     overhear(&world, &peer, "publish gold --key first", |it| it.replace("first", "other"));
     let heard = overhear(&world, &peer, "publish gold", |it| it);
     let mut again = TcpStream::connect(&peer.api).unwrap();
-    again.write_all(heard[heard.find("POST").unwrap()..].as_bytes()).unwrap();
+    again.write_all(&heard.as_bytes()[heard.find("POST").unwrap()..]).unwrap();
     let mut answer = [0; 12];
     again.read_exact(&mut answer).unwrap();
     assert_eq!(&answer, b"HTTP/1.1 401");
