@@ -8,7 +8,7 @@
 **Fix.** The name is now the start of the first checkpoint's hash, so anybody may serve that checkpoint, and proofs lead on from it. That alone would not do, since a liar says that it no longer
 retains the start, as an honest contact often does. So a lone contact is no longer a root for a peer whose file names the founding. A later checkpoint needs the word of the founder too, whom the
 file names, and to whom any member carries the question. The founder was the whole first council, so every replay from the founding relies on it already. If it does not answer within 5 s, the newcomer
-replays from the founding. If nobody retains that either, it waits with the cause `lone_contact`. A founder that has lost its log starts from the checkpoint in its own `way-back`.
+replays from the founding. If nobody retains that either, it waits with the cause `lone_contact`. A peer that has lost its log first tries the checkpoint in its own `way-back`.
 
 | Option, weighed on paper | Why not |
 |---|---|
@@ -20,8 +20,8 @@ replays from the founding. If nobody retains that either, it waits with the caus
 a world with it, and nothing in it tells those worlds apart.
 
 **Tests.** [`stories/founding.rs`](../crates/core/tests/stories/founding.rs), of which `a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_name` fails if the name is checked and the contact is
-still believed. `a_newcomers_only_contact_cannot_give_it_a_made_up_history`. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
+still believed. `a_newcomers_only_contact_cannot_give_it_a_made_up_history` is the old case, whose history now has another name. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
 
-**Cost.** A newcomer with one contact, in a world with no lasting contacts, needs a second contact or a ticket while the founder is away and the first rounds are dropped. So does a founder that has lost
-its log and has no `way-back` that is still retained. `known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away` shows that. While the first rounds are retained, such a newcomer
+**Cost.** A newcomer with one contact, in a world with no lasting contacts, needs a second contact or a ticket while the founder is away and the first rounds are dropped. So does a peer that has lost
+its log, the founder too, and has no `way-back` that is still retained. `known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away` shows that. While the first rounds are retained, such a newcomer
 replays them all, where it would have skipped to a snapshot. A short history costs nothing.

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::node::State;
 use crate::secret_file::write_whole;
-use crate::{NamedContact, Options, PeerId, Phase};
+use crate::{CheckpointId, NamedContact, Options, Phase};
 
 /// A line for the world, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
@@ -20,28 +20,22 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(60);
 
 /// Gives a peer that has no log what an earlier run kept, unless its player has said where to start.
-/// Nobody can second the founder's lone contact, so that is not enough to say it.
-pub(crate) fn take(options: &mut Options, me: PeerId) {
-    let world = &options.world;
-    let has_lone_contact = options.join.len() == 1
-        && world.founder == Some(me)
-        && world.lasting_contacts.iter().all(|it| it.id() == me);
+/// Returns the checkpoint in either case.
+pub(crate) fn take(options: &mut Options) -> Option<CheckpointId> {
+    let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
+    let mut lines = text.lines();
+    lines.next().filter(|&it| it == hex::encode(options.world.world.id()))?;
+    let checkpoint = lines.next()?.parse().ok()?;
+    let contacts = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>().ok()?;
     // A guest that is told to found is refused, since it never was the founder.
     if !(options.found && options.world.is_guests())
-        && (options.join.is_empty() || has_lone_contact)
+        && options.join.is_empty()
         && options.trust.is_none()
-        && let Ok(text) = std::fs::read_to_string(options.data_dir.join(FILE))
-        && let mut lines = text.lines()
-        && lines.next() == Some(&hex::encode(options.world.world.id()))
-        && let Some(Ok(checkpoint)) = lines.next().map(str::parse)
-        && let Ok(contacts) = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>()
         && !contacts.is_empty()
     {
-        (options.trust, options.found) = (Some(checkpoint), false);
-        if !has_lone_contact {
-            options.join = contacts;
-        }
+        (options.trust, options.join, options.found) = (Some(checkpoint), contacts, false);
     }
+    Some(checkpoint)
 }
 
 /// Keeps the copy in `data_dir` up to date. While the peer hears from nobody, the last one stays.

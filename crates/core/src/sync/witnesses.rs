@@ -50,7 +50,9 @@ pub(super) struct Search {
     origin: Option<Origin>,
     /// The world's first checkpoint, once a peer has named it, and whether it could not be fetched.
     first: Option<(CheckpointId, bool)>,
-    /// The peer that was last asked for that, and whether that was since the last pause ended.
+    /// The same for [`Origin::noted`], once the founder has had its time.
+    noted: Option<(CheckpointId, bool)>,
+    /// The peer that was last asked for the first, and whether that was since the last pause ended.
     guide: Option<PeerId>,
     has_asked_for_first: bool,
     main: Inquiry,
@@ -104,7 +106,7 @@ impl Search {
         head: Option<Round>,
     ) -> Self {
         let (main, secret) = (Inquiry::new(roots, is_new, head), net.rng.u64(..));
-        let (first, guide, has_asked_for_first, second, seats) = Default::default();
+        let (first, noted, guide, has_asked_for_first, second, seats) = Default::default();
         let (asked, checked, backoff, failures) = Default::default();
         let mut search = Self {
             head,
@@ -112,6 +114,7 @@ impl Search {
             is_new,
             origin,
             first,
+            noted,
             guide,
             has_asked_for_first,
             main,
@@ -149,7 +152,7 @@ impl Search {
 
     /// Each checkpoint that it may skip to, and whether that could not be fetched.
     fn choices(&self) -> impl Iterator<Item = (CheckpointId, bool)> + Clone {
-        self.vouched().chain(self.first)
+        self.vouched().chain(self.noted).chain(self.first)
     }
 
     /// Those of them that the player or witnesses have named.
@@ -169,8 +172,9 @@ impl Search {
     pub fn believed(&self) -> Option<CheckpointId> {
         let available = self.vouched().filter(|&(_, is_gone)| !is_gone);
         // Anybody may have named the first, and can do so again, so it must not put off the others.
-        let best = available.min_by_key(|(id, _)| id.position).or(self.first.filter(|it| !it.1));
-        best.or_else(|| self.choices().cycle().nth(self.failures % 12)).map(|(id, _)| id)
+        let spare = || self.choices().find(|&(_, is_gone)| !is_gone);
+        let best = available.min_by_key(|(id, _)| id.position).or_else(spare);
+        best.or_else(|| self.choices().cycle().nth(self.failures % 60)).map(|(id, _)| id)
     }
 
     /// Whether witnesses are being asked for a checkpoint that may be earlier than the main one.
@@ -182,7 +186,8 @@ impl Search {
     /// A checkpoint could not be fetched, so the witnesses are asked for a later one.
     pub fn on_unserved(&mut self, id: CheckpointId) {
         self.failures += 1;
-        self.first.iter_mut().for_each(|(first, is_gone)| *is_gone |= *first == id);
+        let spares = self.first.iter_mut().chain(&mut self.noted);
+        spares.for_each(|(spare, is_gone)| *is_gone |= *spare == id);
         let (second, seats) = (self.second.as_mut(), self.seats.as_mut());
         let others = second.map(|it| &mut it.0).into_iter().chain(seats.map(|it| &mut it.inquiry));
         for inquiry in others.chain([&mut self.main]) {
@@ -223,6 +228,10 @@ impl Search {
     /// Begins the inquiries that are due.
     fn widen(&mut self, now: Time, roots: &Roots, own: Option<&Ledger>, me: PeerId) {
         let witnesses = self.witnesses(roots);
+        let is_unseconded = self.doubted(roots).is_some() && now.since(self.began) > FOUNDER_FIRST;
+        if is_unseconded && own.is_none() && self.noted.is_none() {
+            self.noted = self.origin.and_then(|it| Some((it.noted?, false)));
+        }
         let is_stuck = self.choices().all(|(_, is_gone)| is_gone);
         self.second.take_if(|it| is_stuck && now.since(it.1) > SECOND_LIFE);
         let is_given = self.main.believed.is_some_and(|it| Some(it) == roots.checkpoint);

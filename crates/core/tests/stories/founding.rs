@@ -7,9 +7,14 @@ use crate::village::{Village, identity};
 
 const CAT: usize = 2;
 
+fn read_world_file(village: &mut Village, index: usize) {
+    let founding = village.houses[HOST].disk[0].founding().unwrap();
+    village.with(index, |peer, _| peer.expect_founding(founding, Some(identity(HOST).id())));
+}
+
 fn join(village: &mut Village, via: usize) -> usize {
-    let (newcomer, founding) = (village.add(via), village.houses[HOST].disk[0].founding().unwrap());
-    village.with(newcomer, |peer, _| peer.expect_founding(founding, Some(identity(HOST).id())));
+    let newcomer = village.add(via);
+    read_world_file(village, newcomer);
     newcomer
 }
 
@@ -95,6 +100,26 @@ fn without_the_founder_a_newcomer_replays_from_the_founding() {
     let newcomer = join(&mut village, BOB);
     assert_gets_on(&mut village, newcomer, BOB, 40.0);
     assert_eq!(village.houses[newcomer].events, village.houses[BOB].events);
+}
+
+#[test]
+fn without_the_founder_a_member_that_lost_its_log_starts_where_it_noted_or_else_at_the_founding() {
+    for is_served in [true, false] {
+        let mut village = Village::of(5);
+        let mut noted = (0..5).map(|_| pass_checkpoint(&mut village, BOB)).last().unwrap();
+        if is_served {
+            village.houses.iter_mut().for_each(|house| house.retains_from = noted.round + 1);
+        } else {
+            noted.round = noted.round + 1;
+        }
+        village.cut_power(HOST);
+        village.swap_disk(CAT, Vec::new());
+        village.start(CAT, BOB);
+        read_world_file(&mut village, CAT);
+        village.with(CAT, |peer, _| peer.recall_checkpoint(noted));
+        assert_gets_on(&mut village, CAT, BOB, 40.0);
+        assert_eq!(lost_gaps(&village, CAT).len(), usize::from(is_served));
+    }
 }
 
 #[test]
