@@ -6,9 +6,7 @@
 //! Anyone can apply to an honest voter. So once a voter's share is nearly full, each application has a few of
 //! its followers show that they are running. The silent thus go as fast as others come.
 
-use serde::{Deserialize, Serialize};
-
-use super::{Roster, lot};
+use super::{Roster, Sponsor, lot};
 use crate::chain::change::Slot;
 use crate::types::codec::prefix;
 use crate::types::{Hash, PeerId, Round};
@@ -22,14 +20,6 @@ const SHARE: (usize, usize) = (16, 1 << 14);
 const FOLLOWERS_SHARE: usize = 512;
 /// How many followers an application makes suspects. It frees a place on average if a quarter are silent.
 const SPOT_CHECKS: usize = 4;
-
-/// Whose share a follower takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Sponsor {
-    Follower,
-    /// The start of its key, so that it gains nothing by leaving and joining again.
-    Voter([u8; 8]),
-}
 
 impl Roster {
     pub(super) fn as_sponsor(&self, slot: Slot) -> Option<Sponsor> {
