@@ -66,7 +66,7 @@ impl Crowd {
 
     /// Has the first voter and the guest make a call every third round. Returns how many of each were accepted,
     /// leaving out the first `settling` calls.
-    fn play(&mut self, settling: usize, calls: usize) -> [usize; 2] {
+    fn play(&mut self, settling: usize, calls: usize, lie: fn(&mut Heartbeat)) -> [usize; 2] {
         let (guest, mut tickets) = (self.village.houses.len() - 1, [Vec::new(), Vec::new()]);
         for step in 0..3 * (settling + calls) + 60 {
             for (index, tickets) in [0, guest].into_iter().zip(&mut tickets) {
@@ -74,7 +74,7 @@ impl Crowd {
                 let counts = (settling..settling + calls).contains(&(step / 3));
                 tickets.extend(ticket.flatten().filter(|_| counts));
             }
-            self.step(0..guest + 1, |_| {});
+            self.step(0..guest + 1, lie);
         }
         [(0, &tickets[0]), (guest, &tickets[1])].map(|(index, tickets)| {
             let answers = &self.village.houses[index].answers;
@@ -106,14 +106,40 @@ impl Crowd {
 
 #[test]
 fn followers_that_claim_to_be_near_cannot_make_far_voters_leave_out_parcels() {
-    assert_eq!(Crowd::around(3, 80).play(30, 100), [100, 100]);
+    assert_eq!(Crowd::around(3, 80).play(30, 100, |_| {}), [100, 100]);
 }
 
 /// It trusts them again now and then, and each time loses a few calls.
 #[test]
 fn followers_that_claim_to_be_near_and_serve_nothing_cannot_keep_a_far_guest_from_playing() {
-    let accepted = Crowd::around(1, 80).play(600, 1000);
+    let accepted = Crowd::around(1, 80).play(600, 1000, |_| {});
     assert!(accepted[0] == 1000 && accepted[1] > 950, "{accepted:?}");
+}
+
+/// They acknowledge no probe, report losses, and ask to be told of every parcel.
+#[test]
+fn followers_cannot_make_restarted_voters_take_their_lines_for_too_narrow_to_vote() {
+    let mut crowd = Crowd::around(2, 40);
+    crowd.play(30, 0, |_| {});
+    for (index, via) in [(0, 1), (1, 0)] {
+        crowd.village.kill(index);
+        crowd.village.start(index, via);
+    }
+    let accepted = crowd.play(100, 200, |it| {
+        (it.missed, it.sent) = (it.number.wrapping_mul(5), it.sent.wrapping_mul(3));
+        (it.uplink, it.mean_uplink, it.flags.listening) = (1, 1, true);
+    });
+    assert!(accepted.iter().all(|&it| it > 170), "{accepted:?}");
+}
+
+#[test]
+fn followers_that_report_losses_cannot_keep_a_far_guest_from_playing() {
+    let mut crowd = Crowd::around(1, 80);
+    let accepted = crowd.play(200, 200, |it| {
+        (it.missed, it.sent) = (it.number.wrapping_mul(5), it.sent.wrapping_mul(3));
+        it.head = it.head + 1000;
+    });
+    assert!(accepted.iter().all(|&it| it > 170), "{accepted:?}");
 }
 
 #[test]
