@@ -6,8 +6,9 @@
 
 **The fix.** It measures against its guests. Three chunks in four go to one asker, the earliest piece first. A server that is sending one piece is not given up for silence on another.
 
-**Still open.** Twelve newcomers all joined within 30 s on 9 seeds of 12. On the others the slowest took up to 45 s, and some were still behind when the run ended. That was not traced.
+**A second cause.** Twelve newcomers then joined within 30 s on only three seeds in four. The host still sent 1 MB/s into a line of 125 KB/s: nearly all of its probes were lost in that flood, and it took delays and losses only from neighbours, of which it had none.
+A lone member now takes them from its guests, and all 40 seeds pass.
 
-**The test.** `a_crowd_can_join_a_lone_host_on_a_slow_line_in_half_a_minute` and `known_issue_a_crowd_does_not_always_join_a_lone_host_on_a_slow_line_in_time` in [`deadline.rs`](../crates/lab/tests/deadline.rs).
+**The test.** `a_crowd_can_join_a_lone_host_on_a_slow_line_in_half_a_minute` in [`deadline.rs`](../crates/lab/tests/deadline.rs).
 
-**The cost.** While one asker is favoured, the others share a quarter of what the server gives.
+**The cost.** While one asker is favoured, the others share a quarter of what the server gives. Strangers can make a lone member take its line for 50 KB/s.
