@@ -64,6 +64,55 @@ async def old_founder(w):
         await w.settle("P30", f"{away} s away, and a rollback to before its friends came")
 
 
+async def outgrow(w, first, count, founder_leaves=False):
+    """Backs up the first peers of a world, lets it grow, and takes them back to then once they have been evicted."""
+    await w.create()
+    founders = await w.found(first)
+    if founder_leaves:
+        await w.leave(founders.pop(0))
+        await w.settle("P33", "the founder left")
+    await publish_keys(w, founders[0], 5)
+    copies = [await w.backup(peer) for peer in founders]
+    while len(w.peers) < count:
+        await w.start(await w.add(), join=founders)
+    await w.settle("P30", "joining")
+    w.clients.read_everywhere(250)
+    w.clients.load(30)
+    await sleep(4)
+    await w.kill(*founders)
+    for peer, copy in zip(founders, copies):
+        w.roll_back(peer, copy)
+    w.reboot(*founders)
+    await w.settle("P27", "the first peers died")
+    return founders
+
+
+@trial(cores=1, seconds=130)
+async def old_pair(w):
+    """The first two of five go back to when they were the only seats, while the other three play on."""
+    await start_all(w, await outgrow(w, 2, 5))
+    await w.settle("P30", "a rollback of two to before their friends came")
+
+
+@trial(cores=1, seconds=140)
+async def old_heirs(w):
+    """The same with two who took the world over from its founder, so that neither was ever alone."""
+    await start_all(w, await outgrow(w, 3, 6, founder_leaves=True))
+    await w.settle("P30", "a rollback of two to before their friends came")
+
+
+@trial(cores=1, seconds=130)
+async def old_founder_late(w):
+    """The founder of `old_founder` comes back half a minute after its friends were restarted."""
+    founders = await outgrow(w, 1, 3)
+    await w.kill(*(friends := w.running))
+    await start_all(w, friends)
+    await w.settle("P29", "a restart")
+    await sleep(30)
+    await start_all(w, founders)
+    await w.settle("P30", "a rollback to before its friends came")
+
+
 @trial(cores=1, seconds=180)
 async def forgetful(w):
     """Any cut, pause or kill of any number, while fewer than a quorum also come back with old or empty disks."""
