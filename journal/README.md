@@ -291,3 +291,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [471](471-a-resumed-machine-is-shown-its-own-votes.md) A resumed machine is shown its own votes
 - [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near
 - [481](481-strangers-that-stall-a-replay.md) Strangers that stall a replay
+- [510](510-an-old-council-goes-on-beside-its-friends.md) An old council goes on beside its running friends

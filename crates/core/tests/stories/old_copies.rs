@@ -376,6 +376,28 @@ fn friends_call_an_evicted_founder_before_its_old_disk_can_go_on_alone() {
     assert_eq!(village.story(0), ["accepted", "on we go"]);
 }
 
+/// Neither was ever the only seat, so nobody calls them in time, and nothing stops them later.
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_two_evicted_seats_go_back_to_their_own_council_beside_running_friends() {
+    let mut village = Village::of(3);
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(20.0);
+    assert_eq!(status(&mut village, 1).council.seats, 2);
+    let backups = [1, 2].map(|index| (index, backup(&village, index)));
+    (0..3).for_each(|_| _ = village.add(1));
+    village.run(30.0);
+    assert!(village.accepts(3, "accepted"));
+    backups.into_iter().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(40.0);
+    assert_eq!(status(&mut village, 3).members, 3);
+    village.start(1, 2);
+    village.start(2, 1);
+    village.run(120.0);
+    let has_forked = village.accepts(1, "in its place") && village.story(1) == ["in its place"];
+    assert!(!has_forked, "two worlds go on");
+}
+
 /// Has the founder go on alone with its old disk while it is cut off, and then heals the cut.
 fn a_second_history_ends(mut village: Village, alone_s: f64) {
     village.isolate(&[0]);
