@@ -1,12 +1,25 @@
 # 392. Some calls get no answer within 40 rounds
 
-**Open.**
+**How it showed.** Simulated: beside a file upload on a long modem queue, calls took up to 15 s. Real: with eight peers on half a core, batches took 4.3 to 6.3 s. The answers were true.
 
-**How it shows.** Simulated: beside a file upload on a long modem queue, calls took up to 15 s. Real: with eight peers on half a core, batches took 4.3 to 6.3 s. The answers were true, and no delivery was late.
+**Cause.** A call that is in a parcel cannot be refused until its round is sealed, and repeating the parcel moved that round on without end. Stamping it again after 40 rounds reset its clock, however often.
+And a call could wait its full 20 rounds for room, and then be stamped ten or more rounds ahead.
 
-**Cause.** A call that is in a parcel cannot be refused until its round is sealed, and repeating the parcel moves that round on. Stamping it again after 40 rounds resets its clock. Only the driver's timeout ends it, as unknown.
-On a starved machine a call may also wait longer for room.
+**Fix, in part.** A call that has expired is neither stamped nor repeated, so it is accepted or refused when the round of its last parcel is sealed. Its clock is reset only if its peer held while that round was open, and only once.
+The lead of a publisher that does without hubs comes out of the 20 rounds, up to half of them. Simulated, on seeds 1 to 3 of `known/uploads-on-long-queues`, with the fixes of 384 and 393 too:
 
-**Tried, and failed.** Expiring calls sooner while rounds are slow cut 34 hung calls to 11, but refused so many that `hubs-lie` failed, and hung 20 in `stampede`. Bounding a starved peer's extra wait to 5 rounds changed nothing.
+| | Hung calls | Accepted in the end |
+|---|---|---|
+| Before | 106, 82, 87 | 99.7%, 99.9%, 99.2% |
+| After | 11, 25, 31 | 99.5%, 99.5%, 99.2% |
 
-**Tests.** `known_issue_calls_hang_beside_an_upload`, in the lab's `deadline.rs`, and `known_issue_calls_hang_while_every_peer_is_short_of_processor_time`, in `starvation.rs`.
+**Cost.** Some calls are refused that would have been accepted late.
+
+**Still open.** A call that has been stamped can be neither accepted nor refused before its peer learns of the seal. That takes over 40 rounds if the world stalls, if all peers are short of processor time, or if the peer's own
+requests wait a second in its modem, which leaves it some 30 rounds behind. On seed 3 that also made 3 deliveries late (239 before). The driver's timeout ends such a call as unknown.
+So it does one that may have been sealed in a history that was given up: that cannot be refused, and is stamped until it is accepted.
+
+**Tried, and failed.** Expiring calls sooner whenever rounds are slow refused so many that `hubs-lie` failed, and hung 20 in `stampede`. Bounding a starved peer's extra wait to 5 rounds changed nothing.
+
+**Tests.** `a_call_is_stamped_again_after_one_stall_and_refused_after_the_next`, in the stories' `calls.rs`. Still open: `known_issue_calls_hang_beside_an_upload`, in the lab's `deadline.rs`, and
+`known_issue_calls_hang_while_every_peer_is_short_of_processor_time`, in `starvation.rs`.
