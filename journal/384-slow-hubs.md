@@ -4,10 +4,14 @@
 
 **Cause.** A hub's pause after a sum counted from the present, so it sent one sum for each turn at the processor: 14 a second, where 20 are needed. And any certificate, however late, ended the wait for the standbys.
 
-**Fix, in part.** The pause allows for the time that the hub was kept waiting. Seats also vote at the standbys once the next round is 2 s old.
+**Fix.** The pause allows for the time that the hub was kept waiting. Seats also vote at the standbys once the next round is 2 s old.
 
-**Cost.** The world no longer waits for starved hubs, so those fall behind.
+With a fortieth of a core that was not enough, since publishers kept submitting to slow hubs and seats kept taking their drafts. So a hub that waits over 50 ms for each turn now resigns: for 30 s it ignores
+pings, submissions, reports, votes and sums, and sends no draft. Others take it for a dead hub. It does so only if most of its neighbours have time, which a new flag in heartbeats tells.
+That left 236 hung calls, from the onset: the hubs' last late certificate put the standbys off for another second. Seats whose hub misses a ping now turn to them once the next round is 1 s old.
+With that, with 50 ms in place of 100, and with the shorter expiry of 392, none hang.
 
-**Still open.** With a fortieth of a core calls still hang, since publishers keep submitting to slow hubs and seats keep taking their drafts. Not tried: a peer that is short of time giving up its role.
+**Cost.** The world no longer waits for starved hubs, so those fall behind. While all hubs have resigned, the world runs as it does with dead ones, by gossip and with more upload.
+A hub that has resigned still counts as one until its council ends.
 
-**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest` and `known_issue_hubs_with_a_fortieth_of_a_core_hold_up_the_rest`, in the lab's `starvation.rs`.
+**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest` and `hubs_with_a_fortieth_of_a_core_do_not_hold_up_the_rest`, in the lab's `starvation.rs`.

@@ -237,7 +237,6 @@ fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "calls hang")]
-fn known_issue_hubs_with_a_fortieth_of_a_core_hold_up_the_rest() {
+fn hubs_with_a_fortieth_of_a_core_do_not_hold_up_the_rest() {
     assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.025), 0, "calls hang");
 }
