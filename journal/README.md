@@ -268,7 +268,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [390](390-more-than-the-downlinks-carry.md) The world accepts more than its weakest downlinks carry
 - [391](391-a-slow-timer.md) A slow timer pushes its own events back
 - [392](392-calls-that-hang.md) Some calls get no answer within 40 rounds
-- [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamp little
+- [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamped little
 - [394](394-catching-up-on-slow-uplinks.md) On overloaded uplinks, catching up crawls
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
 
