@@ -271,6 +271,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamped little
 - [394](394-catching-up-on-slow-uplinks.md) On overloaded uplinks, catching up crawls
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
+- [495](495-live-and-then-holding.md) A peer says `live` when a fault ends, and then holds
 
 ### Found while checking the fixes
 

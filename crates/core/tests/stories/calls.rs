@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use murmuration_core::Round;
-use murmuration_core::wire::{Frame, Header};
+use murmuration_core::wire::{Frame, Header, Message};
+use murmuration_core::{Phase, Round};
 
 use crate::village::Village;
 
@@ -43,4 +43,24 @@ fn a_call_is_stamped_again_after_one_stall_and_refused_after_the_next() {
     assert!(village.accepts(0, "lucky"));
     village.assert_one_world(0..4);
     assert_eq!(village.story(0), ["lucky"]);
+}
+
+/// Seats repeat their votes ever more rarely, so a stall outlasts its cause.
+#[test]
+#[should_panic(expected = "it holds after the fault has ended")]
+fn known_issue_a_peer_that_is_live_when_a_stall_is_mended_may_yet_hold() {
+    let mut village = Village::of(5);
+    village.forger = Some(Box::new(|_, _, frame| {
+        if let Frame::Message(Message::Vote { .. } | Message::Sum(_)) = frame {
+            *frame = Frame::Have(Round(0), Vec::new());
+        }
+    }));
+    village.publish(0, "caught").unwrap();
+    village.run(2.5);
+    village.forger = None;
+    assert_eq!(village.phase(0), Phase::Live);
+    for _ in 0..50 {
+        village.run(0.1);
+        assert_eq!(village.phase(0), Phase::Live, "it holds after the fault has ended");
+    }
 }
