@@ -5,7 +5,16 @@
 **Fix.** Every peer must now have five calls accepted in a row. Empty disks excuse nothing. A world with every seat running and enough logs must go on. The command fails a seed in which a healthy peer waited over 40 rounds for an event or an answer.
 An old disk stops counting toward progress only once it says that it is a copy.
 
-**Open.** 16 of 1,200 simulated worlds with old disks, empty disks or power losses recovered but were late, nearly all by hung calls. They were not traced. Some may be stalls that the terms of progress allow, since the checker's idea of health knows nothing of grown quorums.
+**Open.** 16 of 1,200 simulated worlds with old disks, empty disks or power losses recovered but were late, nearly all by hung calls. Later, 29 such seeds were looked at, from all families but recoveries.
+Two had late deliveries, both with rounds of 20 ms, whose deadline is 0.8 s. The groups go by each run's faults, and only the seeds that are named were traced.
+
+| Group | Seeds | What happens |
+|---|---|---|
+| Seats restart or leave, and too few that remember are left | 891942, 5600082, 700169, 700241 | The world holds, as [the terms](../docs/guarantees.md#when-the-world-holds) allow, or waits 15 rounds to be sure that it must use old votes. Stamped calls wait for it. The checker's health knows nothing of this |
+| Other traffic fills a publisher's line | | As in [392](392-calls-that-hang.md) |
+| Rounds of 20 ms on slow lines | 5720039 | Queues alone take much of the deadline. There two peers on 1.6 Mbit/s got all their traffic 157 ms late, lost much of it, and replayed slowly |
+| Round trips of up to 560 ms, with 4 to 5% loss | 5600185, 5860132 | Not traced further |
+
 The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way` shows it.
 
 It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/simulator.md#the-fuzzer) now says so.
