@@ -265,7 +265,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [387](387-a-publisher-over-its-limit.md) A publisher that offered more than its limit got almost nothing
 - [388](388-a-far-player.md) A player far from all the others could not publish
 - [389](389-heartbeats-under-heavy-loss.md) Slow heartbeats cost the bound on misses under heavy loss
-- [390](390-more-than-the-downlinks-carry.md) The world accepts more than its weakest downlinks carry
+- [390](390-more-than-the-downlinks-carry.md) The world accepted more than its weakest downlinks carry
 - [391](391-a-slow-timer.md) A slow timer pushes its own events back
 - [392](392-calls-that-hang.md) Some calls get no answer within 40 rounds
 - [393](393-rounds-that-are-too-short.md) Where a round trip takes over ten rounds, live peers stamped little
@@ -288,6 +288,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [451](451-old-logs-that-the-watermark-missed.md) Old logs that the watermark missed
 - [452](452-far-friends-could-not-publish.md) Far friends could not publish
 - [455](455-an-evicted-founder-goes-on-alone.md) A founder's old disk went on alone beside its running friends
+- [456](456-a-queue-that-looked-like-a-fast-timer.md) A filling downlink looked like a fast timer
 - [470](470-old-disks-in-a-larger-council.md) Old disks in a larger council
 - [471](471-a-resumed-machine-is-shown-its-own-votes.md) A resumed machine is shown its own votes
 - [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near

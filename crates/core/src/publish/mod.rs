@@ -4,3 +4,4 @@ pub(crate) mod admission;
 pub(crate) mod equivocation;
 pub(crate) mod flood;
 pub(crate) mod publisher;
+pub(crate) mod strain;
