@@ -6,6 +6,9 @@
 
 **Fix.** A start writes back the bytes that it has checked, from the last offset that a frame vouches for, and syncs them. A first cure rewrote the whole last segment from a second, unchecked read.
 
+That was not enough on Linux 6.18, where the same case failed 9 times of 9. The blocks of the failed sync stayed `unwritten` in ext4's extent tree although they were written and synced again, and read as zeros
+after the reboot. So on Linux a start first drops the last segment from the cache. It then finds the failed commit torn, and cuts it off. To copy the segment to a new file would need room on a full disk.
+
 **Tests.** `a_start_writes_again_all_that_a_failed_sync_may_have_left_in_the_cache`, and `scripts/disk-faults/faults.py failed-sync`.
 
-**Cost.** A start writes about one commit again.
+**Cost.** A start writes about one commit again, and reads up to one segment from the disk and not from the cache.
