@@ -293,4 +293,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near
 - [481](481-strangers-that-stall-a-replay.md) Strangers that stall a replay
 - [482](482-followers-that-narrow-a-line.md) Followers that narrow a line
+- [483](483-strangers-at-a-hole.md) Strangers at a hole
 - [510](510-an-old-council-goes-on-beside-its-friends.md) An old council goes on beside its running friends

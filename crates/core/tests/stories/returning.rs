@@ -1,7 +1,7 @@
 //! Peers that join or come back while an honest majority is within reach, and must get on.
 
-use murmuration_core::wire::{Frame, Message, Object};
-use murmuration_core::{CheckpointId, Peer, Phase, Record, Round, Status, may_drop};
+use murmuration_core::wire::{Flags, Frame, Heartbeat, Message, Object};
+use murmuration_core::{CheckpointId, Peer, PeerId, Phase, Record, Round, Status, may_drop};
 
 use crate::steps::{
     BOB, HOST, STRETCH, assert_gets_on, lost_gaps, pass_checkpoint, recover, run_to, status,
@@ -230,6 +230,45 @@ fn a_ticket_does_not_make_a_member_lose_events_while_it_steps_over_a_hole() {
         println!("with the ticket: {has_ticket}");
         assert_bob_crosses_a_hole(village);
     }
+}
+
+/// Starts Bob, and for two minutes has ever new keys tell him that they are ahead, near and on fast lines.
+fn return_among_strangers(village: &mut Village) {
+    village.start(BOB, HOST);
+    let flags = Flags { needs_you: true, serving: true, ..Flags::default() };
+    for step in 0..1200_u32 {
+        let (mut datagram, head) = (Vec::new(), status(village, HOST).round);
+        let (sent, number) = ((village.now.0 / 250) as u16, step as u8);
+        let (echo, uplink) = (Some(sent.wrapping_sub(4)), u8::MAX);
+        let claim = Heartbeat { flags, number, sent, echo, head, uplink, ..Heartbeat::default() };
+        Frame::Heartbeat(claim).write(&mut datagram);
+        for number in step..step + 30 {
+            let key = PeerId(blake3::hash(&number.to_le_bytes()).into());
+            village.with(BOB, |peer, now| peer.handle_datagram(now, key, &datagram));
+        }
+        village.run(0.1);
+    }
+}
+
+#[test]
+fn strangers_cannot_keep_a_member_from_stepping_over_a_hole() {
+    let mut village = bob_quits_at(100);
+    run_to(&mut village, HOST, 5 * STRETCH + 16);
+    assert!(village.accepts(HOST, "do not miss this"));
+    drop_stretches_without_events(&mut village);
+    return_among_strangers(&mut village);
+    assert_eq!(village.story(BOB), ["good night", "do not miss this"]);
+}
+
+/// Any of them might be a friend that still has the events which a skip would lose.
+#[test]
+#[should_panic(expected = "it still waits for strangers")]
+fn known_issue_strangers_that_claim_to_have_history_put_off_a_skip() {
+    let mut village = bob_quits_at(100);
+    village.lasting_contacts = vec![HOST];
+    village.houses[HOST].retains_from = pass_checkpoint(&mut village, HOST).round + 1;
+    return_among_strangers(&mut village);
+    assert!(village.phase(BOB) == Phase::Live, "it still waits for strangers");
 }
 
 // Tickets and witnesses.
