@@ -6,35 +6,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::chain::change::Abdication;
 use crate::chain::council::Council;
 use crate::chain::roster::Roster;
-use crate::types::codec::pack;
-use crate::types::{Contact, Hash, Identity, PeerId, Round, Signature};
+use crate::types::{Contact, PeerId, Round};
 
 /// How many are remembered. A guess.
 const REMEMBERED: usize = 4;
-
-/// A peer's signed word that a round has fixed a council in which it is no longer the only seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Abdication {
-    round: Round,
-    signature: Signature,
-}
-
-impl Abdication {
-    fn statement(generation: &Hash, round: Round) -> Vec<u8> {
-        pack(&("abdication", generation, round))
-    }
-
-    pub(crate) fn sign(generation: &Hash, identity: &Identity, round: Round) -> Self {
-        Self { round, signature: identity.sign(&Self::statement(generation, round)) }
-    }
-
-    /// Its round, if this peer has signed it.
-    pub(crate) fn by(&self, generation: &Hash, peer: PeerId) -> Option<Round> {
-        peer.signed(&Self::statement(generation, self.round), &self.signature).then_some(self.round)
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LoneSeat {

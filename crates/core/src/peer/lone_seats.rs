@@ -1,9 +1,8 @@
 //! Keeping a peer that was once the only seat from going on alone with a backup from then.
 
 use super::{End, Peer, Replica};
-use crate::chain::change::Change;
+use crate::chain::change::{Abdication, Change};
 use crate::chain::histories::Lineage;
-use crate::chain::lone_seats::Abdication;
 use crate::timeouts;
 use crate::vote::Memory;
 use crate::wire::Message;
