@@ -9,7 +9,7 @@
 //! - A member also asks the other *seats* of the last council that it knows. Each must first show that it
 //!   still has its vote key, so this assumes no more of that council than a replay does.
 //!
-//! A newcomer whose witnesses bring nothing replays from the founding, if its world file names that.
+//! A newcomer whose lone contact is not seconded replays from the founding, if its world file names that.
 
 use std::time::Duration;
 
@@ -260,11 +260,11 @@ impl Search {
         if !can_start || self.has_asked_for_first || self.choices().any(|it| !it.1) {
             return;
         }
-        let doubted = self.doubted(roots);
-        let wait = if doubted.is_some() { FOUNDER_FIRST } else { LASTING_FIRST };
-        let (whom, most) = match net.now.since(self.began) > wait {
+        // The founder alone can sign a second history from there, so this must not replace stronger roots.
+        let Some(doubted) = self.doubted(roots) else { return };
+        let (whom, most) = match net.now.since(self.began) > FOUNDER_FIRST {
             true => (net.rng.choice(&way.answers).map(|it| it.0), Round(0)),
-            false => (doubted, Round(u64::MAX)),
+            false => (Some(doubted), Round(u64::MAX)),
         };
         if let Some(whom) = whom {
             net.ask(whom, Message::AskCheckpoint(Round(0), most));

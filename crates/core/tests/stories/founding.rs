@@ -1,6 +1,6 @@
 //! Newcomers whose world file names the founding.
 
-use murmuration_core::{Cause, CheckpointId, Phase, Record, Round};
+use murmuration_core::{Cause, CheckpointId, Phase, Record};
 
 use crate::steps::{BOB, HOST, assert_gets_on, lost_gaps, pass_checkpoint, status};
 use crate::village::{Village, identity};
@@ -140,14 +140,23 @@ fn known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founde
     assert!(!waits, "it needed a second contact");
 }
 
+/// A replay from the founding proves only that the founder's key led there.
 #[test]
-fn a_newcomer_replays_from_the_founding_while_two_of_three_lasting_contacts_are_silent() {
-    let mut village = Village::of(7).listing(&[0, 1, 2]);
-    assert!(village.accepts(5, "true"));
-    (0..2).for_each(|index| village.cut_power(index));
-    let newcomer = join(&mut village, 5);
-    village.run(19.0);
-    assert_eq!(status(&mut village, newcomer).round, Round(0), "they may yet answer");
-    assert_gets_on(&mut village, newcomer, 5, 20.0);
-    assert_eq!(village.story(newcomer), ["true"]);
+fn a_founder_cannot_lead_a_newcomer_into_a_second_history_while_the_lasting_contacts_are_silent() {
+    let mut village = Village::of(1);
+    let alone = village.houses[HOST].disk.clone();
+    (0..3).for_each(|_| _ = village.add(HOST));
+    village.settle();
+    assert!(village.accepts(BOB, "true"));
+    let mut village = village.listing(&[1, 2, 3]);
+    (1..=3).for_each(|index| village.cut_power(index));
+    village.swap_disk(HOST, alone);
+    village.run(2.0);
+    village.start(HOST, HOST);
+    village.run(10.0);
+    assert!(village.accepts(HOST, "all islands are mine"));
+    let newcomer = join(&mut village, HOST);
+    village.run(60.0);
+    assert!(village.story(newcomer).is_empty());
+    assert_eq!(status(&mut village, newcomer).cause, Cause::LastingContactsSilent);
 }
