@@ -86,9 +86,11 @@ impl Thresholds {
 
     /// The quorum when it needs doubtful seats. Each seat that it does without is one old disk fewer that
     /// the council bears, so up to nine seats it is all of them. A larger council seldom has them all, and
-    /// does without one in three of those beyond seven. `journal/361` has what stricter rules cost.
+    /// does without one in three of those beyond seven, or without its liars if they are more.
+    /// `journal/470` has what stricter rules cost.
     pub fn wary_quorum(self) -> usize {
-        (self.seats - self.seats.saturating_sub(7) / 3).max(self.grown_quorum())
+        let spared = if self.seats < 10 { 0 } else { ((self.seats - 7) / 3).max(self.liars) };
+        self.seats.saturating_sub(spared).max(self.grown_quorum())
     }
 
     /// Whether votes of these memories, one from each of some seats, are a certificate.

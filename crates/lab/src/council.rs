@@ -89,9 +89,11 @@ impl Council {
     }
 
     /// How many seats a wary council may wait for after reboots: seven, and two in three of the rest.
+    /// From ten seats on, that leaves out at least its liars.
     pub fn quorum_after_reboots(&self) -> usize {
         let seats = self.seats.len();
-        (seats - seats.saturating_sub(7) / 3).max(self.quorum_after_restarts())
+        let spared = if seats < 10 { 0 } else { ((seats - 7) / 3).max(self.liars) };
+        seats.saturating_sub(spared).max(self.quorum_after_restarts())
     }
 
     /// How many old disks it bears beside so many liars, if a quorum of its seats is left.

@@ -84,6 +84,15 @@ fn nine_of_ten_go_on_after_a_power_cut_and_fewer_say_that_they_may_need_more() {
 }
 
 #[test]
+fn the_liars_that_a_larger_council_bears_cannot_hold_it_after_a_power_cut() {
+    let mut village = Village::with_settings(12, |it| it.world.council.liars_percent = 25);
+    (0..12).for_each(|index| village.cut_power(index));
+    (0..9).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+}
+
+#[test]
 fn seven_of_ten_go_on_after_all_were_killed() {
     let mut village = Village::of(10);
     (0..10).for_each(|index| village.kill(index));

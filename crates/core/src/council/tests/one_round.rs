@@ -247,10 +247,10 @@ fn a_council_seals_one_set_and_can_always_go_on() {
     no_case_within_the_bound_splits(Size { attempts: 3, sets: 2, unsynced: 1 }, most);
 }
 
-/// The smallest councils whose doubtful seats do without one or two.
+/// The smallest councils whose doubtful seats do without some.
 #[test]
 fn a_council_seals_one_set_without_every_doubtful_seat() {
-    let most = Thresholds { seats: 13, liars: 1, rollbacks: 1 };
+    let most = Thresholds { seats: 13, liars: 3, rollbacks: 1 };
     no_case_within_the_bound_splits(Size { attempts: 2, sets: 2, unsynced: 1 }, most);
 }
 
