@@ -97,7 +97,7 @@ impl Crowd {
             }
             let key = |number: u32| PeerId(blake3::hash(&number.to_be_bytes()).into());
             self.keys = (10 * step..10 * step + 50).map(key).collect();
-            let head = self.village.with(guest, |peer, now| peer.bearings(now)).unwrap().head;
+            let head = self.village.with(guest, |peer, now| peer.status(now).round);
             self.step(guest..guest + 1, |it| lie(it, head));
             self.village.phase(guest) == Phase::Live
         })
