@@ -20,8 +20,8 @@ fn town() -> Village {
 }
 
 /// Has one liar publish 40 parcels of an item in each of 40 rounds, which is within its limit. Returns
-/// how long a peer takes to apply each of those rounds.
-fn time_per_round(item: fn(&Village, Round) -> Item<'static>) -> Duration {
+/// a way to time how long a peer takes to apply each of those rounds.
+fn time_per_round(item: fn(&Village, Round) -> Item<'static>) -> impl Fn() -> Duration {
     const LIAR: usize = 1;
     const ROUNDS: u32 = 40;
     let (mut village, mut items) = (town(), Vec::new());
@@ -51,11 +51,11 @@ fn time_per_round(item: fn(&Village, Round) -> Item<'static>) -> Duration {
     assert_eq!(counted, sequence, "all its parcels count");
 
     // A restart applies the rounds since the last checkpoint just as a live peer does, and with no memo.
-    let disk = &village.houses[0].disk;
+    let (disk, world) = (village.houses[0].disk.clone(), village.world.clone());
     let starts = (0..disk.len()).filter(|&it| matches!(disk[it], Record::Checkpoint(_)));
     let starts = Vec::from_iter(starts.chain([disk.len()]));
-    let replay = |bounds: &[usize]| {
-        let (world, addr) = (village.world.clone(), ([127, 0, 0, 1], 1).into());
+    let replay = move |bounds: &[usize]| {
+        let (world, addr) = (world.clone(), ([127, 0, 0, 1], 1).into());
         let (identity, roots) = (identity(0), Roots::default());
         let config =
             Config { world, identity, addr, relay: None, roots, found: false, never_ran: false };
@@ -65,9 +65,7 @@ fn time_per_round(item: fn(&Village, Round) -> Item<'static>) -> Duration {
             .unwrap();
         start.elapsed()
     };
-    // Other work on the machine only ever adds time, so the least of several is the cost itself.
-    let least = |bounds| (0..5).map(|_| replay(bounds)).min().unwrap();
-    starts.windows(2).map(least).sum::<Duration>() / ROUNDS
+    move || starts.windows(2).map(&replay).sum::<Duration>() / ROUNDS
 }
 
 #[test]
@@ -80,6 +78,11 @@ fn one_members_changes_cost_little_more_than_its_events() {
             (signer.with_vote_secret(None), Contact::unresolved(identity(201).id()));
         Item::Change(Change::Join(Application::new(rules, &signer, contact, round, 0).into()))
     });
+    // Other work on the machine only ever adds time, so the least of several is the cost itself. That work
+    // comes and goes, so the three take turns.
+    let turns = (0..15).map(|_| [events(), accusations(), false_joins()]);
+    let least = turns.reduce(|a, b| std::array::from_fn(|it| a[it].min(b[it])));
+    let [events, accusations, false_joins] = least.unwrap();
     assert!(
         accusations.max(false_joins) < 5 * events,
         "a round of 100 ms takes {events:?} with events, {accusations:?} with accusations, and {false_joins:?} with false joins"
