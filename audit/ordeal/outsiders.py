@@ -94,9 +94,11 @@ async def lying_game(w):
     lies = set()
 
     async def lie():
+        # A peer reports nothing more once it has stored a snapshot against a hash that is sealed already.
+        too_late = {0, (await status_of(liar))["position"] // 200 * 200}
         while True:
             position = (await status_of(liar)).get("position", 0)
-            for place in {position // 200 * 200, position if w.dice.random() < 0.02 else 0} - lies - {0}:
+            for place in {position // 200 * 200, position if w.dice.random() < 0.02 else 0} - lies - too_late:
                 body = json.dumps(dict(position=place, history=0, state="false")).encode().ljust(70_000)
                 if (await liar.api.request("PUT", f"/v1/snapshots/{place}?history=0", body)).status == 200:
                     lies.add(place)
