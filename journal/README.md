@@ -289,6 +289,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [452](452-far-friends-could-not-publish.md) Far friends could not publish
 - [455](455-an-evicted-founder-goes-on-alone.md) A founder's old disk went on alone beside its running friends
 - [456](456-a-queue-that-looked-like-a-fast-timer.md) A filling downlink looked like a fast timer
+- [457](457-a-replay-waits-for-one-slow-server.md) A replay waited for one slow server
 - [470](470-old-disks-in-a-larger-council.md) Old disks in a larger council
 - [471](471-a-resumed-machine-is-shown-its-own-votes.md) A resumed machine is shown its own votes
 - [480](480-followers-that-claim-to-be-near.md) Followers that claim to be near
