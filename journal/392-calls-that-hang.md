@@ -16,7 +16,8 @@ The lead of a publisher that does without hubs comes out of the 20 rounds, up to
 **Cost.** Some calls are refused that would have been accepted late.
 
 **Still open.** A call that has been stamped can be neither accepted nor refused before its peer learns of the seal. That takes over 40 rounds if the world stalls, if all peers are short of processor time, or if the peer's own
-requests wait a second in its modem, which leaves it some 30 rounds behind. On seed 3 that also made 3 deliveries late (239 before). The driver's timeout ends such a call as unknown.
+requests wait a second in its modem, which leaves it some 30 rounds behind. That also made some deliveries late on 3 of seeds 1 to 5, before these fixes and after. Such a peer took the queue in its uplink for one in its downlink,
+and narrowed its replay. It no longer does while it can measure that queue, and 3 of seeds 1 to 10 then had late deliveries. The driver's timeout ends such a call as unknown.
 So it does one that may have been sealed in a history that was given up: that cannot be refused, and is stamped until it is accepted.
 
 **Tried, and failed.** Expiring calls sooner whenever rounds are slow refused so many that `hubs-lie` failed, and hung 20 in `stampede`. Bounding a starved peer's extra wait to 5 rounds changed nothing.
