@@ -6,7 +6,7 @@ use std::time::Duration;
 use murmuration_core::Histories;
 use tokio::sync::watch;
 
-use crate::bookmark::Judge;
+use crate::bookmark::{Judge, Reader};
 use crate::clock::Clock;
 use crate::disk_thread::DiskHandle;
 use crate::feed::{Cursor, Deliveries, Feed};
@@ -25,6 +25,7 @@ pub(crate) struct Source {
     pub clock: watch::Receiver<Clock>,
     pub disk: DiskHandle,
     pub judge: Arc<Mutex<Judge>>,
+    pub reader: Reader,
 }
 
 impl Source {
@@ -60,7 +61,7 @@ impl Source {
         live_since: &mut Option<Duration>,
     ) -> Result<bool, Stopped> {
         let mut judge = lock(&self.judge);
-        let is_judged = judge.check(place)?.is_some();
+        let is_judged = judge.check_for(self.reader, place)?.is_some();
         *live_since = judge.is_live.then(|| live_since.unwrap_or(now));
         let is_late = live_since.is_some_and(|since| now >= since + TIME_TO_HEAR);
         match place.history.filter(|&it| it > judge.histories.latest()) {
@@ -134,7 +135,7 @@ impl Source {
     /// Those of the deliveries after a place that stand, if there are any.
     fn vet(&self, place: Bookmark, mut deliveries: Deliveries) -> Result<Option<Batch>, GivenUp> {
         let mut judge = lock(&self.judge);
-        if judge.check(place)?.is_none() {
+        if judge.check_for(self.reader, place)?.is_none() {
             return Ok(None);
         }
         if let Some(stands) = judge.log_stands_through {
@@ -147,9 +148,11 @@ impl Source {
                 return Err(GivenUp { stands, needs_repair: true });
             }
         }
-        let mut reached = Cursor::default();
-        deliveries.iter().for_each(|(delivery, ..)| reached.pass(delivery));
-        judge.on_served(reached.position, &self.disk);
+        if self.reader == Reader::Game {
+            let mut reached = Cursor::default();
+            deliveries.iter().for_each(|(delivery, ..)| reached.pass(delivery));
+            judge.on_served(reached.position, &self.disk);
+        }
         if place.history.is_none() && !deliveries.is_empty() {
             judge.end_doubt(&self.disk);
         }

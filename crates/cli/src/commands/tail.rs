@@ -37,13 +37,16 @@ pub struct Args {
 struct Progress {
     after: Bookmark,
     events_left: u64,
+    /// The position after which printing is yet to start, if the user named none.
+    recent: Option<Position>,
 }
 
 impl Args {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let mut client = self.peer.client()?;
         let after = self.start(&client).await?;
-        let mut progress = Progress { after, events_left: self.count.unwrap_or(u64::MAX) };
+        let recent = (self.after.is_none() && self.cursor.is_none()).then_some(after.position);
+        let mut progress = Progress { after, events_left: self.count.unwrap_or(u64::MAX), recent };
         loop {
             match self.follow(&client, &mut progress, output).await {
                 Err(error) if matches!(error.downcast_ref(), Some(ClientError::NoAnswer(_))) => {
@@ -77,17 +80,28 @@ impl Args {
         progress: &mut Progress,
         output: Output,
     ) -> anyhow::Result<()> {
-        let mut stream = client.events(progress.after).await?;
+        let mut stream = client.events(progress.after).await;
+        // A trusted folder refuses a position that it has not served, so that is read up to.
+        if let Err(ClientError::Api { problem, .. }) = &stream
+            && let Some(stands) = problem.stands.filter(|_| progress.recent.is_some())
+        {
+            stream = client.events(Bookmark { position: Position(stands), ..progress.after }).await;
+        }
+        let mut stream = stream?;
         while progress.events_left > 0 {
             let before = progress.after;
             for item in stream.next().await? {
                 if let Item::Gap(GapItem::GivenUp { message, .. }) = item {
                     bail!(message);
                 }
-                let Some(text) = describe(&item).filter(|_| progress.events_left > 0) else {
+                let position = item.resume_after().map(|it| it.position);
+                let is_old = position.zip(progress.recent).is_some_and(|(it, start)| it <= start);
+                let Some(text) = describe(&item).filter(|_| progress.events_left > 0 && !is_old)
+                else {
                     continue;
                 };
                 output.print(&item, text)?;
+                progress.recent.take_if(|_| position.is_some());
                 progress.after = item.resume_after().unwrap_or(progress.after);
                 progress.events_left -= u64::from(matches!(item, Item::Event { .. }));
             }

@@ -261,3 +261,12 @@ fn server_sent_events_do_not_resume_among_a_restored_backups_other_events() {
     assert!(field(&host, &kept, "id: ").starts_with("2@0:"));
     assert!(field(&host, &lost, "data: ").contains("given_up"));
 }
+
+#[test]
+fn tail_shows_the_last_events_of_a_trusted_folder_that_nobody_has_read() {
+    let world = World::new();
+    world.found("a").publish(b"before").ok();
+    let host = world.start("a", "--trust-folder").live();
+    (2..=12).for_each(|position| _ = host.publish(format!("event {position}").as_bytes()).ok());
+    assert!(world.succeeds("tail --data a -n 1").trim_end().ends_with("event 3"));
+}

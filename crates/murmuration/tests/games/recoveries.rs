@@ -214,6 +214,26 @@ fn a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
     assert_eq!(next(&mut game.start("ann", None).subscribe(Position(2))).unwrap(), "on we go");
 }
 
+/// A showdown that is over as soon as it has read what follows a position.
+fn follow_showdown(node: &Node, after: Position) -> Result<(), String> {
+    let [commit_by, reveal_by] = [1, 2].map(|it| node.time() + Duration::from_millis(it * 100));
+    let terms =
+        Showdown { name: "lot".into(), after, commit_by, reveal_by, players: Default::default() };
+    answer(node.commit_reveal(&terms, None)).map(drop).map_err(|error| error.to_string())
+}
+
+/// A game that starts again calls for the showdowns that are open in its save.
+#[test]
+fn a_showdown_in_a_trusted_folder_is_neither_refused_nor_counted_as_a_reader() {
+    for after in [1, 3].map(Position) {
+        let with_showdown = |_: &Game, ann: Node| {
+            assert_eq!(follow_showdown(&ann, after), Ok(()));
+            ann
+        };
+        resume_in_a_restored_backup(|bookmark| bookmark.position.into(), with_showdown);
+    }
+}
+
 /// Such a place says nothing by which the peer could tell it from the one that it has just served.
 #[test]
 #[should_panic(expected = "it reads Ok(\"built on the island\")")]
@@ -231,7 +251,10 @@ fn restart(game: &Game, ann: Node) -> Node {
 }
 
 /// docs/operations.md advises this for a lone host, and says that the positions are used again.
-fn resume_in_a_restored_backup(save: fn(Bookmark) -> Bookmark, meanwhile: fn(&Game, Node) -> Node) {
+fn resume_in_a_restored_backup(
+    save: fn(Bookmark) -> Bookmark,
+    meanwhile: impl Fn(&Game, Node) -> Node,
+) {
     let game = Game::new(20);
     let [folder, backup] = ["ann", "backup"].map(|name| game.dir.path().join(name));
     let ann = game.start("ann", None);
