@@ -105,7 +105,7 @@ impl Watch<'_> {
         }
         let part = if *seated { "sits on it" } else { "follows it" };
         let size = format!(
-            "A round takes {quorum} of its {seats} seats, or {grown_quorum} after restarts. This peer {part}."
+            "A round takes {quorum} of its {seats} seats, or {grown_quorum} after restarts, and may take more after reboots. This peer {part}."
         );
         (*seats > 0).then(|| Verdict::Ok.on("council", size))
     }

@@ -73,11 +73,19 @@ impl Tally {
 
     /// A checked certificate, if the parts make one.
     pub fn certificate(&mut self, council: &Council, notary: &mut Notary) -> Option<Sum> {
+        let mut was_too_long = false;
         loop {
-            let parts = self.sums.iter_mut().chain(&mut self.votes).collect();
+            let mut parts = Vec::from_iter(self.sums.iter_mut().chain(&mut self.votes));
+            // The largest overlap least, unless liars have padded theirs so that the whole does not fit.
+            parts.sort_by_key(|part| std::cmp::Reverse(part.signers.len()));
+            if was_too_long {
+                parts.reverse();
+            }
             let sum =
                 checked_sum(quorum_among(parts, council)?, council, notary, &mut self.forgers);
-            if sum.is_some() || !self.drop_forgeries() {
+            if sum.is_some()
+                || (!self.drop_forgeries() && std::mem::replace(&mut was_too_long, true))
+            {
                 return sum;
             }
         }
@@ -93,13 +101,12 @@ impl Tally {
     }
 }
 
-/// Enough of the parts for a quorum, the largest first, so that few of them overlap.
-fn quorum_among<'a>(mut parts: Vec<&'a mut Part>, council: &Council) -> Option<Vec<&'a mut Part>> {
+/// Enough of the parts for a quorum, taken in their order.
+fn quorum_among<'a>(parts: Vec<&'a mut Part>, council: &Council) -> Option<Vec<&'a mut Part>> {
     let thresholds = council.thresholds();
     if parts.iter().map(|part| part.signers.len()).sum::<usize>() < thresholds.quorum() {
         return None;
     }
-    parts.sort_by_key(|part| std::cmp::Reverse(part.signers.len()));
     let (mut best, mut seats, mut chosen) = (vec![None; council.len()], 0, Vec::new());
     for part in parts {
         let mut adds = false;
@@ -143,3 +150,6 @@ fn checked_sum(
     }
     None
 }
+
+#[cfg(test)]
+mod tests;

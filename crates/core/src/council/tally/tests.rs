@@ -1,0 +1,93 @@
+//! Whether the certificates of the largest council fit a datagram.
+
+use super::*;
+use crate::chain::change::Slot;
+use crate::chain::parcel::ParcelSet;
+use crate::chain::roster::Roster;
+use crate::chain::sum::{Anchor, Statement};
+use crate::types::{Contact, PeerId, Round, Scheme, VoteSecret};
+use crate::vote::{Memory, Step};
+
+const SEATS: u16 = 2048;
+const HUBS: usize = 90;
+/// That of every seat.
+const SECRET: VoteSecret = VoteSecret([0; 32]);
+
+/// Whether a collector makes a certificate of true sums that list these votes.
+fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
+    let slots = (0..SEATS.into()).map(Slot).collect();
+    let member = |seat: u16| {
+        let id = PeerId(blake3::hash(&seat.to_le_bytes()).into());
+        (Contact::unresolved(id), Scheme::Insecure.key(&SECRET))
+    };
+    let roster = Roster::founded(&Vec::from_iter((0..SEATS).map(member)), &[0; 32]);
+    let council = Council::new(&roster, [0; 32], slots, liars_borne, 1);
+    let statement = Statement {
+        round: Round(1),
+        whole_batch: false,
+        attempt: 0,
+        step: Step::Prevote,
+        digest: ParcelSet::EMPTY,
+        anchor: Anchor::default(),
+    };
+    let (mut notary, mut tally) = (Notary::new([0; 32], Scheme::Insecure), Tally::default());
+    for (from, votes) in (0..).zip(sums) {
+        let sign = |(seat, memory)| {
+            let signer = Signer { memory, times: 1, seat };
+            (notary.sign(&SECRET, statement, signer), [signer])
+        };
+        let votes = Vec::from_iter(votes.into_iter().map(sign));
+        let sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
+        tally.add_sum(Part::new(&council, from, Arc::new(sum), false).unwrap());
+    }
+    let certificate = tally.certificate(&council, &mut notary);
+    assert!(tally.forgers.is_empty());
+    certificate.is_some()
+}
+
+/// The liars sign each vote with every memory. Each of their hubs lists some of those, and one seat of its own.
+#[test]
+fn lying_hubs_cannot_make_a_certificate_too_long() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for (percent, borne) in [(10, 352), (25, 718)] {
+        for share in [1.0, 0.5, 0.1, 0.03, 0.01] {
+            let mut seats = Vec::from_iter(0..SEATS);
+            rng.shuffle(&mut seats);
+            let (liars, honest) = seats.split_at(seats.len() * percent / 100);
+            let (own, shared) = liars.split_at(HUBS * percent / 100);
+            let mut sums = vec![Vec::new(); HUBS - own.len()];
+            for &seat in honest {
+                sums[rng.usize(..HUBS - own.len())].push((seat, Memory::Sure));
+            }
+            for &seat in own {
+                let votes = shared.iter().flat_map(|&it| Memory::ALL.map(|memory| (it, memory)));
+                let votes = votes.filter(|_| rng.f64() < share);
+                sums.push(votes.chain([(seat, Memory::Sure)]).collect());
+            }
+            assert!(certifies(borne, sums), "{percent}% of liars list {share} of their votes");
+        }
+    }
+}
+
+/// The sums after a power cut, if so many seats are back, mostly rebooted, and each has sent its vote to so many hubs.
+fn after_a_power_cut(seats: u16, hubs: usize) -> Vec<Vec<(u16, Memory)>> {
+    let (mut rng, mut sums) = (fastrand::Rng::with_seed(1), vec![Vec::new(); HUBS]);
+    for seat in rng.choose_multiple(0..SEATS, seats.into()) {
+        let memory = Memory::ALL[rng.usize(..8).min(2)];
+        rng.choose_multiple(0..HUBS, hubs).iter().for_each(|&it| sums[it].push((seat, memory)));
+    }
+    sums
+}
+
+#[test]
+fn a_wary_quorum_fits_at_first_and_once_most_hubs_have_each_vote() {
+    for (seats, hubs) in [(1368, 1), (1368, 3), (1368, 70), (1800, 10)] {
+        assert!(certifies(352, after_a_power_cut(seats, hubs)), "{seats} seats at {hubs} hubs");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is too long")]
+fn known_issue_a_bare_wary_quorum_fits_however_its_sums_overlap() {
+    assert!(certifies(352, after_a_power_cut(1368, 10)), "it is too long");
+}
