@@ -103,8 +103,8 @@ impl Case {
             Seed(seed) => of_trial(&scenario(seed)),
             Trial(name, seed) => of_trial(&Scenario { seed, ..file(name) }),
             Trials(name, seeds) => {
-                let mut failures = (0..seeds).map(|seed| Trial(name, seed).failures());
-                failures.find(|found| !found.is_empty()).unwrap_or_default()
+                let failures = (0..seeds).into_par_iter().map(|seed| Trial(name, seed).failures());
+                failures.find_first(|found| !found.is_empty()).unwrap_or_default()
             }
             Sim(name, peers) => of_sim(&Scenario { peers, ..file(name) }),
             Sims(name, seeds) => {
@@ -130,7 +130,7 @@ pub fn of_trial(scenario: &Scenario) -> Vec<String> {
 }
 
 pub fn of_sim(scenario: &Scenario) -> Vec<String> {
-    let run = simulate(scenario, &Options { threads: 2, ..Options::default() }).unwrap();
+    let run = simulate(scenario, &Options { threads: 4, ..Options::default() }).unwrap();
     let report = run.report(&Scope::default());
     let unmet = report.conditions.into_iter().filter(|it| !it.passed).map(|it| it.key);
     report.breaches.counts.keys().map(|it| format!("{it:?}")).chain(unmet).collect()
