@@ -17,6 +17,9 @@ Two had late deliveries, both with rounds of 20 ms, whose deadline is 0.8 s. The
 
 The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way` shows it.
 
+Seed 2000101, with no lasting contacts, was once called stuck: two of a newcomer's three contacts were liars that had forked themselves and stopped. The fuzzer took those to be running.
+They now count as off, since the newcomer hears just the same from them. It must still join once it is given the third alone.
+
 It still chooses lasting contacts with hindsight, and has no tickets. [simulator.md](../docs/simulator.md#the-fuzzer) now says so.
 
 **Cost.** Five times as many calls in the calm, and a second pass of the checker.
