@@ -5,7 +5,7 @@ It was live after 3.4 s, and gave 1,275 receipts for positions that were taken. 
 
 **Causes.** Such a disk names nobody to ask. It waits 2.5 s for a call, and the friends called a former member once in 30 s or more. Once it had sealed a round, nothing that they could send proved anything to it.
 
-**Fix.** The ledger remembers the last four peers that were the only seat ([`lone_seats.rs`](../crates/core/src/chain/lone_seats.rs)). While one is off the roster, two members call it twice a second, so it hears of the world in time and catches up.
+**Fix.** ([510](510-an-old-council-goes-on-beside-its-friends.md) has since widened this to small councils, and changed what is signed.) The ledger remembers the last four peers that were the only seat. While one is off the roster, two members call it twice a second, so it hears of the world in time and catches up.
 When its time alone ends, a peer also signs that, and the ledger keeps this *abdication*. It goes with each call, and to a peer that is on the roster while the world stalls.
 A lone seat that is shown its own abdication of a later round holds, or stops as `diverged` if it has already sealed rounds in the place of those.
 

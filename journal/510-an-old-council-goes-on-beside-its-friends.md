@@ -1,15 +1,39 @@
-# 510. An old council goes on beside its running friends
+# 510. An old council went on beside its running friends
 
-**Open.**
+**Fixed for councils of up to eight, within the limits below.**
 
-**How it shows.** With real processes (`audit/ordeal old_heirs`), two peers went back to snapshots from when they were the only seats, after a reboot and once three later friends had evicted them.
+**How it showed.** With real processes (`audit/ordeal old_heirs`), two peers went back to snapshots from when they were the only seats, after a reboot and once three later friends had evicted them.
 They were live after 3.4 s, and gave 1,039 receipts for positions that were taken. The friends ran and could reach them, and after 95 s nobody had noticed.
+Where one of the two was the founder (`old_pair`), they sealed 48 empty rounds of their own and then held. Their status advised the owner's recovery, which would have overruled the true world.
 
-Where one of the two was the founder (`old_pair`), they sealed 48 empty rounds of their own, learned that their folders were copies, and held for the 90 s that the trial waits.
-Their status said that only the owner's recovery could reopen the world, which would overrule the true one.
+**Cause.** Their disks name nobody else to ask. [455](455-an-evicted-founder-goes-on-alone.md) had members call and stop only a peer that was once the only seat.
 
-**Cause.** Their disks name nobody else to ask. [455](455-an-evicted-founder-goes-on-alone.md) has members call and stop only a peer that was once the only seat.
+**Fix.** The ledger remembers [past councils of up to eight](../crates/core/src/chain/small_councils.rs), 128 seats in all, each named by the hash of the history that fixed it. When one ends, each seat signs its name and that round: an *abdication*.
+Two members [call](../crates/core/src/peer/small_councils.rs) the absent seats of any such council of which most are absent. Any member calls a seat whose link shows it astray. After a reboot the seats of a small council wait 2.5 s for such a call.
+A seat that is called names its council, and is shown its abdication of that one. It logs this, votes no more in that council, and catches up. It stops as `diverged` if it has passed that round, or has had its own nonce sealed, in the same council.
 
-**Not tried.** The same for all seats of the last few small councils. Unlike [363](363-every-disk-that-had-an-event-goes-back.md), peers that know of the rounds are in reach, so a design could tell.
+**Why that stops no true peer.** The word must have the peer's own signature, and name the very council in which it sits. It signs only once the round that ended that council is on its disk, so no crash takes it back there.
 
-**Test.** `known_issue_two_evicted_seats_go_back_to_their_own_council_beside_running_friends` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs).
+| Wrong guess | What is wrong with it |
+|---|---|
+| Any word of a later round will do, as in 455 | A fork signs too, and its rounds may be further on. Its word would stop the true log when that is put back |
+| Stop any peer that is past the round in that council | One that rejoins with no log replays that council's true rounds, past where the fork ended it. So a replay only holds its votes |
+| A recovery ends a council | A later recovery can go back to the history in which it sits on. So a recovery only drops it from the table |
+| Marking the log as a copy keeps it from voting | One blank seat and one doubtful are a quorum of two |
+| A stopped peer can be silent | In simulation a pair's proofs stopped the one friend who waited for them, and the pair went on. So a diverged peer still calls, and shows abdications |
+
+**Tests.** `two_evicted_seats_that_go_back…`, `two_seats_that_have_gone_on…`, `a_seat_that_has_seen_its_word…`, and those with `is_not_stopped` or `signs_nothing`, in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs), all simulated.
+
+With real processes `old_heirs` (seed 5208), `old_pair` (5203), `old_founder` and `old_founder_late` each kept every promise in one run.
+
+**Cost.** One more message, one change from each seat whenever a small council ends, and up to about 18 KB of each checkpoint. Up to eight absent peers get up to four knocks a second each.
+A rebooted world of two to eight resumes a second later.
+
+**What is left.** Friends that cannot reach the seats for 2.5 s cannot warn them in time ([363](363-every-disk-that-had-an-event-goes-back.md)). They stop them later, except in these cases:
+
+- The fork has changed its seats by then (`known_issue_a_fork_that_has_changed_its_seats…`). It then holds just what a true log would that is put back and shown the fork's word, so to stop one is to stop the other.
+- The council had over eight seats, was ended by a recovery, or has been pushed out of the table, the large and old first. Or eight seats of smaller councils take up the calls.
+- No seat that the fork needs has signed, as when all crashed just as the council ended.
+- The fork was restarted before it reached the round in the word. It then only holds, and tries to replay.
+
+By the same symmetry, a true log is stopped if its key ended a council in a fork while the true world still has that council. So is a machine that is resumed with its memory from that council's time, fork or not.

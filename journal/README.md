@@ -296,5 +296,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [481](481-strangers-that-stall-a-replay.md) Strangers that stall a replay
 - [482](482-followers-that-narrow-a-line.md) Followers that narrow a line
 - [483](483-strangers-at-a-hole.md) Strangers at a hole
-- [510](510-an-old-council-goes-on-beside-its-friends.md) An old council goes on beside its running friends
+- [510](510-an-old-council-goes-on-beside-its-friends.md) An old council went on beside its running friends
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::chain::change::{Change, Line, Slot};
+use crate::chain::block::Block;
+use crate::chain::change::{Abdication, Change, Line, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
@@ -33,6 +34,16 @@ pub struct Bearings {
     pub sequence: u16,
     /// How many members the world has.
     pub members: usize,
+}
+
+impl Block {
+    /// The abdications that it has sealed, which any member can show again.
+    pub fn abdications(&self) -> Vec<Abdication> {
+        let items = self.set.parcels().iter().flat_map(|parcel| parcel.items());
+        let word =
+            |item| if let Item::Change(Change::Abdicate(it)) = item { Some(*it) } else { None };
+        items.filter_map(word).collect()
+    }
 }
 
 impl Peer {

@@ -1,9 +1,9 @@
 //! Logs that are old copies, when nothing in the folder shows it.
 
-use murmuration_core::wire::Frame;
-use murmuration_core::{Cause, Phase, Record, Round, Status};
+use murmuration_core::wire::{Abdication, Frame, Message};
+use murmuration_core::{Cause, Date, OwnerCommand, Phase, Record, Recovery, Round, Status};
 
-use crate::village::Village;
+use crate::village::{Village, identity};
 
 fn status(village: &mut Village, index: usize) -> Status {
     village.with(index, |peer, now| peer.status(now))
@@ -385,26 +385,78 @@ fn friends_call_an_evicted_founder_before_its_old_disk_can_go_on_alone() {
     assert_eq!(village.story(0), ["accepted", "on we go"]);
 }
 
-/// Neither was ever the only seat, so nobody calls them in time, and nothing stops them later.
-#[test]
-#[should_panic(expected = "two worlds go on")]
-fn known_issue_two_evicted_seats_go_back_to_their_own_council_beside_running_friends() {
+/// Peers 1 and 2 take the world over from its founder, so neither was ever the only seat. They go back to
+/// then, and are away until the `friends` that came later have evicted them, or have long waited for them.
+fn heirs_with_old_disks(friends: usize) -> Village {
     let mut village = Village::of(3);
     village.with(0, |peer, now| peer.leave(now));
     village.run(20.0);
     assert_eq!(status(&mut village, 1).council.seats, 2);
     let backups = [1, 2].map(|index| (index, backup(&village, index)));
-    (0..3).for_each(|_| _ = village.add(1));
+    (0..friends).for_each(|_| _ = village.add(1));
     village.run(30.0);
     assert!(village.accepts(3, "accepted"));
     backups.into_iter().for_each(|(index, disk)| village.swap_disk(index, disk));
     village.run(40.0);
     assert_eq!(status(&mut village, 3).members, 3);
+    village
+}
+
+fn start_heirs(village: &mut Village) {
     village.start(1, 2);
     village.start(2, 1);
+}
+
+#[test]
+fn two_evicted_seats_that_go_back_to_their_own_council_catch_up_with_their_running_friends() {
+    let mut village = heirs_with_old_disks(3);
+    start_heirs(&mut village);
     village.run(120.0);
-    let has_forked = village.accepts(1, "in its place") && village.story(1) == ["in its place"];
-    assert!(!has_forked, "two worlds go on");
+    assert!(village.accepts(1, "on we go"));
+    assert_eq!(village.story(1), ["accepted", "on we go"], "two worlds go on");
+    village.assert_one_world(1..6);
+}
+
+#[test]
+fn two_seats_that_have_gone_on_with_old_disks_stop_when_their_friends_get_through() {
+    // Three friends have evicted them, and one waits for them.
+    for (friends, apart_s) in [(3, 8.0), (3, 120.0), (1, 120.0)] {
+        let mut village = heirs_with_old_disks(friends);
+        village.isolate(&[1, 2]);
+        start_heirs(&mut village);
+        village.run(apart_s);
+        assert!(village.accepts(1, "in its place"), "nothing can tell them yet");
+        village.cut.clear();
+        village.run(3.0);
+        let phases = [1, 2].map(|index| village.phase(index));
+        assert_eq!(phases, [Phase::Diverged; 2], "{friends} friends, {apart_s} s");
+        // The two are a quorum of the lone friend's council too, so their proofs stop it.
+        assert_eq!(village.phase(3), if friends == 1 { Phase::Diverged } else { Phase::Live });
+    }
+}
+
+/// One blank seat and one doubtful would be a quorum of two.
+#[test]
+fn a_seat_that_has_seen_its_word_that_its_council_ended_does_not_vote_in_it_even_after_a_restart() {
+    let mut village = heirs_with_old_disks(3);
+    let round = backup(&village, 1).iter().filter(|it| matches!(it, Record::Block(_))).count();
+    (3..6).for_each(|index| village.houses[index].retains_from = Round(u64::MAX));
+    village.start(1, 2);
+    village.run(2.0);
+    village.isolate(&[1, 2]);
+    village.cut_power(1);
+    start_heirs(&mut village);
+    village.run(30.0);
+    let held = status(&mut village, 1);
+    assert_eq!((held.cause, held.round), (Cause::FolderIsBehind, Round(round as u64)));
+    assert!(held.shortfall.is_none() && !held.reason.contains("recover"), "{}", held.reason);
+
+    // The friends may be gone for good.
+    village.kill(1);
+    village.houses[1].disk.push(Record::copied(false));
+    village.start(1, 2);
+    village.run(20.0);
+    assert!(village.accepts(1, "at the player's word"));
 }
 
 /// Has the founder go on alone with its old disk while it is cut off, and then heals the cut.
@@ -437,6 +489,36 @@ fn an_old_disk_that_has_gone_on_alone_stops_when_it_meets_a_friend_who_waits_for
     a_second_history_ends(village, 120.0);
 }
 
+/// What a peer has signed and sealed in this log, as a liar would show it.
+fn words(village: &Village, index: usize) -> Vec<Vec<u8>> {
+    let blocks = village.houses[index].disk.iter().filter_map(|record| match record {
+        Record::Block(block) => Some(block.abdications()),
+        _ => None,
+    });
+    let datagram = |word: Abdication| {
+        let mut bytes = Vec::new();
+        Frame::Message(Message::Abdication(word.into())).write(&mut bytes);
+        bytes
+    };
+    let words = Vec::from_iter(blocks.flatten().map(datagram));
+    assert!(!words.is_empty());
+    words
+}
+
+/// Runs, while peer 1's key shows the founder those words at every turn.
+fn run_with_words(village: &mut Village, words: &[Vec<u8>], seconds: u32) {
+    for _ in 0..20 * seconds {
+        words.iter().for_each(|word| village.inject(1, 0, word));
+        village.run(0.05);
+    }
+}
+
+fn assert_founder_is_unmoved(village: &mut Village, words: &[Vec<u8>]) {
+    run_with_words(village, words, 25);
+    assert!(!status(village, 0).is_copy);
+    assert!(village.accepts(0, "on we go"), "{}", status(village, 0).reason);
+}
+
 #[test]
 fn a_founder_that_is_alone_again_is_not_stopped_by_its_word_that_it_once_was_not() {
     let mut village = Village::of(1);
@@ -447,14 +529,129 @@ fn a_founder_that_is_alone_again_is_not_stopped_by_its_word_that_it_once_was_not
     village.with(1, |peer, now| peer.leave(now));
     village.run(20.0);
     assert_eq!(status(&mut village, 0).members, 1);
-    // The friend now waits for the founder, and keeps showing it that word.
+    // The friend now waits for the founder.
     village.houses[0].retains_from = Round(u64::MAX);
     village.swap_disk(1, with_the_founder);
     village.start(1, 0);
     village.cut.insert((0, 1));
-    village.run(20.0);
+    let words = words(&village, 0);
+    run_with_words(&mut village, &words, 20);
     village.cut_power(0);
     village.start(0, 0);
+    assert_founder_is_unmoved(&mut village, &words);
+}
+
+/// The founder is alone, has peer 1 for a friend and, if that `leaves`, is alone again. It then forks with a
+/// backup from its first time alone, and seats peer 2 there after `apart_s`. Returns its true log, and its words.
+fn founder_that_has_signed_in_a_fork(
+    leaves: bool,
+    apart_s: f64,
+) -> (Village, Vec<Record>, Vec<Vec<u8>>) {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.run(40.0);
+    village.add(0);
+    village.settle();
+    assert!(village.accepts(1, "accepted"));
+    if leaves {
+        village.with(1, |peer, now| peer.leave(now));
+    }
     village.run(20.0);
-    assert!(village.accepts(0, "on we go"));
+    let (log, mut all) = (backup(&village, 0), words(&village, 0));
+    village.cut_power(1);
+    village.swap_disk(0, old);
+    village.start(0, 0);
+    village.run(apart_s);
+    village.add(0);
+    village.settle();
+    village.run(5.0);
+    all.extend(words(&village, 0));
+    village.cut_power(2);
+    (village, log, all)
+}
+
+#[test]
+fn a_true_log_that_is_put_back_is_not_stopped_by_what_its_key_signed_in_a_fork() {
+    let (mut village, log, words) = founder_that_has_signed_in_a_fork(true, 120.0);
+    village.swap_disk(0, log);
+    village.start(0, 0);
+    assert_founder_is_unmoved(&mut village, &words);
+}
+
+#[test]
+fn a_peer_that_rejoins_with_no_log_is_not_stopped_by_what_it_signed_in_either_history() {
+    let (mut village, _, words) = founder_that_has_signed_in_a_fork(false, 8.0);
+    village.swap_disk(0, Vec::new());
+    village.start(1, 0);
+    village.start(0, 1);
+    // It stops partway through the rounds in which it was alone, past the one that ended those in the fork.
+    village.houses[1].holes.push(Round(380)..Round(u64::MAX));
+    run_with_words(&mut village, &words[words.len() - 1..], 5);
+    village.cut_power(0);
+    village.start(0, 1);
+    run_with_words(&mut village, &words, 5);
+    assert!((300..380).contains(&status(&mut village, 0).round.0));
+    village.houses[1].holes.clear();
+    assert_founder_is_unmoved(&mut village, &words);
+    assert_eq!(village.story(0), ["accepted", "on we go"]);
+}
+
+#[test]
+fn a_founder_whose_disk_lags_as_its_time_alone_ends_signs_nothing_that_a_power_cut_takes_back() {
+    let mut village = Village::of(1);
+    village.add(0);
+    village.settle();
+    village.run(5.0);
+    (0..3).for_each(|_| _ = village.add(0));
+    village.settle();
+    // The other four go on without its votes, and end the council of five.
+    village.houses[0].is_frozen = true;
+    village.with(4, |peer, now| peer.leave(now));
+    village.run(8.0);
+    village.cut_power(0);
+    village.houses[0].is_frozen = false;
+    let words = words(&village, 1);
+    village.start(0, 1);
+    for word in &words {
+        village.inject(1, 0, word);
+    }
+    assert!(!status(&mut village, 0).is_copy);
+    assert_founder_is_unmoved(&mut village, &words);
+}
+
+#[test]
+fn a_recovery_from_a_backup_is_not_stopped_by_the_word_that_the_backups_council_has_ended() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.add(0);
+    village.settle();
+    village.run(15.0);
+    let words = words(&village, 0);
+    village.cut_power(1);
+    village.swap_disk(0, old);
+    village.start(0, 0);
+    run_with_words(&mut village, &words, 5);
+    assert_eq!(status(&mut village, 0).cause, Cause::FolderIsBehind);
+    village.with(0, |peer, now| peer.call_roll(now)).unwrap();
+    village.run(7.0);
+    let roll = village.with(0, |peer, _| peer.roll().unwrap().clone());
+    let recovery = Recovery::sign(&village.world, &identity(255), &roll, Date(1));
+    village.with(0, |peer, now| peer.enact(now, &OwnerCommand::Recovery(recovery))).unwrap();
+    assert_founder_is_unmoved(&mut village, &words);
+}
+
+/// Its word names the council that it has left behind, and it cannot be told from a true log that is put back.
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() {
+    let mut village = evicted_founder_with_an_old_disk();
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(8.0);
+    let friend = village.add(0);
+    village.isolate(&[1, 2]);
+    village.settle();
+    village.cut.clear();
+    village.run(60.0);
+    assert!(!village.accepts(friend, "in its place"), "two worlds go on");
 }
