@@ -297,4 +297,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [482](482-followers-that-narrow-a-line.md) Followers that narrow a line
 - [483](483-strangers-at-a-hole.md) Strangers at a hole
 - [510](510-an-old-council-goes-on-beside-its-friends.md) An old council went on beside its running friends
+- [520](520-a-restart-undid-a-stop.md) A restart undid a stop as `diverged`
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long

@@ -620,7 +620,7 @@ namespace Murmuration
         /// </summary>
         ContactsSilent,
         /// <summary>
-        ///  it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
+        ///  it has seen proof of another history than its own, so more seats lied or went back to old disks than the world bears; a restart does not help; keep its data directory as evidence, and join again with a new one; or, if the world is to go on from this history, start it once with its folder trusted
         /// </summary>
         ConflictingProofs,
         /// <summary>

@@ -6,6 +6,7 @@ use murmuration::{Cause, ErrorCode, Status};
 pub(crate) fn explain(status: &Status) -> String {
     let how = match status.cause {
         Cause::GivenUp => "`murmuration repair`",
+        Cause::ConflictingProofs => "--data and --join, or --trust-folder",
         Cause::FolderIsCopy | Cause::FolderIsBehind => "--join or --trust-folder",
         Cause::GivenCheckpointGone
         | Cause::CheckpointNotServed

@@ -316,7 +316,7 @@ enum MurmurationCause
   MURMURATION_CAUSE_CONTACTS_DISAGREE,
   // it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust
   MURMURATION_CAUSE_CONTACTS_SILENT,
-  // it has seen two conflicting proofs, so more seats lied or lost their disks than the world bears; keep its data directory as evidence, and join again with a new one
+  // it has seen proof of another history than its own, so more seats lied or went back to old disks than the world bears; a restart does not help; keep its data directory as evidence, and join again with a new one; or, if the world is to go on from this history, start it once with its folder trusted
   MURMURATION_CAUSE_CONFLICTING_PROOFS,
   // the owner recovered the world from a history that lacks this peer's last rounds; stop it, repair its data directory, and start it again
   MURMURATION_CAUSE_GIVEN_UP,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{Contact, Phase};
+use murmuration::{Cause, Contact, Phase};
 use murmuration_cli::{CouncilReport, Report};
 
 use super::doctor::{Finding, Verdict};
@@ -47,6 +47,10 @@ impl Watch<'_> {
                     .into(),
             ),
             Phase::Joining => (Verdict::Warning, "Peers answer but have not let it in. Is the world holding?".into()),
+            // A recovery from an old copy would overrule the world.
+            Phase::Holding if matches!(self.now.cause, Cause::FolderIsBehind | Cause::FolderIsCopy) => {
+                (Verdict::Problem, "Its folder may be an old copy, so do not recover the world from it while a later one exists.".into())
+            }
             Phase::Holding => (Verdict::Problem, self.ways_out(silent)),
             Phase::Diverged if self.now.stands_through.is_some() => (
                 Verdict::Problem,
@@ -55,7 +59,9 @@ impl Watch<'_> {
             Phase::Stopped => (Verdict::Problem, "Start it again.".into()),
             Phase::Diverged => (
                 Verdict::Problem,
-                "Keep the data directory as evidence, and join again with an empty one.".into(),
+                "Keep the data directory as evidence, and join again with an empty one. If no peer \
+                 is live, start those with the history to keep once with --trust-folder."
+                    .into(),
             ),
             Phase::Live if behind <= LAG_ROUNDS => (Verdict::Ok, format!("At position {}.", self.now.position)),
             Phase::Live | Phase::CatchingUp if behind < self.before.rounds_behind => {
@@ -223,6 +229,7 @@ mod tests {
         for (now, expected) in [
             (json!({ "state": "holding" }), "hears nobody"),
             (json!({ "state": "holding", "totals": { "received_datagrams": 9 } }), "too few"),
+            (json!({ "state": "holding", "cause": "folder_is_behind" }), "do not recover"),
             (json!({ "links": [quiet] }), "links: 0 of 1"),
             (json!({ "totals": { "sent_bytes": 240_000 } }), "uplink: Sending 0.96 of about 1.0"),
             (json!({ "totals": { "log_syncs": 10, "log_sync_us": 1_900_000 } }), "takes 190.0 ms"),

@@ -1,7 +1,9 @@
 //! Logs that are old copies, when nothing in the folder shows it.
 
 use murmuration_core::wire::{Abdication, Frame, Message};
-use murmuration_core::{Cause, Date, OwnerCommand, Phase, Record, Recovery, Round, Status};
+use murmuration_core::{
+    Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Round, Status,
+};
 
 use crate::village::{Village, identity};
 
@@ -430,9 +432,77 @@ fn two_seats_that_have_gone_on_with_old_disks_stop_when_their_friends_get_throug
         village.run(3.0);
         let phases = [1, 2].map(|index| village.phase(index));
         assert_eq!(phases, [Phase::Diverged; 2], "{friends} friends, {apart_s} s");
-        // The two are a quorum of the lone friend's council too, so their proofs stop it.
-        assert_eq!(village.phase(3), if friends == 1 { Phase::Diverged } else { Phase::Live });
+        // The two are a quorum of a lone friend's council too, so their proofs may stop it.
+        assert!(friends == 1 || village.phase(3) == Phase::Live);
     }
+}
+
+#[test]
+fn a_stop_as_diverged_outlasts_restarts_and_gives_no_receipt() {
+    let mut village = evicted_founder_with_an_old_disk();
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(8.0);
+    let call = |peer: &mut Peer, now| peer.broadcast(now, "in its place".into(), Some(b"key"));
+    village.with(0, call).unwrap();
+    village.run(2.0);
+    assert_eq!(village.story(0), ["in its place"]);
+    village.cut.clear();
+    village.run(3.0);
+    village.isolate(&[0]);
+    for _ in 0..2 {
+        village.cut_power(0);
+        village.start(0, 0);
+        assert_eq!(village.phase(0), Phase::Diverged);
+        village.run(10.0);
+        assert_eq!(village.with(0, |peer, _| peer.look_up(b"key", Position(0))), KeyFate::Unknown);
+        let ticket = village.with(0, call).unwrap();
+        assert_eq!(village.houses[0].answers[&ticket], None);
+    }
+    // It does what its status advises.
+    village.cut.clear();
+    village.swap_disk(0, Vec::new());
+    village.start(0, 1);
+    village.settle();
+    assert!(village.accepts(0, "on we go"));
+    assert_eq!(village.story(0), ["accepted", "on we go"]);
+}
+
+/// Has the owner recover the world from a peer's history.
+fn recover_at(village: &mut Village, index: usize) {
+    village.with(index, |peer, now| peer.call_roll(now)).unwrap();
+    village.run(7.0);
+    let roll = village.with(index, |peer, _| peer.roll().unwrap().clone());
+    let recovery = Recovery::sign(&village.world, &identity(255), &roll, Date(1));
+    village.with(index, |peer, now| peer.enact(now, &OwnerCommand::Recovery(recovery))).unwrap();
+}
+
+#[test]
+fn the_owner_can_go_on_from_a_trusted_folder_when_every_peer_has_stopped_as_diverged() {
+    let mut village = heirs_with_old_disks(1);
+    village.isolate(&[1, 2]);
+    start_heirs(&mut village);
+    village.run(120.0);
+    village.cut.clear();
+    // Their proofs stop the friend before its word stops them.
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Message(Message::Abdication(_)))))
+    }));
+    village.run(5.0);
+    assert_eq!([1, 3].map(|index| village.phase(index)), [Phase::Live, Phase::Diverged]);
+    village.censor = None;
+    village.run(3.0);
+    village.kill(3);
+    village.start(3, 1);
+    assert_eq!([1, 2, 3].map(|index| village.phase(index)), [Phase::Diverged; 3]);
+    village.kill(3);
+    village.houses[3].disk.push(Record::copied(false));
+    village.start(3, 1);
+    village.run(5.0);
+    recover_at(&mut village, 3);
+    village.run(20.0);
+    assert!(village.accepts(3, "on we go"));
+    assert_eq!(village.story(3), ["accepted", "on we go"]);
 }
 
 /// One blank seat and one doubtful would be a quorum of two.
@@ -632,11 +702,7 @@ fn a_recovery_from_a_backup_is_not_stopped_by_the_word_that_the_backups_council_
     village.start(0, 0);
     run_with_words(&mut village, &words, 5);
     assert_eq!(status(&mut village, 0).cause, Cause::FolderIsBehind);
-    village.with(0, |peer, now| peer.call_roll(now)).unwrap();
-    village.run(7.0);
-    let roll = village.with(0, |peer, _| peer.roll().unwrap().clone());
-    let recovery = Recovery::sign(&village.world, &identity(255), &roll, Date(1));
-    village.with(0, |peer, now| peer.enact(now, &OwnerCommand::Recovery(recovery))).unwrap();
+    recover_at(&mut village, 0);
     assert_founder_is_unmoved(&mut village, &words);
 }
 

@@ -224,4 +224,10 @@ fn one_side_stops_if_two_recoveries_get_one_name_all_the_same() {
     village.run(60.0);
     let phases = [HOST, BOB].map(|it| village.phase(it));
     assert!(phases.contains(&Phase::Live) && phases.contains(&Phase::Diverged), "{phases:?}");
+    let stopped = if phases[0] == Phase::Diverged { HOST } else { BOB };
+    village.isolate(&[stopped]);
+    village.cut_power(stopped);
+    village.start(stopped, stopped);
+    village.run(10.0);
+    assert_eq!(village.phase(stopped), Phase::Diverged, "a restart has undone the stop");
 }
