@@ -17,10 +17,11 @@ replays from the founding. If nobody retains that either, it waits with the caus
 | The founder's vote key in place of its ordinary key | The founder erases that when it first leaves |
 
 **What is still trusted.** Most of several contacts, as before. A lone contact that has the founder's key. Any lone contact, if the file is from before the founding: whoever holds such a file can found
-a world with it, and nothing in it tells those worlds apart.
+a world with it, and nothing in it tells those worlds apart. The last two are open, and `known_issue_a_founder_that_is_a_newcomers_only_contact…` and
+`known_issue_any_lone_contact_can_mislead…` show them.
 
 **Tests.** [`stories/founding.rs`](../crates/core/tests/stories/founding.rs), of which `a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_name` fails if the name is checked and the contact is
-still believed. `a_newcomers_only_contact_cannot_give_it_a_made_up_history` is the old case, whose history now has another name. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
+still believed. `a_newcomers_only_contact_cannot_give_it_a_history_under_another_name` is the old case, whose history now has another name. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
 
 **Cost.** A newcomer with one contact, in a world with no lasting contacts, needs a second contact or a ticket while the founder is away and the first rounds are dropped. So does a peer that has lost
 its log, the founder too, and has no `way-back` that is still retained. `known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away` shows that. While the first rounds are retained, such a newcomer

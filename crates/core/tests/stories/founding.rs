@@ -18,9 +18,9 @@ fn join(village: &mut Village, via: usize) -> usize {
     newcomer
 }
 
-/// Bob's log of a world that he has made up with keys of his own. It says that it began with `first`,
+/// The liar's log of a world that it has made up with keys of its own. It says that it began with `first`,
 /// and starts at a later checkpoint, as an honest log may.
-fn made_up_log(first: CheckpointId) -> Vec<Record> {
+fn made_up_log(liar: usize, first: CheckpointId) -> Vec<Record> {
     let mut forged = Village::with_settings(2, |it| it.counterfeit = true);
     let own = status(&mut forged, BOB).checkpoint.unwrap();
     pass_checkpoint(&mut forged, BOB);
@@ -34,8 +34,8 @@ fn made_up_log(first: CheckpointId) -> Vec<Record> {
     }
     [HOST, BOB].into_iter().for_each(|index| forged.start(index, HOST));
     forged.settle();
-    assert!(forged.accepts(BOB, "all islands are mine"));
-    forged.houses[BOB].disk.clone()
+    assert!(forged.accepts(liar, "all islands are mine"));
+    forged.houses[liar].disk.clone()
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_nam
     for serves_the_founding in [false, true] {
         let mut village = Village::of(4);
         assert!(village.accepts(HOST, "true"));
-        let mut log = made_up_log(status(&mut village, HOST).checkpoint.unwrap());
+        let mut log = made_up_log(BOB, status(&mut village, HOST).checkpoint.unwrap());
         let founding = village.houses[HOST].disk[0].clone();
         assert_eq!(log[0].founding(), founding.founding());
         log.splice(..0, serves_the_founding.then_some(founding));
@@ -60,6 +60,36 @@ fn a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_nam
         assert_gets_on(&mut village, newcomer, HOST, 30.0);
         assert_eq!(village.story(newcomer), ["true"]);
     }
+}
+
+/// What a newcomer delivers that reaches only the liar, while the true world runs.
+fn story_from(liar: usize, file_names_the_founding: bool) -> Vec<String> {
+    let mut village = Village::of(4);
+    assert!(village.accepts(CAT, "true"));
+    let founding = village.houses[CAT].disk[0].founding().unwrap();
+    let log = made_up_log(liar, status(&mut village, CAT).checkpoint.unwrap());
+    village.swap_disk(liar, log);
+    village.start(liar, liar);
+    let newcomer = village.add(liar);
+    if file_names_the_founding {
+        village.with(newcomer, |peer, _| peer.expect_founding(founding, Some(identity(HOST).id())));
+    }
+    village.cut.extend((0..4).filter(|&it| it != liar).map(|from| (from, newcomer)));
+    village.run(20.0);
+    village.story(newcomer)
+}
+
+#[test]
+#[should_panic(expected = "it delivers a made-up history")]
+fn known_issue_a_founder_that_is_a_newcomers_only_contact_can_give_it_a_made_up_history() {
+    assert!(story_from(BOB, true).is_empty(), "a contact that is not the founder misled it");
+    assert!(story_from(HOST, true).is_empty(), "it delivers a made-up history");
+}
+
+#[test]
+#[should_panic(expected = "it delivers a made-up history")]
+fn known_issue_any_lone_contact_can_mislead_a_newcomer_whose_file_is_from_before_the_founding() {
+    assert!(story_from(BOB, false).is_empty(), "it delivers a made-up history");
 }
 
 #[test]

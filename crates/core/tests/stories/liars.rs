@@ -96,7 +96,7 @@ fn a_newcomer_starts_from_no_checkpoint_of_another_founding() {
 }
 
 #[test]
-fn a_newcomers_only_contact_cannot_give_it_a_made_up_history() {
+fn a_newcomers_only_contact_cannot_give_it_a_history_under_another_name() {
     assert!(story_from_the_liar_alone(None).is_empty(), "it delivers a made-up history");
 }
 
