@@ -20,7 +20,8 @@ With the rule that we took, those twelve seeds give the verdicts that they gave 
 That rule at first ignored f. In the fuzzer's seed 2381182, a world that bears 25% of liars, five of 21 seats lied and held it for good after a power cut. So from ten seats on it always does without f.
 
 **Tests.** `old_copies::the_liars_that_a_larger_council_bears…`, `old_copies::in_a_larger_council…`, `old_copies::nine_of_ten…`, `old_copies::seven_of_ten…`, and the search `a_council_seals_one_set_without_every_doubtful_seat`.
-`reopening::in_a_large_world…` asserted that a grown quorum goes on after reboots, so it now sets `rollbacks = 1`. The fuzzer excuses a hold short of the wary quorum, and no longer a wrong answer within the new bound.
+`reopening::in_a_large_world…` asserted that a grown quorum goes on after reboots, so it now sets `rollbacks = 1`, and by default a second roll call must be right. The fuzzer excuses a hold short of the wary quorum, and no longer a wrong answer within the new bound.
+Its sweeps run each world that holds again with `rollbacks = 1`, where a grown quorum must go on.
 
 **Cost.** The seats in the table, if a world stalls with less than a quorum that has escaped a reboot. `--rollbacks 1` brings back the old rule. No format changed.
 

@@ -42,17 +42,21 @@ fn try_listed_and_not(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize 
 
 /// The same. A world that holds for want of a quorum is also tried where a grown quorum must go on.
 fn try_both_quorums(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
-    let listed = outcomes(scenario, seeds.clone());
+    try_drawn(unlisted, seeds.clone()).min(try_listed_with_both_quorums(seeds))
+}
+
+fn try_listed_with_both_quorums(seeds: impl Iterator<Item = u64> + Send) -> usize {
+    let listed = outcomes(scenario, seeds);
     let held = listed.iter().filter(|it| it.1 == Outcome::Excused(Excuse::NoQuorum));
     try_drawn(bearing_one_rollback, held.map(|it| it.0));
-    try_drawn(unlisted, seeds).min(count_recovered(&listed))
+    count_recovered(&listed)
 }
 
 fn unlisted(seed: u64) -> Scenario {
     Scenario { lasting_contacts: 0, ..scenario(seed) }
 }
 
-/// By default a council of 4 to 8 seats may wait for all of them after reboots. With this setting it may not.
+/// By default a council may wait for more than a grown quorum after reboots. With this setting it may not.
 fn bearing_one_rollback(seed: u64) -> Scenario {
     let mut scenario = scenario(seed);
     scenario.world.council.rollbacks = Some(1);
@@ -104,14 +108,29 @@ fn several_faults_in_one_second_do_not_split_or_stop_a_world_that_bears_one_roll
 /// These need their lasting contacts. Without, a newcomer stays out if half of its contacts are stale.
 #[test]
 fn small_worlds_in_homes_stay_safe_and_recover() {
-    let recovered = try_all((FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100));
+    let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
+    let recovered = try_listed_with_both_quorums(seeds);
     assert!(recovered >= 80, "only {recovered} recovered: the rest were excused");
+}
+
+/// The same worlds as a new world's file has them. The fuzzer's restart of a newcomer is no cure.
+#[test]
+#[should_panic(expected = "a newcomer had to be restarted")]
+fn known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help() {
+    for seed in (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100) {
+        let outcome = trial(&unlisted(seed), &Trace::default());
+        assert!(!matches!(outcome, Outcome::Failed(..)), "{seed}: {outcome:?}");
+        assert!(
+            outcome != Outcome::Excused(Excuse::StaleContacts),
+            "a newcomer had to be restarted"
+        );
+    }
 }
 
 #[test]
 fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
     let recovered =
-        try_listed_and_not((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
+        try_both_quorums((FIRST_HOSTILE..).filter(|&seed| scenario(seed).peers <= 24).take(300));
     assert!(recovered >= 270, "only {recovered} recovered: the rest were excused");
 }
 

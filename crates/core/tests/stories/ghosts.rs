@@ -136,8 +136,12 @@ fn a_guest_that_stays_cannot_fill_the_roster_with_made_up_followers() {
 /// They say that they are ahead, near and on fast lines. None of them serves anything.
 #[test]
 fn made_up_followers_that_claim_to_have_history_cannot_keep_a_member_from_catching_up() {
+    [GUEST, 0].into_iter().for_each(catches_up_among_made_up_followers);
+}
+
+fn catches_up_among_made_up_followers(sponsor: usize) {
     let mut village = world(4, 1);
-    let puppets = make_up(&mut village, 0, 1200);
+    let puppets = make_up(&mut village, sponsor, 1200);
     village.run(2.0);
     village.cut_power(3);
     for _ in 0..100 {

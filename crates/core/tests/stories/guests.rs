@@ -374,14 +374,14 @@ fn revoking_a_player_again_does_not_let_it_back_in() {
     assert_eq!(open.count(), 0, "tenths of a second in which every peer takes its connections");
 }
 
-/// Has a guest bring made-up members with no vote to the host, which sponsors them, and then go for good.
-fn sponsor_and_go(village: &mut Village, guest: usize, count: u16) {
+/// Has a guest bring made-up members with no vote to a sponsor, which may be itself, and then go for good.
+fn sponsor_and_go(village: &mut Village, guest: usize, sponsor: usize, count: u16) {
     for number in 0..count {
         let mut secret = [200; 32];
         secret[..2].copy_from_slice(&number.to_le_bytes());
         let ghost = Identity::from_secret(secret).with_vote_secret(None);
         let (world, contact) = (village.world.id(), Contact::unresolved(ghost.id()));
-        village.with(HOST, |peer, now| {
+        village.with(sponsor, |peer, now| {
             let from = peer.bearings(now).expect("it is a member").head;
             let application =
                 Application::new((&world, Scheme::Insecure), &ghost, contact, from, 0);
@@ -395,9 +395,9 @@ fn sponsor_and_go(village: &mut Village, guest: usize, count: u16) {
 
 #[test]
 fn a_guest_that_has_gone_cannot_keep_newcomers_out_for_good() {
-    let newcomers_after = |ghosts| {
+    let newcomers_after = |sponsor, ghosts| {
         let mut village = hosted(1, 3, |_| {});
-        sponsor_and_go(&mut village, 3, ghosts);
+        sponsor_and_go(&mut village, 3, sponsor, ghosts);
         village.run(600.0);
         village.followers.extend(4..9);
         (4..9).for_each(|_| _ = village.add(HOST));
@@ -405,9 +405,11 @@ fn a_guest_that_has_gone_cannot_keep_newcomers_out_for_good() {
         let live = (4..9).filter(|&it| village.phase(it) == Phase::Live).count();
         (live, status(&mut village, HOST).members)
     };
-    assert_eq!(newcomers_after(0), (5, 8));
-    let (live, members) = newcomers_after(3000);
-    assert_eq!(live, 5, "newcomers that are live after five minutes, among {members} members");
+    assert_eq!(newcomers_after(HOST, 0), (5, 8));
+    for sponsor in [3, HOST] {
+        let (live, members) = newcomers_after(sponsor, 3000);
+        assert_eq!(live, 5, "newcomers that are live after five minutes, among {members} members");
+    }
 }
 
 /// A stranger to the roster needs only heartbeats, from as many keys as a peer has places for guests.

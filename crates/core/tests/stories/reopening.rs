@@ -110,6 +110,24 @@ fn in_a_large_world_a_roll_call_says_who_is_needed() {
     village.settle();
 }
 
+/// The first roll call cannot know that the absent have been rebooted.
+#[test]
+fn in_a_large_world_a_second_roll_call_says_who_is_needed_beside_rebooted_seats() {
+    let mut village = Village::of(50);
+    (21..50).for_each(|index| village.cut_power(index));
+    let back = 21 + call_roll(&mut village, 0).shortfall.needed.unwrap();
+    let (_, reason) = shortfall(&mut village, 0);
+    assert!(reason.contains("may need more if their machines have been rebooted"), "{reason}");
+    (21..back).for_each(|index| village.start(index, index));
+    village.run(10.0);
+    let needed = call_roll(&mut village, 0).shortfall.needed.unwrap();
+    (back + 1..back + needed).for_each(|index| village.start(index, index));
+    village.run(20.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    village.start(back, back);
+    village.settle();
+}
+
 /// Everyone loses power, and all but the `unmoved` come back elsewhere, each with the contact `via`.
 fn move_house(size: usize, unmoved: Range<usize>, via: impl Fn(usize) -> usize) {
     let mut village = Village::of(size);
