@@ -238,6 +238,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [345](345-another-worlds-ticket.md) A running peer took another world's ticket
 - [346](346-voters-without-the-host.md) Voters without the host spoiled its directory
 - [347](347-a-suspect-whose-hellos-are-lost.md) A running suspect whose hellos were lost could be evicted
+- [540](540-a-newcomer-with-stale-contacts.md) A newcomer waits if half of its contacts are gone
+- [543](543-seats-that-go-before-they-are-replaced.md) Seats that go before others have taken over
 
 ### Old disks and claimed heads
 
@@ -272,6 +274,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [394](394-catching-up-on-slow-uplinks.md) On overloaded uplinks, catching up crawls
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
 - [495](495-live-and-then-holding.md) A peer says `live` when a fault ends, and then holds
+- [541](541-hubs-and-standbys-at-once.md) The world stops for 6 s when the hubs and their standbys go at once
+- [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hang and accepted events come late
 
 ### Found while checking the fixes
 

@@ -413,6 +413,16 @@ fn known_issue_two_newcomers_join_that_each_name_the_founder_and_the_other() {
 }
 
 #[test]
+#[should_panic(expected = "it needed a ticket: it needs the word of more than half")]
+fn known_issue_a_newcomer_joins_although_one_of_its_two_contacts_is_gone() {
+    let mut village = Village::of(4);
+    village.cut_power(3);
+    village.more_contacts = vec![3];
+    let newcomer = village.add(HOST);
+    assert_needs_no_ticket(&mut village, newcomer, HOST);
+}
+
+#[test]
 #[should_panic(expected = "if they have moved, give it a fresh ticket")]
 fn known_issue_seats_that_have_all_moved_meet() {
     let mut village = Village::of(2);

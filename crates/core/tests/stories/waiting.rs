@@ -109,7 +109,18 @@ fn a_peer_that_lost_its_log_has_an_event_accepted_within_five_seconds_of_fetchin
 
 #[test]
 fn some_of_up_to_eight_friends_are_gone_within_three_seconds_and_world_time_does_not_jump() {
-    for (size, leavers) in [(2, 1), (3, 1), (4, 1), (4, 2), (5, 3), (8, 1), (8, 6)] {
+    assert_gone_quickly(&[(2, 1), (3, 1), (4, 1), (4, 2), (5, 3), (8, 1), (8, 6)]);
+}
+
+/// A game that is killed before then stops the world.
+#[test]
+#[should_panic(expected = "they are slow to go")]
+fn known_issue_all_but_one_of_three_or_more_take_over_three_seconds_to_quit() {
+    assert_gone_quickly(&[(3, 2), (5, 4), (8, 7)]);
+}
+
+fn assert_gone_quickly(sizes_and_leavers: &[(usize, usize)]) {
+    for &(size, leavers) in sizes_and_leavers {
         let (least, most) = range(size, |village| {
             let time = |it: &mut Village| it.with(size - 1, |peer, _| peer.world_time());
             assert!(village.accepts(size - 1, "before"));
@@ -126,8 +137,21 @@ fn some_of_up_to_eight_friends_are_gone_within_three_seconds_and_world_time_does
             seconds
         });
         println!("{leavers} of {size}: {least:.2} to {most:.2} s");
-        assert!(most <= 3.0, "{leavers} of {size}: {least:.2} to {most:.2} s");
+        assert!(most <= 3.0, "they are slow to go");
     }
+}
+
+#[test]
+#[should_panic(expected = "the world has stopped")]
+fn known_issue_guests_that_are_live_but_not_yet_seated_cannot_go_on_without_the_founder() {
+    let mut village = Village::of(1);
+    let guests = [0, 0].map(|via| village.add(via));
+    for guest in guests {
+        seconds_until(&mut village, |it| it.phase(guest) == Phase::Live);
+    }
+    village.cut_power(0);
+    village.run(60.0);
+    assert!(village.accepts(guests[0], "on we go"), "the world has stopped");
 }
 
 #[test]
