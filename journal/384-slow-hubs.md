@@ -9,9 +9,12 @@
 With a fortieth of a core that was not enough, since publishers kept submitting to slow hubs and seats kept taking their drafts. So a hub that waits over 50 ms for each turn now resigns: for 30 s it ignores
 pings, submissions, reports, votes and sums, and sends no draft. Others take it for a dead hub. It does so only if most of its neighbours have time, which a new flag in heartbeats tells.
 That left 236 hung calls, from the onset: the hubs' last late certificate put the standbys off for another second. Seats whose hub misses a ping now turn to them once the next round is 1 s old.
-With that, with 50 ms in place of 100, and with the shorter expiry of 392, none hang.
+With that, with 50 ms in place of 100, and with the shorter expiry of 392, none hang after the onset.
+
+**Still open.** The rounds of the onset are contested and sealed some 20 rounds late, so one that needs a third attempt is over the deadline. That hung 27 calls on seed 1, and none on seeds 2 to 4.
+Having publishers give the hubs up at the first missed ping left 10, and was not kept.
 
 **Cost.** The world no longer waits for starved hubs, so those fall behind. While all hubs have resigned, the world runs as it does with dead ones, by gossip and with more upload.
 A hub that has resigned still counts as one until its council ends.
 
-**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest` and `hubs_with_a_fortieth_of_a_core_do_not_hold_up_the_rest`, in the lab's `starvation.rs`.
+**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest`, `hubs_with_a_fortieth_of_a_core_hold_up_the_rest_for_two_seconds_at_most` and `known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign`, in the lab's `starvation.rs`.
