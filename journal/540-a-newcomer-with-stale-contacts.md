@@ -4,6 +4,7 @@
 
 **How it shows.** In a world that lists no lasting contacts, a newcomer needs the word of more than half of its contacts. If half are gone, it stays `joining`, and says so.
 Simulated: of the 100 small worlds in homes that the tests run, 14 end so when they list none. None gave a wrong answer.
+With none listed, at 30 peers on seed 1, 36 of 37 shipped scenarios fail or pass as they do with three. In `home-routers`, whose contacts are mostly stale, a newcomer gets no event.
 
 **Why the tests did not show it.** Those worlds ran only with three lasting contacts, which are chosen with hindsight. Elsewhere the fuzzer restarts such a newcomer with the contacts that run, and excuses the seed.
 
