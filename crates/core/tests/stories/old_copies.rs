@@ -1,10 +1,14 @@
 //! Logs that are old copies, when nothing in the folder shows it.
 
-use murmuration_core::wire::{Abdication, Frame, Message};
+use std::time::Duration;
+
+use murmuration_core::vote::{Digest, Memory, Step};
+use murmuration_core::wire::{Abdication, Frame, Message, Statement};
 use murmuration_core::{
     Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Round, Status,
 };
 
+use crate::forgery::tell;
 use crate::village::{Village, identity};
 
 fn status(village: &mut Village, index: usize) -> Status {
@@ -720,4 +724,102 @@ fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() 
     village.cut.clear();
     village.run(60.0);
     assert!(!village.accepts(friend, "in its place"), "two worlds go on");
+}
+
+/// The founder is one seat of ten, and all the newcomer's roots are honest.
+#[test]
+#[should_panic(expected = "a restart does not help")]
+fn known_issue_a_founder_that_turns_liar_stops_a_newcomer_that_replays_its_time_alone() {
+    let mut village = Village::with_settings(0, |_| {});
+    village.add(0);
+    // It could sign these at any later time too, while it has its vote key.
+    let lies = [(); 10].map(|()| {
+        village.run(2.0);
+        let (step, digest, anchor) = (Step::Precommit, Digest([7; 32]), Default::default());
+        let round = status(&mut village, 0).round + 10;
+        let lie = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+        let lie = village.with(0, |peer, _| peer.sign_vote(lie, Memory::Sure)).unwrap();
+        Frame::Message(Message::Proof(lie.into()))
+    });
+    (1..10).for_each(|_| _ = village.add(0));
+    village.settle();
+    let mut village = village.listing(&[1, 2, 3]);
+    let newcomer = village.add(1);
+    for _ in 0..300 {
+        lies.iter().for_each(|lie| tell(&mut village, 0, newcomer, lie));
+        village.run(0.01);
+    }
+    village.cut_power(0);
+    village.kill(newcomer);
+    village.start(newcomer, 1);
+    village.run(20.0);
+    let restarted = village.phase(newcomer);
+    village.kill(newcomer);
+    village.houses[newcomer].disk.push(Record::copied(false));
+    village.start(newcomer, 1);
+    village.run(20.0);
+    assert!(village.accepts(newcomer, "its log was true"));
+    assert_ne!(restarted, Phase::Diverged, "a restart does not help");
+}
+
+/// Has a liar, who is the `victim`'s only root, lead it into a made-up history. There it was a seat of a council
+/// that had the name which this seed gives, and has ended. Returns what it signs there.
+fn words_of_a_misled_peer(victim: usize, seed: u8) -> Vec<Vec<u8>> {
+    let mut village = Village::on_strong_lines(victim + 1, seed, |_| {});
+    village.swap_disk(victim, Vec::new());
+    village.run(30.0);
+    village.followers.insert(victim);
+    village.start(victim, 1);
+    village.run(60.0);
+    words(&village, victim)
+}
+
+/// The liar gives its council the name of the true one, which any member knows.
+#[test]
+#[should_panic(expected = "it is stopped for good")]
+fn known_issue_a_peer_that_was_once_misled_is_stopped_in_the_true_world_by_what_it_signed() {
+    const GUEST: usize = 4;
+    let words = words_of_a_misled_peer(GUEST, 7);
+    let mut village = Village::on_strong_lines(4, 7, |it| _ = it.followers.insert(GUEST));
+    village.add(0);
+    village.settle();
+    assert!(village.accepts(GUEST, "in the true world"));
+    words.iter().for_each(|word| village.inject(1, GUEST, word));
+    village.run(1.0);
+    village.kill(GUEST);
+    village.start(GUEST, 0);
+    assert_ne!(village.phase(GUEST), Phase::Diverged, "it is stopped for good");
+}
+
+/// The lasting contacts are honest and in reach, and the true world has ten seats.
+#[test]
+#[should_panic(expected = "a made-up history")]
+fn known_issue_a_founder_that_turns_liar_misleads_a_newcomer_in_spite_of_lasting_contacts() {
+    let mut village = Village::with_settings(0, |_| {});
+    village.add(0);
+    village.run(0.01);
+    let old = backup(&village, 0);
+    village.settle();
+    (1..10).for_each(|_| _ = village.add(0));
+    village.settle();
+    let mut village = village.listing(&[1, 2, 3]);
+    assert!(village.accepts(1, "true"));
+    village.isolate(&[0]);
+    village.swap_disk(0, old);
+    village.start(0, 0);
+    village.with(0, |peer, _| peer.assume_first_run());
+    village.run(0.5);
+    assert!(village.accepts(0, "made up"));
+    village.run(30.0);
+    // The liar is the newcomer's contact, and its nearest server.
+    village.far.extend((1..10).map(|index| (index, Duration::from_millis(30))));
+    // It ignores what would stop an honest fork.
+    village.censor = Some(Box::new(|_, to, datagram| {
+        let stops = |it| matches!(it, Frame::Message(Message::Abdication(_) | Message::Proof(_)));
+        to == 0 && Frame::parse(datagram).flatten().any(stops)
+    }));
+    let newcomer = village.add(0);
+    village.run(30.0);
+    assert_eq!(village.phase(newcomer), Phase::Live);
+    assert_ne!(village.story(newcomer), ["made up"], "a made-up history");
 }
