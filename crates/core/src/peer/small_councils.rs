@@ -87,6 +87,8 @@ impl Peer {
     pub(super) fn on_abdication(&mut self, abdication: &Abdication) {
         let Some(Replica { ledger, .. }) = &self.replica else { return };
         if ledger.small_councils.sitting() != Some(abdication.council)
+            // A false checkpoint can have had it sign for any name.
+            || ledger.councils().all(|it| it.seat_of(self.me).is_none())
             || self.is_outlived()
             || !abdication.is_by(&ledger.world, self.me)
         {

@@ -776,8 +776,7 @@ fn words_of_a_misled_peer(victim: usize, seed: u8) -> Vec<Vec<u8>> {
 
 /// The liar gives its council the name of the true one, which any member knows.
 #[test]
-#[should_panic(expected = "it is stopped for good")]
-fn known_issue_a_peer_that_was_once_misled_is_stopped_in_the_true_world_by_what_it_signed() {
+fn a_guest_that_was_once_misled_is_not_stopped_in_the_true_world_by_what_it_signed() {
     const GUEST: usize = 4;
     let words = words_of_a_misled_peer(GUEST, 7);
     let mut village = Village::on_strong_lines(4, 7, |it| _ = it.followers.insert(GUEST));
@@ -822,4 +821,17 @@ fn known_issue_a_founder_that_turns_liar_misleads_a_newcomer_in_spite_of_lasting
     village.run(30.0);
     assert_eq!(village.phase(newcomer), Phase::Live);
     assert_ne!(village.story(newcomer), ["made up"], "a made-up history");
+}
+
+#[test]
+#[should_panic(expected = "it is stopped for good")]
+fn known_issue_a_seat_that_was_once_misled_is_stopped_in_the_true_world_by_what_it_signed() {
+    const SEAT: usize = 3;
+    let words = words_of_a_misled_peer(SEAT, 7);
+    let mut village = Village::on_strong_lines(4, 7, |_| {});
+    village.settle();
+    assert!(village.accepts(SEAT, "in the true world"));
+    words.iter().for_each(|word| village.inject(1, SEAT, word));
+    village.run(1.0);
+    assert_ne!(village.phase(SEAT), Phase::Diverged, "it is stopped for good");
 }
