@@ -7,7 +7,8 @@ info:
     How a game talks to the peer on its own machine. The peer serves this file at `/openapi.yaml`.
 
     Every request but `/healthz` carries `Authorization: Bearer TOKEN`, with the token from
-    `DIR/api-token`. A browser's `EventSource` and `WebSocket` cannot set headers, so the two
+    `DIR/api-token`, or is signed with that token as `/healthz` describes.
+    A browser's `EventSource` and `WebSocket` cannot set headers, so the two
     streams also take `?access_token=TOKEN`. `DIR/addresses.json` holds the address of a running
     peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1}`. The token survives restarts.
 

@@ -9,7 +9,7 @@
 With a fortieth of a core that was not enough, since publishers kept submitting to slow hubs and seats kept taking their drafts. So a hub that waits over 50 ms for each turn now resigns: for 30 s it ignores
 pings, submissions, reports, votes and sums, and sends no draft. Others take it for a dead hub. It does so only if most of its neighbours have time, which a new flag in heartbeats tells.
 That left 236 hung calls, from the onset: the hubs' last late certificate put the standbys off for another second. Seats whose hub misses a ping now turn to them once the next round is 1 s old.
-With that, with 50 ms in place of 100, and with the shorter expiry of 392, none hang after the onset.
+With that, with 50 ms in place of 100, and with the shorter expiry of 392, none hang that are made 2 s or more after the onset.
 
 **Still open.** The rounds of the onset are contested and sealed some 20 rounds late, so one that needs a third attempt is over the deadline. That hung 27 calls on seed 1, and none on seeds 2 to 4.
 Having publishers give the hubs up at the first missed ping left 10, and was not kept.

@@ -12,7 +12,7 @@ Where one of the two was the founder (`old_pair`), they sealed 48 empty rounds o
 Two members [call](../crates/core/src/peer/small_councils.rs) the absent seats of any such council of which most are absent. Any member calls a seat whose link shows it astray. After a reboot the seats of a small council wait 2.5 s for such a call.
 A seat that is called names its council, and is shown its abdication of that one. It logs this, votes no more in that council, and catches up. It stops as `diverged` if it has passed that round, or has had its own nonce sealed, in the same council.
 
-**Why that stops no true peer.** The word must have the peer's own signature, and name the very council in which it sits. It signs only once the round that ended that council is on its disk, so no crash takes it back there.
+**Why that stops no true peer.** The word must have the peer's own signature, and name the very council in which it sits. It signs only once the round that ended that council is on its disk, so no crash takes it back there. ([551](551-a-misled-peers-abdication.md) found an exception.)
 
 | Wrong guess | What is wrong with it |
 |---|---|
