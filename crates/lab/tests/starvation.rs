@@ -36,7 +36,7 @@ const WAIT_US: Range<u64> = 20_000..120_000;
 const SOCKET_DATAGRAMS: usize = 1000;
 const TURN_DATAGRAMS: usize = 256;
 const REST_US: u64 = 8000;
-/// In seconds since a peer started, which is 6 s before the load.
+/// In seconds since a peer started, which is 9 s before the load.
 const FAMINE_S: Range<u64> = 11..41;
 
 struct Famine {
@@ -210,7 +210,7 @@ fn known_issue_calls_hang_while_every_peer_is_short_of_processor_time() {
 
 /// The calls that hang at the other peers of 130, while the chosen ones have this share of a core each.
 fn hung_calls_beside(on: &str, share: f64) -> u64 {
-    hung_calls_from(&famine_among(on, share), None)
+    hung_calls_between(&famine_among(on, share), None, None)
 }
 
 fn famine_among(on: &str, share: f64) -> History {
@@ -225,8 +225,8 @@ fn famine_among(on: &str, share: f64) -> History {
     run(&scenario, &Famine { share, starved }, options.threads)
 }
 
-fn hung_calls_from(history: &History, from_s: Option<f64>) -> u64 {
-    let scope = Scope { group: Some("not starved".into()), from_s, ..Scope::default() };
+fn hung_calls_between(history: &History, from_s: Option<f64>, to_s: Option<f64>) -> u64 {
+    let scope = Scope { group: Some("not starved".into()), from_s, to_s, ..Scope::default() };
     let figures = judge(history, &scope).figures;
     assert!(figures.owed_pairs > 0 && figures.misses == 0 && figures.violations == 0);
     figures.hung_calls
@@ -246,14 +246,15 @@ fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
 static HUBS_WITH_A_FORTIETH: LazyLock<History> =
     LazyLock::new(|| famine_among("on.roles = ['hubs']", 0.025));
 
-/// The famine begins 5 s into the load.
+/// The famine begins 2 s into the load, which waits 3 s for the world to settle.
 #[test]
-fn hubs_with_a_fortieth_of_a_core_hold_up_the_rest_for_two_seconds_at_most() {
-    assert_eq!(hung_calls_from(&HUBS_WITH_A_FORTIETH, Some(7.0)), 0, "calls hang");
+fn hubs_with_a_fortieth_of_a_core_hang_only_the_calls_of_the_onset() {
+    assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, None, Some(2.0)), 0, "before it");
+    assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, Some(4.0), None), 0, "calls hang");
 }
 
 #[test]
 #[should_panic(expected = "calls hang")]
 fn known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign() {
-    assert_eq!(hung_calls_from(&HUBS_WITH_A_FORTIETH, None), 0, "calls hang");
+    assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, None, None), 0, "calls hang");
 }
