@@ -72,24 +72,37 @@ impl VoteCount {
         match (note, &mut self.found) {
             (&NoteKind::VoteCount(series, votes), _) => {
                 self.found = Some((series, votes));
-                self.series = (self.series & !GENERATION) | (series.wrapping_add(1) & GENERATION);
+                self.follow(series);
             }
             (NoteKind::Votes(_), Some((_, votes))) => *votes += 1,
             _ => {}
         }
     }
 
+    /// Numbers its new series as the next after another.
+    fn follow(&mut self, series: u64) {
+        self.series = (self.series & !GENERATION) | (series.wrapping_add(1) & GENERATION);
+    }
+
     /// Compares the log with the last run's watermark, and carries on its series if the log is current.
     pub fn resume(&mut self, watermark: Watermark) -> Finding {
         let found = self.found.filter(|&(series, _)| series == watermark.series);
         let votes = found.map_or(0, |(_, votes)| votes);
+        // Only such a log can have had the watermark's series and gone on from it. This run's number is
+        // never below either, so that it shows every log that is older than those.
+        let is_later = |(series, _)| series & GENERATION > watermark.series & GENERATION;
+        let is_later = self.found.is_some_and(is_later);
         if votes < watermark.votes {
-            let is_earlier = |(series, _)| series & GENERATION < watermark.series & GENERATION;
-            let is_old = found.is_some() || self.found.is_some_and(is_earlier);
+            let is_old = self.found.is_some() && !is_later;
             self.missed = is_old.then_some(watermark);
+            if !is_later {
+                self.follow(watermark.series);
+            }
             return if is_old { Finding::Old } else { Finding::Nothing };
         }
-        (self.series, self.appended, self.synced) = (watermark.series, votes, votes);
+        if !is_later {
+            (self.series, self.appended, self.synced) = (watermark.series, votes, votes);
+        }
         Finding::Current
     }
 

@@ -835,3 +835,67 @@ fn known_issue_a_seat_that_was_once_misled_is_stopped_in_the_true_world_by_what_
     village.run(1.0);
     assert_ne!(village.phase(SEAT), Phase::Diverged, "it is stopped for good");
 }
+
+/// Kills the only seat, gives it another log, and returns whether it then knows that for a copy.
+fn knows_for_a_copy(village: &mut Village, log: Vec<Record>) -> bool {
+    village.kill(0);
+    village.houses[0].disk = log;
+    village.start(0, 0);
+    village.run(30.0);
+    status(village, 0).cause == Cause::FolderIsCopy
+}
+
+/// The machine stays up from the restore of the older log until the newer one is put back.
+#[test]
+fn a_newer_log_that_is_put_back_is_known_for_a_copy_however_many_reboots_lie_between_the_two() {
+    let known = [0, 1, 3].map(|reboots| {
+        let mut village = Village::of(1);
+        let older = backup(&village, 0);
+        for _ in 0..reboots {
+            village.cut_power(0);
+            village.start(0, 0);
+            village.settle();
+        }
+        assert!(village.accepts(0, "given up"));
+        let newer = backup(&village, 0);
+        village.kill(0);
+        village.houses[0].disk = [older, vec![Record::copied(false)]].concat();
+        village.start(0, 0);
+        village.settle();
+        assert!(village.accepts(0, "accepted"));
+        knows_for_a_copy(&mut village, newer)
+    });
+    assert_eq!(known, [true; 3]);
+}
+
+#[test]
+fn a_log_of_another_run_from_the_same_backup_is_known_for_a_copy() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    let [other, _] = ["given up", "accepted"].map(|event| {
+        village.swap_disk(0, old.clone());
+        village.start(0, 0);
+        village.settle();
+        assert!(village.accepts(0, event));
+        backup(&village, 0)
+    });
+    assert!(knows_for_a_copy(&mut village, other));
+}
+
+/// The wrong log is started after a reboot, and is stopped before it has voted.
+#[test]
+fn a_short_run_of_an_old_log_does_not_blind_the_watermark() {
+    let mut village = Village::of(1);
+    let oldest = backup(&village, 0);
+    for _ in 0..3 {
+        village.cut_power(0);
+        village.start(0, 0);
+        village.settle();
+    }
+    let old = backup(&village, 0);
+    village.swap_disk(0, oldest);
+    village.start(0, 0);
+    assert!(!knows_for_a_copy(&mut village, old.clone()));
+    assert!(village.accepts(0, "accepted"));
+    assert!(knows_for_a_copy(&mut village, old));
+}
