@@ -88,12 +88,12 @@ impl Scan {
             scan.torn_bytes = length - bytes.len() as u64;
             scan.segments.extend(segment);
         }
-        // Retention leaves holes, but only before a checkpoint, and none that would have held an event.
+        // Retention leaves holes, but only before a checkpoint, and none that would have held an event or begun a lineage.
         let segments = scan.segments.make_contiguous();
         for (index, segment) in segments.iter().enumerate() {
             let later = &segments[index + 1..];
             let next = later.first().map(|it| it.number).or(scan.last);
-            if next > Some(segment.number + 1) && !retention::is_quiet_between(segment, later) {
+            if next > Some(segment.number + 1) && !retention::may_leave_hole(segment, later) {
                 return Err(damage(segment.number + 1, 0, "the segment is missing"));
             }
             if let Some(next) = later.first().filter(|it| it.number == segment.number + 1)

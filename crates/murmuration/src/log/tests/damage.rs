@@ -189,3 +189,38 @@ fn a_start_writes_again_all_that_a_failed_sync_may_have_left_in_the_cache() {
         assert_eq!((kept.len() as u64, lock(&disk.hole).clone()), (blocks + 1, 0..0));
     }
 }
+
+/// The same, where the retention has dropped the segment that would have shown the difference.
+#[test]
+fn segments_of_another_run_do_not_come_back_across_a_hole() {
+    let (mut first, mut second) = (Growing::new(), Growing::new());
+    (first.log.retention_bytes, second.log.retention_bytes) = (1 << 20, 1 << 20);
+    first.grow(2, 1);
+    second.disk = first.disk.altered(|_, _, _| {});
+    (second.log, second.round) =
+        (Log::open(Box::new(second.disk.clone()), ME, RETENTION).unwrap().0, 2);
+    second.log.branch().unwrap();
+    first.grow(1, 1);
+    // The other event at position 3, and a snapshot of that.
+    second.grow(1, 1);
+    second.snapshot = Some(Position(3));
+    second.grow(1000, 0);
+    second.grow(1, 1);
+    assert_eq!(second.stream()[0], lost(3));
+    lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
+    assert_eq!(second.stream()[0], lost(3));
+}
+
+#[test]
+fn the_retention_leaves_no_hole_where_a_lineage_begins() {
+    for before in [0, 8, 9, 10, 25] {
+        let mut growing = Growing::new();
+        for _ in 0..2 {
+            growing.grow(1, 3);
+            growing.grow(before, 0);
+            growing.log.branch().unwrap();
+            assert!(growing.grow(1000, 0).retained_bytes <= 2 * RETENTION);
+        }
+        assert_eq!(verify(&mut growing.disk).unwrap().events, 6);
+    }
+}
