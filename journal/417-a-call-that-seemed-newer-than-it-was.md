@@ -6,6 +6,8 @@
 
 **The fix.** A chunked body accounts for all bytes only if they end with an empty line, as it does. A control frame leaves the date alone while other bytes wait.
 
+[572](572-a-miscounted-request.md) has since replaced the first of these.
+
 **The test.** `neither_a_body_in_chunks_nor_a_ping…` in [`daemon/keys.rs`](../crates/cli/tests/daemon/keys.rs).
 
 **The cost.** Once a client has pipelined behind a chunked body, each call on that connection is dated as the one before it. Its first call with a key that was just denied gets 504, and the retry is taken.

@@ -13,8 +13,8 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 
-use hyper::Request;
 use hyper::body::Body;
+use hyper::{Method, Request};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,6 +22,8 @@ use tokio::sync::{mpsc, oneshot};
 
 /// A call that is older than this many closed keys is stale whatever its key.
 const MAX_CLOSED: usize = 1 << 16;
+/// Enough for a request's method and the space after it.
+const OPENING_BYTES: usize = 8;
 
 /// How many times keys have been closed. It stands in for a clock.
 pub(crate) type Epoch = u64;
@@ -104,8 +106,14 @@ struct Times {
     last_read: Epoch,
     /// How many have been read that no call accounts for.
     bytes: usize,
-    /// The last four bytes that were read.
-    tail: [u8; 4],
+    /// The first that were read since calls seemed to account for all.
+    opening: Option<Vec<u8>>,
+}
+
+impl Times {
+    fn begin_call(&mut self) {
+        self.call = self.read.take().unwrap_or(self.call);
+    }
 }
 
 struct Connection {
@@ -127,24 +135,28 @@ pub(crate) struct Caller(Arc<Connection>);
 
 impl Caller {
     /// Says that the head of a request has been read.
-    pub fn begin_call(&self) {
-        let mut times = lock(&self.0.times);
-        times.call = times.read.take().unwrap_or(times.call);
+    pub fn begin_request(&self, method: &Method) {
+        let (mut times, start) = (lock(&self.0.times), format!("{method} "));
+        // Its first bytes were counted for the call before, so it may be as old.
+        if times.opening.take().is_some_and(|it| !it.starts_with(start.as_bytes())) {
+            times.read = None;
+        }
+        times.begin_call();
     }
 
-    /// Says that a call took so many bytes, or else had a body in chunks. Any more are the start of the next,
-    /// and came in the last read. A count that is too low errs on the safe side.
+    /// Says that a call took so many bytes, or else all that were read. Any more are the start of the next,
+    /// and came in the last read. A count that is too low errs on the safe side, and the next request shows
+    /// one that is too high.
     pub fn end_call(&self, bytes: Option<usize>) {
         let mut times = lock(&self.0.times);
-        // Such a body ends with an empty line, so anything else belongs to the next call.
-        let chunked = if times.tail == *b"\r\n\r\n" { times.bytes } else { 0 };
-        times.bytes = times.bytes.saturating_sub(bytes.unwrap_or(chunked));
+        times.bytes = bytes.map_or(0, |bytes| times.bytes.saturating_sub(bytes));
         times.read = (times.bytes > 0).then_some(times.last_read);
+        times.opening = (times.bytes == 0).then(Vec::new);
     }
 
     /// Says that a WebSocket's message of this length has been read.
     pub fn take_message(&self, length: usize) {
-        self.begin_call();
+        lock(&self.0.times).begin_call();
         self.end_call(Some(frame_bytes(length)));
     }
 
@@ -216,9 +228,10 @@ impl AsyncRead for Watched {
                 let since = times.unread.unwrap_or(book.epoch);
                 times.read.get_or_insert(since);
                 (times.last_read, times.bytes) = (since, times.bytes.saturating_add(count));
-                let newest = &buffer.filled()[buffer.filled().len() - count.min(4)..];
-                times.tail.rotate_left(newest.len());
-                times.tail[4 - newest.len()..].copy_from_slice(newest);
+                if let Some(opening) = &mut times.opening {
+                    let new = &buffer.filled()[buffer.filled().len() - count..];
+                    opening.extend(new.iter().take(OPENING_BYTES - opening.len()));
+                }
                 // What the sender had no room for comes in as room is made, and is as old.
                 times.unread.take_if(|_| !self.0.has_unread());
             }

@@ -182,3 +182,35 @@ fn neither_a_body_in_chunks_nor_a_ping_makes_a_call_seem_newer_than_it_is() {
     let answers = [after_chunks, socket.read().unwrap().to_string()];
     assert!(answers.iter().all(|it| it.contains(r#""error":"unknown""#)), "{answers:?}");
 }
+
+#[test]
+fn a_call_is_no_newer_than_it_is_behind_a_request_whose_bytes_were_miscounted() {
+    let world = World::new();
+    let peer = world.found("a");
+    let Peer { api, token, .. } = &peer;
+    let chunked = format!(
+        "POST /v1/events HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\n\
+         Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"
+    );
+    let second = request(&peer, "POST /v1/events", b"", "body");
+    let (head, body) = second.split_at(second.len() - 4);
+    // The space after a header's name may be left out.
+    let terse = format!("GET /healthz HTTP/1.1\r\nHost:{api}\r\n{}\r\n", "a:b\r\n".repeat(20));
+    let cases =
+        [("k", Some([chunked.as_bytes(), head].concat()), body), ("t", None, terse.as_bytes())];
+    let answers = cases.map(|(key, first, before)| {
+        let header = format!("Idempotency-Key: {key}\r\n");
+        let (call, mut stream) =
+            (request(&peer, "POST /v1/events", header.as_bytes(), ""), connect(&peer));
+        if let Some(first) = first {
+            stream.write_all(&first).unwrap();
+            response(&stream);
+        }
+        stream.write_all(&[before, &call[..9]].concat()).unwrap();
+        response(&stream);
+        assert_eq!(fate(&peer, key), "never");
+        stream.write_all(&call[9..]).unwrap();
+        response(&stream)
+    });
+    assert!(answers.iter().all(|it| it.contains(r#""error":"unknown""#)), "{answers:?}");
+}
