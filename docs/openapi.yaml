@@ -296,7 +296,8 @@ paths:
       summary: Record durably how far a consumer has got
       description: |
         A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
-        over. If a recovery has given up its place, streams refuse it until it is set to one that stands.
+        over. If a recovery has given up its place, or its checksum is of other events, streams refuse it
+        until it is set to one that stands. The cursors of another world in the same folder are ignored.
         It does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::node::State;
+use crate::node::{State, world_name};
 use crate::secret_file::write_whole;
 use crate::{CheckpointId, NamedContact, Options, Phase};
 
-/// A line for the world, one for the checkpoint, and one for each member.
+/// A line for the world and its founding, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
@@ -24,7 +24,8 @@ const WRITE_EVERY: Duration = Duration::from_secs(60);
 pub(crate) fn take(options: &mut Options) -> Option<CheckpointId> {
     let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
     let mut lines = text.lines();
-    lines.next().filter(|&it| it == hex::encode(options.world.world.id()))?;
+    let own = world_name(&options.world.world, options.world.founding);
+    lines.next().filter(|it| it.starts_with(&own))?;
     let checkpoint = lines.next()?.parse().ok()?;
     let contacts = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>().ok()?;
     // A guest that is told to found is refused, since it never was the founder.
@@ -40,7 +41,6 @@ pub(crate) fn take(options: &mut Options) -> Option<CheckpointId> {
 
 /// Keeps the copy in `data_dir` up to date. While the peer hears from nobody, the last one stays.
 pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
-    let world = hex::encode(state.world_file.world.id());
     let (mut written, mut due) = ((None, Vec::new()), Instant::now());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
@@ -50,6 +50,7 @@ pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
             && is_due
             && state.phase.borrow().0 == Phase::Live
         {
+            let world = state.world_name();
             let lines = contacts.iter().map(|it| format!("{it}\n"));
             let (text, dir) =
                 (format!("{world}\n{checkpoint}\n{}", String::from_iter(lines)), data_dir.clone());

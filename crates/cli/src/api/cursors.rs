@@ -11,7 +11,7 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
-use murmuration::{Bookmark, HistoryId, Position};
+use murmuration::{Bookmark, HistoryId, Position, Stopped};
 use serde::{Deserialize, Serialize};
 
 use super::{Api, ApiError, Shared, request};
@@ -25,6 +25,16 @@ const NO_PANIC: &str = "nothing panics while it holds the cursors";
 type Table = BTreeMap<String, Bookmark>;
 type Name = Result<extract::Path<String>, PathRejection>;
 
+/// What the file holds. A folder can be used for another world once its log is gone.
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    /// No cursor can have this name.
+    #[serde(rename = "@world", default)]
+    world: String,
+    #[serde(flatten)]
+    table: Table,
+}
+
 pub(super) struct Cursors {
     /// Locked for the length of a write, so that changes take turns.
     file: Mutex<PathBuf>,
@@ -33,15 +43,22 @@ pub(super) struct Cursors {
 }
 
 impl Cursors {
-    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+    pub fn open(dir: &Path, own: &str) -> anyhow::Result<Self> {
         let file = dir.join("cursors.json");
-        let table = match std::fs::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Table::new()),
+        let stored = match std::fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Stored::default()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        let table = table.with_context(|| {
+        let Stored { world, mut table } = stored.with_context(|| {
             format!("cannot read {}; mend it, or delete it to forget all cursors", file.display())
         })?;
+        if !world.starts_with(own) && !own.starts_with(&world) {
+            tracing::warn!(
+                "the cursors in {} are of another world, and are ignored",
+                file.display()
+            );
+            table.clear();
+        }
         Ok(Self { file: Mutex::new(file), table: RwLock::new(table) })
     }
 
@@ -56,17 +73,18 @@ impl Cursors {
     /// Blocks until the change is durable.
     fn change<T>(
         &self,
+        world: String,
         edit: impl FnOnce(&mut Table) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
         let file = self.file.lock().expect(NO_PANIC);
-        let mut table = self.all();
-        let result = edit(&mut table)?;
-        let json = serde_json::to_vec(&table).expect("names and numbers always encode");
+        let mut stored = Stored { world, table: self.all() };
+        let result = edit(&mut stored.table)?;
+        let json = serde_json::to_vec(&stored).expect("names and numbers always encode");
         data_dir::replace(&file, &json).map_err(|error| {
             let message = format!("cannot write {}: {error}; check the disk", file.display());
             ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk", message)
         })?;
-        *self.table.write().expect(NO_PANIC) = table;
+        *self.table.write().expect(NO_PANIC) = stored.table;
         Ok(result)
     }
 }
@@ -75,7 +93,8 @@ async fn change<T: Send + 'static>(
     api: Arc<Api>,
     edit: impl FnOnce(&mut Table) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    tokio::task::spawn_blocking(move || api.cursors.change(edit)).await.expect(NO_PANIC)
+    let world = api.node.world_name();
+    tokio::task::spawn_blocking(move || api.cursors.change(world, edit)).await.expect(NO_PANIC)
 }
 
 pub(super) fn check_name(name: &str) -> Result<(), ApiError> {
@@ -135,6 +154,10 @@ pub(super) async fn put(
             format!("this peer is at position {delivered}; commit only what it delivered");
         return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
     }
+    let refused = match api.cursors.get(&name).filter(|it| position < it.position) {
+        Some(old) if matches!(node.compare(old).await, Err(Stopped::GivenUp(_))) => Some(old),
+        _ => None,
+    };
     change(api, move |table| {
         if table.len() >= MAX_CURSORS && !table.contains_key(&name) {
             let message = format!("a peer keeps at most {MAX_CURSORS} cursors; delete one");
@@ -142,7 +165,7 @@ pub(super) async fn put(
         }
         let stored = table.entry(name.clone()).or_default();
         // A cursor goes back only from a place that was given up.
-        if position >= stored.position || node.check(*stored).is_err() {
+        if position >= stored.position || node.check(*stored).is_err() || refused == Some(*stored) {
             *stored = place;
         }
         Ok(Json(cursor(name, *stored)))

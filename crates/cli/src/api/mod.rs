@@ -48,10 +48,11 @@ impl Api {
     /// `node` must already run in `args.data`, since its lock is what protects the API's files.
     pub fn open(node: Node, args: &PeerArgs) -> anyhow::Result<Arc<Self>> {
         let token = data_dir::read_or_create_token(&args.data)?;
+        let cursors = Cursors::open(&args.data, &node.world_name())?;
         Ok(Arc::new(Self {
             node,
             guard: Arc::new(Guard::new(&token, args)?),
-            cursors: Cursors::open(&args.data)?,
+            cursors,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),
             monitor: Monitor::new(),

@@ -1,5 +1,6 @@
 //! `murmuration tail`.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -21,6 +22,10 @@ pub struct Args {
     /// The history that the position was read in, as `--json` prints it
     #[arg(long, value_name = "HISTORY", requires = "after")]
     history: Option<u64>,
+
+    /// The checksum of that position, likewise; with it, other events up to there are an error
+    #[arg(long, value_name = "CHECKSUM", requires = "after")]
+    checksum: Option<NonZeroU32>,
 
     /// Start from this cursor in the peer, and move it as events are printed
     #[arg(long, value_name = "NAME")]
@@ -65,9 +70,9 @@ impl Args {
         let status = client.status().await?;
         let recent = status.position.saturating_sub(RECENT_EVENTS).max(status.retained_after);
         let recent = Bookmark::new(Position(recent), HistoryId(status.history));
-        let history = self.history.map(HistoryId);
+        let (history, checksum) = (self.history.map(HistoryId), self.checksum.map(u32::from));
         let after =
-            self.after.map(|after| Bookmark { position: Position(after), history, checksum: None });
+            self.after.map(|after| Bookmark { position: Position(after), history, checksum });
         Ok(match &self.cursor {
             Some(name) => client.cursor(name).await?.or(after).unwrap_or_default(),
             None => after.unwrap_or(recent),

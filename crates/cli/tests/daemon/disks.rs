@@ -260,6 +260,10 @@ fn server_sent_events_do_not_resume_among_a_restored_backups_other_events() {
     host.publish(b"built on the island").ok();
     assert!(field(&host, &kept, "id: ").starts_with("2@0:"));
     assert!(field(&host, &lost, "data: ").contains("given_up"));
+    let tail =
+        |id: &str| format!("tail --data a -n 1 --after {}", id.replace("@0:", " --checksum "));
+    assert!(world.succeeds(&tail(&kept)).contains("kept the island"));
+    world.fails(&tail(&lost), "cannot vouch");
 }
 
 #[test]
@@ -269,4 +273,46 @@ fn tail_shows_the_last_events_of_a_trusted_folder_that_nobody_has_read() {
     let host = world.start("a", "--trust-folder").live();
     (2..=12).for_each(|position| _ = host.publish(format!("event {position}").as_bytes()).ok());
     assert!(world.succeeds("tail --data a -n 1").trim_end().ends_with("event 3"));
+}
+
+fn commit(peer: &Peer, place: &serde_json::Value) -> serde_json::Value {
+    let json = [("content-type", "application/json")];
+    peer.call("PUT /v1/cursors/reader", &json, place.to_string().as_bytes()).ok()
+}
+
+fn first_at_cursor(peer: &Peer) -> serde_json::Value {
+    peer.items("cursor=reader").find(|it| it["type"] != "heartbeat").unwrap()
+}
+
+#[test]
+fn a_cursor_of_another_world_skips_no_event() {
+    let world = World::new();
+    let host = world.found("a");
+    host.publish(b"old").ok();
+    commit(&host, &serde_json::json!({ "position": 1 }));
+    drop(host);
+    world.shell("rm -r a/log world world.owner-key");
+    world.succeeds("world new --out world --round-ms 50");
+    let host = world.found("a");
+    host.publish(b"first").ok();
+    host.publish(b"second").ok();
+    assert_eq!(first_at_cursor(&host)["position"], 1);
+}
+
+/// The log alone goes back, so the cursor is newer than it.
+#[test]
+fn a_cursor_whose_checksum_is_refused_goes_back_when_its_reader_starts_over() {
+    let world = World::new();
+    world.found("a").publish(b"kept").ok();
+    world.shell("cp -a a/log backup");
+    let host = world.start("a", "").live();
+    host.publish(b"sold the island").ok();
+    commit(&host, &host.events(1).next().unwrap());
+    drop(host);
+    world.shell("rm -r a/log && mv backup a/log");
+    let host = world.start("a", "--trust-folder").live();
+    host.publish(b"kept the island").ok();
+    assert_eq!(first_at_cursor(&host)["reason"], "given_up");
+    assert_eq!(commit(&host, &host.events(0).next().unwrap())["position"], 1);
+    assert_eq!(first_at_cursor(&host)["position"], 2);
 }

@@ -219,3 +219,18 @@ fn a_folder_that_has_lost_its_log_does_not_look_for_its_old_friends_in_a_new_wor
     answer(ann.live()).unwrap();
     assert_eq!(answer(ann.publish("first")).unwrap().position, Position(1));
 }
+
+#[test]
+fn a_folder_that_has_lost_its_log_does_not_look_for_its_friends_of_another_founding() {
+    let (game, ann, eve) = founded_twice();
+    let bob = game.run(options(&game, file(&game, "early"), "bob", Some(&eve)));
+    let folder = game.dir.path().join("bob");
+    until(|| folder.join("way-back").exists());
+    bob.stop().wait();
+    fs::remove_dir_all(folder.join("log")).unwrap();
+    let mut world = file(&game, "world");
+    world.lasting_contacts = vec![ann.status().contact.into()];
+    let mut options = options(&game, world, "bob", None);
+    options.found = false;
+    answer(game.run(options).live()).unwrap();
+}
