@@ -305,3 +305,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long
 - [550](550-a-founder-that-turns-liar.md) A founder that turns liar misleads or stops newcomers
 - [551](551-a-misled-peers-abdication.md) What a misled peer has signed stops it in the true world
+- [570](570-a-newer-log-that-the-watermark-missed.md) A log of another run that the watermark missed
+- [571](571-two-runs-across-a-hole.md) Segments of a run that was given up came back across a hole
+- [572](572-a-miscounted-request.md) A look-up said never, and a call behind a miscounted request was then delivered
+- [573](573-what-another-world-left-in-a-folder.md) A cursor and a way back of another world
+- [574](574-a-cursor-that-would-not-go-back.md) A refused cursor would not go back, and `tail` took no checksum
+- [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers can still hold up

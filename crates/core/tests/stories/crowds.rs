@@ -156,3 +156,35 @@ fn strangers_that_claim_to_be_far_ahead_cannot_keep_a_replay_from_ending() {
 fn strangers_cannot_stall_one_piece_after_another_where_there_is_one_voter() {
     assert!(Crowd::around(1, 80).catches_up(|_, _| {}));
 }
+
+/// The guest's contact is the only voter by now, and joined while the guest was away.
+fn catches_up_from_a_new_voter(strangers: u32) -> bool {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    village.cut_power(1);
+    let host = village.add(0);
+    village.settle();
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(15.0);
+    let mut crowd = Crowd { village, keys: Vec::new(), heard: Rc::default(), number: 0 };
+    (0..400_u32).any(|step| {
+        crowd.village.publish(host, "a trade").unwrap();
+        if step < 100 {
+            crowd.village.run(0.1);
+            return false;
+        } else if step == 100 {
+            crowd.village.start(1, host);
+        }
+        let key = |number: u32| PeerId(blake3::hash(&number.to_be_bytes()).into());
+        crowd.keys = (10 * step..10 * step + strangers).map(key).collect();
+        let head = crowd.village.with(host, |peer, now| peer.status(now).round);
+        crowd.step(1..2, |it| it.head = head);
+        crowd.village.phase(1) == Phase::Live
+    })
+}
+
+#[test]
+#[should_panic(expected = "it asks only strangers")]
+fn known_issue_strangers_stall_the_replay_of_a_member_whose_voters_have_all_gone() {
+    assert!(catches_up_from_a_new_voter(0));
+    assert!(catches_up_from_a_new_voter(50), "it asks only strangers");
+}

@@ -167,3 +167,22 @@ fn catches_up_among_made_up_followers(sponsor: usize) {
     }
     panic!("for a minute it has asked only made-up followers");
 }
+
+/// It lasts until fewer than 128 of the gang are left on the roster.
+#[test]
+#[should_panic(expected = "its hello is left out")]
+fn known_issue_a_crowd_of_followers_hellos_keeps_a_restarted_follower_from_publishing() {
+    let mut village = world(4, 2);
+    let puppets = make_up(&mut village, GUEST, 400);
+    village.run(4.0);
+    let first = round_under_way(&mut village, 0) + 1;
+    for step in 0..150 {
+        if step == 10 {
+            village.cut_power(GUEST + 1);
+            village.start(GUEST + 1, 0);
+        }
+        say_two_faced_hellos(&mut village, &puppets, first + step);
+        village.run(0.1);
+    }
+    assert!(village.phase(GUEST + 1) == Phase::Live, "its hello is left out");
+}

@@ -245,6 +245,14 @@ fn known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, read_all);
 }
 
+/// Only the host's folder knows that it was trusted.
+#[test]
+#[should_panic(expected = "it reads Ok(\"built on the island\")")]
+fn known_issue_a_place_without_its_checksum_resumes_in_other_events_at_a_later_guest() {
+    let join = |game: &Game, ann: Node| game.enter("bob", Some(&ann));
+    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, join);
+}
+
 fn restart(game: &Game, ann: Node) -> Node {
     ann.stop().wait();
     game.start("backup", None)
