@@ -20,11 +20,13 @@ import checks
 import councils  # noqa: F401, for its trials
 import machines  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
+import packages  # noqa: F401, for its trials
 import pasts  # noqa: F401, for its trials
 import plants
 import power  # noqa: F401, for its trials
 import record
 import showdowns  # noqa: F401, for its trials
+import skyreach  # noqa: F401, for its trials
 from trials import TRIALS
 from world import Stuck, World
 

@@ -9,11 +9,13 @@ from world import PUBLISH_TIMEOUT_S, is_settled
 
 KEY_LIFE_MS = 600_000
 SNAPSHOTS_KEPT = 4
+UPLOAD_RATIO = 3.3  # The limit of scenarios/skyreach.toml, in multiples of the payload stream.
+ACCEPTED_SHARE = 0.99  # That of scenarios/stale-views.toml.
 SLACK_S = 2  # On top of a promised time, for the way to the daemon and back.
 
 CHECKS = {}
 # A trial can stop early only by breaking one of these.
-LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42", "P45"}
+LIVENESS = {"P27", "P29", "P30", "P32", "P33", "P39", "P40", "P41", "P42", "P45"}
 
 
 def promise(number, title):
@@ -618,6 +620,21 @@ def presence(f):
 # These trials' records must also pass every check above.
 
 
+@promise(39, "the reference load, in a small world")
+def reference_load(f):
+    for it in f["measured"]:
+        calls = [call for call in f["call"] if it["t0"] <= call["t0"] <= it["t"]]
+        # A call is excused only if its own peer was struck before it was answered.
+        owed = [call for call in calls if f.is_sound(call["peer"], call["t0"], call["t"])]
+        if (taken := sum(call["status"] == 200 for call in owed)) < ACCEPTED_SHARE * len(owed):
+            yield f"only {taken} of {len(owed)} calls were accepted"
+        stream = it["payload_bytes"] * sum(call["status"] == 200 for call in calls)
+        if it["sent_bytes"] / it["peers"] > UPLOAD_RATIO * stream:
+            yield f"the mean peer sent {it['sent_bytes'] // it['peers']} bytes for {stream} of payload"
+    yield from direct(f, "P39")
+    yield from unpaid(f, "P39")
+
+
 @promise(40, "a wrong clock")
 def wrong_clock(f):
     return unpaid(f, "P40")
@@ -635,8 +652,34 @@ def failing_disk(f):
     yield from unpaid(f, "P42")
 
 
-@promise(44, "a showdown has one result")
+def packages_tell_the_truth(f):
+    """What a package told its game, against what the daemons' readers saw."""
+    for items in group(f["game_item"], "peer").values():
+        for before, item in pairwise([dict(position=0), *items]):
+            if item["position"] != before["position"] + 1:
+                yield f"{at(item)} gave position {item['position']} after {before['position']}"
+            # The last of a given-up history may have had no other reader.
+            if (true := f.at(item["history"], item["position"])) or f.stands(item):
+                true = true or {}
+                kind = {True: "joined", False: "left"}.get(true.get("joined"), true.get("type"))
+                want = {**true, "type": kind, "player": true.get("broadcaster", true.get("peer")), "crc": true.get("crc", 0)}
+                if wrong := [it for it in "type history checksum time_ms player crc".split() if item[it] != want.get(it)]:
+                    yield f"{at(item)} gave position {item['position']} with another {', '.join(wrong)} than the daemons"
+    for tag, calls in group(f["game_call"], "tag").items():
+        for call in calls:
+            if call["fate"] == "delivered" and (f.at(f.latest, call["position"]) or {}).get("tag") != tag:
+                yield f"{at(call)} said that {tag} is at {call['position']}, and it is not"
+            elif (call["verb"], call["fate"]) in (("publish", "refused"), ("look_up", "never")):
+                # As in `belies`.
+                later = (it for it in calls if it["t"] > call["t0"] and it["verb"] == "publish" and it["fate"] != "refused")
+                next_call = min((it["t0"] for it in later), default=inf)
+                for event in [it for it in f.events.get(tag, []) if it["t"] < next_call][:1]:
+                    yield f"{at(call)} said `{call['fate']}` of {tag}, which is at position {event['position']}"
+
+
+@promise(44, "the packages keep the promises, and a showdown has one result")
 def one_result(f):
+    yield from packages_tell_the_truth(f)
     for name, answers in group(f["showdown"], "name").items():
         results = [it for it in answers if it["status"] == 200]
         for other in [it for it in results if it["result"] != results[0]["result"]][:1]:

@@ -300,7 +300,7 @@ def never_pays(promise):
     plant(promise)(spoil)
 
 
-for name in ("P27", "P29", "P30", "P32", "P33", "P40", "P41", "P42", "P45"):
+for name in ("P27", "P29", "P30", "P32", "P33", "P39", "P40", "P41", "P42", "P45"):
     never_pays(name)
 
 
@@ -362,3 +362,54 @@ def two_results(f, rows):
 @plant("P45")
 def a_revoked_player_gets_in(f, rows):
     first(f["asked"], promise="P45", want=False)["got"] = True
+
+
+@plant("P39")
+def bloat(f, rows):
+    f["measured"][0]["sent_bytes"] *= 3
+
+
+@plant("P39")
+def load_is_shed(f, rows):
+    for call in f.receipts[::50] if f["measured"][0] else []:
+        call.update(status=429, error="busy")
+
+
+@plant("P39")
+def a_crowd_drifts(f, rows):
+    first(f["asked"], promise="P39")["got"] = 1
+
+
+@plant("P44")
+def a_package_skips(f, rows):
+    rows.remove(f["game_item"][10])
+
+
+@plant("P44")
+def a_package_repeats(f, rows):
+    insert(rows, f["game_item"][10], dict(f["game_item"][10]))
+
+
+@plant("P44")
+def a_package_alters(f, rows):
+    first(f["game_item"], type="event")["crc"] += 1
+
+
+@plant("P44")
+def a_package_names_a_false_place(f, rows):
+    first(f["game_call"], fate="delivered")["position"] += 1
+
+
+@plant("P44")
+def a_package_refuses_falsely(f, rows):
+    first(reversed(f["game_call"]), verb="publish", fate="delivered")["fate"] = "refused"
+
+
+@plant("P44")
+def a_package_denies_falsely(f, rows):
+    first(reversed(f["game_call"]), verb="look_up", fate="delivered")["fate"] = "never"
+
+
+@plant("P44")
+def a_package_plays_on_past_a_recovery(f, rows):
+    first(f["asked"], promise="P44", what="what c was told stands")["got"] = None
