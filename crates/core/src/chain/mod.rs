@@ -11,6 +11,7 @@ pub(crate) mod gate;
 pub(crate) mod histories;
 pub(crate) mod keys;
 pub(crate) mod ledger;
+pub(crate) mod marks;
 pub(crate) mod memo;
 pub(crate) mod parcel;
 pub(crate) mod recovery;

@@ -5,6 +5,7 @@
 //!
 //! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
 //!   [`witnesses`] asks them, [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
+//! - [`vetting`] has a newcomer's witnesses confirm what small councils of the past have proved.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
@@ -20,4 +21,5 @@ pub(crate) mod snapshot;
 #[cfg(test)]
 mod tests;
 pub(crate) mod trust;
+mod vetting;
 pub(crate) mod witnesses;

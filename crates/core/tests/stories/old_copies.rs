@@ -728,8 +728,7 @@ fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() 
 
 /// The founder is one seat of ten, and all the newcomer's roots are honest.
 #[test]
-#[should_panic(expected = "a restart does not help")]
-fn known_issue_a_founder_that_turns_liar_stops_a_newcomer_that_replays_its_time_alone() {
+fn a_founder_that_turns_liar_does_not_stop_a_newcomer_that_replays_its_time_alone() {
     let mut village = Village::with_settings(0, |_| {});
     village.add(0);
     // It could sign these at any later time too, while it has its vote key.
@@ -792,8 +791,7 @@ fn a_guest_that_was_once_misled_is_not_stopped_in_the_true_world_by_what_it_sign
 
 /// The lasting contacts are honest and in reach, and the true world has ten seats.
 #[test]
-#[should_panic(expected = "a made-up history")]
-fn known_issue_a_founder_that_turns_liar_misleads_a_newcomer_in_spite_of_lasting_contacts() {
+fn a_founder_that_turns_liar_does_not_mislead_a_newcomer_that_has_lasting_contacts() {
     let mut village = Village::with_settings(0, |_| {});
     village.add(0);
     village.run(0.01);
@@ -820,7 +818,7 @@ fn known_issue_a_founder_that_turns_liar_misleads_a_newcomer_in_spite_of_lasting
     let newcomer = village.add(0);
     village.run(30.0);
     assert_eq!(village.phase(newcomer), Phase::Live);
-    assert_ne!(village.story(newcomer), ["made up"], "a made-up history");
+    assert_eq!(village.story(newcomer), ["true"], "a made-up history");
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Marks: the hash of all history up to the end of a term, by which two peers compare their histories.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger};
+use crate::params::WINDOW;
+use crate::types::{Hash, Round};
+
+/// Enough to reach back past the last checkpoint.
+const REMEMBERED: usize = (CHECKPOINT_ROUNDS / WINDOW) as usize + 8;
+
+/// The hash of a history up to the end of a term. At a checkpoint it is the checkpoint's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The term's last round.
+    pub round: Round,
+    /// What the next round's chain builds on.
+    pub hash: Hash,
+}
+
+impl Mark {
+    /// The mark of a ledger's head, if that ends a term.
+    pub(crate) fn of(ledger: &Ledger) -> Option<Self> {
+        ledger
+            .head
+            .0
+            .is_multiple_of(WINDOW)
+            .then_some(Self { round: ledger.head, hash: ledger.base })
+    }
+}
+
+/// The latest marks of a peer's own history, oldest first. A restart finds those since the last checkpoint.
+#[derive(Default)]
+pub(crate) struct Marks(VecDeque<Mark>);
+
+impl Marks {
+    /// Call this after each round.
+    pub fn note(&mut self, ledger: &Ledger) {
+        self.0.extend(Mark::of(ledger));
+        if self.0.len() > REMEMBERED {
+            self.0.pop_front();
+        }
+    }
+
+    /// The last mark up to a round, of these and of the ledger's checkpoints. It needs no log.
+    pub fn up_to(&self, ledger: &Ledger, round: Round) -> Option<Mark> {
+        let checkpoints = ledger.checkpoints().map(|it| Mark { round: it.round, hash: it.hash });
+        let all = checkpoints.chain(self.0.iter().copied());
+        all.filter(|it| it.round <= round).max_by_key(|it| it.round)
+    }
+}

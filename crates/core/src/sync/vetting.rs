@@ -1,0 +1,362 @@
+//! Holding a newcomer's replay back until its witnesses have confirmed it.
+//!
+//! A proof is as good as the council that signed it. A small council that has ended may since have come to
+//! be all liars, and the first was the founder alone. So a newcomer applies the rounds of small councils to
+//! a copy of its ledger, and delivers them once a majority of *all* its witnesses has named the same
+//! [`Mark`] there or later. If a majority names another, it drops them, and tries one server at a time.
+//!
+//! That ends when it has reached the council that a majority of them says is sitting.
+//!
+//! A peer that relies on lasting contacts waits for them as long as it takes. Any other has been promised
+//! a way in without them: if its witnesses are silent or never agree, it goes on with proofs alone.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::chain::ledger::Ledger;
+use crate::chain::marks::Mark;
+use crate::chain::parcel::ParcelSet;
+use crate::chain::sum::Sum;
+use crate::net::Net;
+use crate::params::WINDOW;
+use crate::sync::bootstrap::{Backoff, Bootstrap};
+use crate::sync::fetch::Source;
+use crate::sync::trust::Roots;
+use crate::types::codec::{pack, prefix};
+use crate::types::{Cause, CheckpointId, Hash, HistoryId, PeerId, Round, Scheme, Time};
+use crate::wire::{MarkAnswer, MarkQuestion, Message};
+
+/// It asks about a new mark at most this often.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+/// A witness that has been silent for this long is also asked through another peer.
+const CARRY_AFTER: Duration = Duration::from_secs(1);
+/// An answer says which council sits for this long. It is several of the longest pauses between questions.
+const ANSWER_LIFE: Duration = Duration::from_secs(10);
+/// A peer loses patience when most witnesses have never answered for the first of these, or have
+/// confirmed nothing for the second. Both are guesses.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(20));
+/// How long a server has the replay to itself, and a checkpoint has to be confirmed.
+const TURN: Duration = Duration::from_secs(5);
+/// Checkpoints are 4,096 rounds apart at most. Witnesses that know no mark in this many have forgotten them.
+const MOST_ROUNDS: usize = 1 << 15;
+/// It holds this much, and this many rounds of the world's capacity: several times what lies between checkpoints.
+const MOST_BYTES: (u64, u64) = (32 << 20, 16 * WINDOW);
+
+/// A round whose proof holds.
+pub(super) struct Held {
+    pub set: Arc<ParcelSet>,
+    pub proof: Option<Arc<Sum>>,
+    pub server: Option<PeerId>,
+}
+
+impl Held {
+    fn bytes(&self) -> u64 {
+        self.set.parcels().iter().map(|it| it.bytes.len() as u64).sum()
+    }
+}
+
+/// The rounds after the peer's head that it has checked and not delivered.
+struct Run {
+    rounds: VecDeque<Held>,
+    bytes: u64,
+    /// The ledger after them.
+    tip: Ledger,
+    marks: VecDeque<Mark>,
+}
+
+impl Run {
+    fn first(&self) -> Round {
+        self.tip.head + 1 - self.rounds.len() as u64
+    }
+
+    fn is_too_large(&self) -> bool {
+        self.bytes > MOST_BYTES.0 + MOST_BYTES.1 * self.tip.limits.capacity_per_round
+    }
+
+    fn is_too_long(&self) -> bool {
+        self.rounds.len() >= MOST_ROUNDS
+    }
+}
+
+/// What one witness has said.
+struct Witness {
+    id: PeerId,
+    heard: Option<Time>,
+    /// The round that its last answer was about, and the mark that it named.
+    answer: Option<(Round, Mark)>,
+    /// The first round after which only its sitting council has sealed any.
+    settled: Option<Round>,
+    /// The last mark of the run that it has named too.
+    agrees: Round,
+    /// It has named another, or has served a round that does not follow from the run.
+    denies: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Vetting {
+    is_over: bool,
+    /// Whether it waits for its witnesses however long they take.
+    is_strict: bool,
+    witnesses: Vec<Witness>,
+    run: Option<Run>,
+    /// The witnesses have vouched for the history up to this round, so no other proof for it means anything.
+    pub vouched: Round,
+    /// The run may be delivered up to this round with no witness's word.
+    waived: Round,
+    /// A server has sent a round that does not follow from the run.
+    pub is_contested: bool,
+    /// Since a run was dropped: the one server to fetch from, if it is chosen, and until when.
+    solo: Option<Option<(PeerId, Time)>>,
+    /// A checkpoint that proofs alone lead to, and since when.
+    proposed: Option<(CheckpointId, Time)>,
+    /// When it first asked.
+    began: Option<Time>,
+    /// The peer's head, and since when it has waited there.
+    progress: Option<(Round, Time)>,
+    /// The nonces are made from this.
+    secret: u64,
+    /// The round that it last asked about, and when it may ask about another.
+    asked: (Round, Time),
+    backoff: Backoff,
+}
+
+impl Vetting {
+    /// Whether nothing may be believed on a proof alone.
+    pub fn is_wary(&self, own: &Ledger) -> bool {
+        self.run.is_some() || (!self.is_over && own.councils().any(|it| !it.is_large()))
+    }
+
+    /// The ledger that the next round to fetch follows.
+    pub fn tip<'a>(&'a self, own: &'a Ledger) -> &'a Ledger {
+        self.run.as_ref().map_or(own, |run| &run.tip)
+    }
+
+    pub fn is_witness(&self, peer: PeerId) -> bool {
+        self.witnesses.iter().any(|it| it.id == peer)
+    }
+
+    fn is_majority(&self, counts: impl Fn(&Witness) -> bool) -> bool {
+        2 * self.witnesses.iter().filter(|it| counts(it)).count() > self.witnesses.len()
+    }
+
+    /// Whether the first round that is held may be delivered.
+    pub fn can_release(&self) -> bool {
+        self.run.as_ref().map(Run::first).is_some_and(|first| {
+            self.is_over || first <= self.waived || self.is_majority(|it| it.agrees >= first)
+        })
+    }
+
+    /// Whether it can hold another round.
+    pub fn has_room(&self) -> bool {
+        self.run.as_ref().is_none_or(|run| !run.is_too_large() && !run.is_too_long())
+    }
+
+    /// Takes the round after the tip.
+    pub fn hold(&mut self, own: &Ledger, held: Held, scheme: Scheme) {
+        let run = self.run.get_or_insert_with(|| {
+            let (rounds, bytes, marks) = Default::default();
+            Run { rounds, bytes, tip: own.clone(), marks }
+        });
+        run.tip.apply(held.set.clone(), scheme);
+        run.marks.extend(Mark::of(&run.tip));
+        run.bytes += held.bytes();
+        run.rounds.push_back(held);
+    }
+
+    /// The round after the peer's head, if that may be delivered.
+    pub fn release(&mut self) -> Option<Held> {
+        let first = self.run.as_ref().filter(|_| self.can_release())?.first();
+        if !self.is_over {
+            self.vouched = first;
+        }
+        let run = self.run.as_mut()?;
+        let held = run.rounds.pop_front()?;
+        run.bytes -= held.bytes();
+        run.marks.pop_front_if(|it| it.round <= first);
+        self.run.take_if(|run| run.rounds.is_empty());
+        self.solo = None;
+        Some(held)
+    }
+
+    fn forget_run(&mut self) {
+        (self.run, self.waived, self.is_contested) = (None, Round(0), false);
+        self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));
+    }
+
+    /// Drops what it holds. Nothing shows which of its servers lied, so the next try has only one.
+    pub fn drop_run(&mut self) {
+        self.forget_run();
+        self.solo = (!self.is_over).then_some(None);
+    }
+
+    /// Drops what it holds if the head has moved in another way.
+    pub fn follow(&mut self, own: &Ledger) {
+        if self.run.as_ref().is_some_and(|run| run.first() != own.head + 1) {
+            self.forget_run();
+        }
+    }
+
+    /// A server has sent a round whose proof does not hold after the tip.
+    pub fn on_false_round(&mut self, server: PeerId) {
+        if self.run.is_some() {
+            self.is_contested = true;
+            self.witnesses.iter_mut().for_each(|it| it.denies |= it.id == server);
+        }
+    }
+
+    /// Leaves one source, if a run has been dropped. Keys cost nothing, so witnesses get most turns.
+    pub fn narrow(&mut self, net: &mut Net, sources: &mut Vec<Source>) {
+        let Some(solo) = self.solo else { return };
+        let ids = Vec::from_iter(sources.iter().filter(|it| it.is_heard).map(|it| it.contact.id));
+        let solo = solo.filter(|(id, until)| net.now < *until && ids.contains(id)).or_else(|| {
+            let witnesses = Vec::from_iter(ids.iter().filter(|&&id| self.is_witness(id)));
+            let witness = net.rng.choice(witnesses).filter(|_| net.rng.u8(..4) > 0);
+            Some((*witness.or_else(|| net.rng.choice(&ids))?, net.now + TURN))
+        });
+        sources.retain(|it| solo.is_some_and(|(id, _)| id == it.contact.id));
+        self.solo = Some(solo);
+    }
+
+    /// Another try begins, which is another server's turn.
+    pub fn pass_turn(&mut self) {
+        self.solo = self.solo.map(|_| None);
+    }
+
+    /// Whether the peer may step to a checkpoint that its council has proved, or none if that is open.
+    pub fn confirms(&mut self, now: Time, own: &Ledger, id: CheckpointId) -> Option<bool> {
+        self.proposed.take_if(|it| it.0 != id);
+        let mark = Mark { round: id.round, hash: id.hash };
+        let (_, since) = *self.proposed.get_or_insert((id, now));
+        if !self.is_wary(own) || self.is_majority(|it| it.answer == Some((id.round, mark))) {
+            return Some(true);
+        }
+        (now.since(since) > TURN).then_some(false)
+    }
+
+    /// No checkpoint waits to be confirmed.
+    pub fn withdraw(&mut self) {
+        self.proposed = None;
+    }
+
+    /// Whether most witnesses have not answered in time, or else have long confirmed nothing.
+    fn delay(&self, now: Time) -> Option<Cause> {
+        let waited = now.since(self.progress?.1);
+        let is_fresh = |it: &Witness| it.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE);
+        match self.is_majority(is_fresh) {
+            false => (waited > PATIENCE.0).then_some(Cause::LastingContactsSilent),
+            true => (waited > PATIENCE.1).then_some(Cause::LastingContactsDisagree),
+        }
+    }
+
+    /// Why it cannot go on, if that is so.
+    pub fn obstacle(&self, now: Time) -> Option<Cause> {
+        self.delay(now).filter(|_| self.is_strict && !self.is_over)
+    }
+
+    /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
+    pub fn review(&mut self, now: Time, roots: &Roots, own: Option<&Ledger>, is_new: bool) -> bool {
+        if self.is_over {
+            return false;
+        }
+        let ids = roots.vetters().iter().map(|it| it.id);
+        if !ids.clone().eq(self.witnesses.iter().map(|it| it.id)) {
+            let (heard, answer, settled, agrees, denies) = Default::default();
+            let witness = |id| Witness { id, heard, answer, settled, agrees, denies };
+            (self.witnesses, self.progress) = (ids.map(witness).collect(), None);
+        }
+        self.is_strict = !roots.lasting_contacts.is_empty() && roots.checkpoint.is_none();
+        if !is_new || self.witnesses.is_empty() {
+            self.is_over = true;
+            return self.run.is_some();
+        }
+        let Some(own) = own.filter(|own| self.is_wary(own)) else {
+            self.progress = None;
+            return false;
+        };
+        self.follow(own);
+        self.progress = self.progress.filter(|it| it.0 == own.head).or(Some((own.head, now)));
+        let is_fresh = |it: &&Witness| it.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE);
+        let fresh = self.witnesses.iter().filter(is_fresh);
+        let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
+        settled.sort_unstable();
+        let reached = settled.get(self.witnesses.len() / 2).filter(|&&it| it <= own.head);
+        if self.can_release() {
+            return false;
+        }
+        let is_refuted = self.is_majority(|it| it.denies);
+        if let Some(&round) = reached {
+            (self.vouched, self.is_over) = (self.vouched.max(round), true);
+            return is_refuted;
+        }
+        if !self.is_strict && self.delay(now).is_some() {
+            self.is_over = true;
+            return self.witnesses.iter().any(|it| it.denies);
+        }
+        let Some(run) = &self.run else { return false };
+        let last = run.marks.back().map(|it| it.round);
+        let is_at_a_loss =
+            |it: &Witness| it.answer.map(|it| it.0) == last && it.settled.is_some() && !it.denies;
+        let has_no_mark = self.is_majority(is_at_a_loss);
+        if has_no_mark && run.is_too_long() {
+            self.waived = run.tip.head;
+        }
+        is_refuted || (run.is_too_large() && (has_no_mark || last.is_none()))
+    }
+
+    fn nonce(&self, witness: PeerId) -> u64 {
+        u64::from_le_bytes(prefix(blake3::hash(&pack(&(self.secret, witness))).as_bytes()))
+    }
+
+    /// Asks the witnesses about the last mark that it holds, if that is new or they are due again.
+    pub fn ask(&mut self, net: &mut Net, roots: &Roots, own: Option<&Ledger>, way: &Bootstrap) {
+        if self.is_over || own.is_some_and(|own| !self.is_wary(own)) {
+            return;
+        }
+        if self.began.is_none() {
+            self.secret = net.rng.u64(..);
+        }
+        let began = *self.began.get_or_insert(net.now);
+        let last = self.run.as_ref().and_then(|run| Some(run.marks.back()?.round));
+        let round = self.proposed.map(|it| it.0.round).or(last).unwrap_or(self.asked.0);
+        if round != self.asked.0 && net.now >= self.asked.1 {
+            (self.asked, self.backoff) = ((round, net.now + LEAST_PAUSE), Backoff::default());
+        }
+        if !self.backoff.is_due(net.now) {
+            return;
+        }
+        for (witness, &contact) in self.witnesses.iter().zip(roots.vetters()) {
+            let (asker, nonce) = (way.me.id, self.nonce(witness.id));
+            let question = MarkQuestion { asker, witness: witness.id, nonce, round: self.asked.0 };
+            let message = Message::AskMark(Box::new(question));
+            net.ask(way.route(witness.id).unwrap_or(contact), message.clone());
+            if net.now.since(witness.heard.unwrap_or(began)) > CARRY_AFTER
+                && let Some(&(carrier, _)) = net.rng.choice(&way.answers)
+            {
+                net.ask(carrier, message);
+            }
+        }
+    }
+
+    /// Takes an answer from anyone, if a witness signed it for this run of this peer, in the `latest` history.
+    pub fn on_answer(&mut self, now: Time, world: &Hash, latest: HistoryId, answer: &MarkAnswer) {
+        let MarkAnswer { question, mark, settled, history, .. } = *answer;
+        let is_asked = self.began.is_some() && question.nonce == self.nonce(question.witness);
+        let witness = self.witnesses.iter_mut().find(|it| it.id == question.witness);
+        let Some(witness) = witness.filter(|_| is_asked && !self.is_over) else { return };
+        if history < latest || !question.witness.signed(&answer.statement(world), &answer.signature)
+        {
+            return;
+        }
+        (witness.heard, witness.settled) = (Some(now), witness.settled.max(settled));
+        if question.round == self.asked.0 {
+            witness.answer = Some((question.round, mark));
+        }
+        let mut own = self.run.iter().flat_map(|run| &run.marks);
+        match own.find(|it| it.round == mark.round) {
+            Some(own) if *own == mark => witness.agrees = witness.agrees.max(mark.round),
+            Some(_) => witness.denies = true,
+            None => {}
+        }
+    }
+}
