@@ -7,8 +7,10 @@
 //!
 //! That ends when it has reached the council that a majority of them says is sitting.
 //!
-//! A peer that relies on lasting contacts waits for them as long as it takes. Any other has been promised
-//! a way in without them: if its witnesses are silent or never agree, it goes on with proofs alone.
+//! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
+//!
+//! A newcomer that relies on lasting contacts waits for them as long as it takes. Any other peer has been
+//! promised a way in without them: if its witnesses are silent or never agree, it goes on with proofs alone.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -93,9 +95,17 @@ struct Witness {
     denies: bool,
 }
 
+impl Witness {
+    fn is_fresh(&self, now: Time) -> bool {
+        self.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Vetting {
     is_over: bool,
+    /// The peer is a member that has been restarted, and that has no seat.
+    pub is_returning: bool,
     /// Whether it waits for its witnesses however long they take.
     is_strict: bool,
     witnesses: Vec<Witness>,
@@ -242,8 +252,7 @@ impl Vetting {
     /// Whether most witnesses have not answered in time, or else have long confirmed nothing.
     fn delay(&self, now: Time) -> Option<Cause> {
         let waited = now.since(self.progress?.1);
-        let is_fresh = |it: &Witness| it.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE);
-        match self.is_majority(is_fresh) {
+        match self.is_majority(|it| it.is_fresh(now)) {
             false => (waited > PATIENCE.0).then_some(Cause::LastingContactsSilent),
             true => (waited > PATIENCE.1).then_some(Cause::LastingContactsDisagree),
         }
@@ -265,8 +274,9 @@ impl Vetting {
             let witness = |id| Witness { id, heard, answer, settled, agrees, denies };
             (self.witnesses, self.progress) = (ids.map(witness).collect(), None);
         }
-        self.is_strict = !roots.lasting_contacts.is_empty() && roots.checkpoint.is_none();
-        if !is_new || self.witnesses.is_empty() {
+        let has_lasting = !roots.lasting_contacts.is_empty();
+        self.is_strict = is_new && has_lasting && roots.checkpoint.is_none();
+        if !(is_new || (self.is_returning && has_lasting)) || self.witnesses.is_empty() {
             self.is_over = true;
             return self.run.is_some();
         }
@@ -276,8 +286,7 @@ impl Vetting {
         };
         self.follow(own);
         self.progress = self.progress.filter(|it| it.0 == own.head).or(Some((own.head, now)));
-        let is_fresh = |it: &&Witness| it.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE);
-        let fresh = self.witnesses.iter().filter(is_fresh);
+        let fresh = self.witnesses.iter().filter(|it| it.is_fresh(now));
         let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
         settled.sort_unstable();
         let reached = settled.get(self.witnesses.len() / 2).filter(|&&it| it <= own.head);

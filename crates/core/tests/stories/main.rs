@@ -35,6 +35,7 @@ mod leaving;
 mod liars;
 mod lying_hubs;
 mod old_copies;
+mod old_councils;
 mod overruled;
 mod owner;
 mod presence;
