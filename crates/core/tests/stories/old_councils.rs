@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration_core::wire::{Frame, Message};
+use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record};
 
 use crate::village::Village;
@@ -96,9 +96,13 @@ fn a_lying_founder_cannot_pass_off_the_true_events_as_a_quiet_stretch() {
     village.start(LIAR, LIAR);
     village.with(LIAR, |peer, _| peer.assume_first_run());
     village.run(850.0);
-    censor(&mut village, |_| false);
-    village.far.extend(HONEST.map(|index| (index, Duration::from_millis(30))));
+    // At first nobody serves the first rounds, so the step is the faster way.
+    censor(&mut village, |frame| {
+        matches!(frame, Frame::Message(Message::Fetch(Object::Sets(from, _), ..)) if from.0 < 4096)
+    });
     let newcomer = village.add(LIAR);
+    village.run(8.0);
+    censor(&mut village, |_| false);
     assert_finds_the_true_history(&mut village, newcomer);
 }
 
