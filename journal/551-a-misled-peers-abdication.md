@@ -10,6 +10,12 @@ The word works for as long as the council sits, which in a world with one named 
 
 **Fix.** A peer heeds such a word only if it has a seat in that council, or in the one just before or after it. That costs nothing, since only seats sign one.
 
-**Still open** for a seat that loses its log, is misled, and comes back while the same council sits. It could sign only for a council whose name it has computed itself, or bind its word to its log. Neither was tried.
+**Still open** for a seat that loses its log, is misled, and comes back while the same council sits. These cures were weighed on paper, and none was built. Each lets some fork go on that [510](510-an-old-council-goes-on-beside-its-friends.md) now stops, and that is worse than a needless stop.
+
+| Cure | What it gives up |
+|---|---|
+| Sign only for a council whose name the peer has computed itself | A seat that skipped to a checkpoint, or lost its log, while that council sat would never sign, though its backups can still vote |
+| Bind the word to the log that signed it | The same for a seat that lost its log |
+| Bind the word to the council's vote keys, and sign only after checking a proof of theirs, from the third term after a checkpoint on | A seat that skips past the council's end would never sign. This gives up least. It needs a new statement and a note of each skip in the log, and does not help in the test, whose liars hold a quorum of the true keys |
 
 **Tests.** `a_guest_that_was_once_misled…` and `known_issue_a_seat_that_was_once_misled…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs).

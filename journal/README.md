@@ -303,5 +303,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [510](510-an-old-council-goes-on-beside-its-friends.md) An old council went on beside its running friends
 - [520](520-a-restart-undid-a-stop.md) A restart undid a stop as `diverged`
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long
-- [550](550-a-founder-that-turns-liar.md) A founder that turns liar misleads or stops newcomers
+- [550](550-a-founder-that-turns-liar.md) A founder that turned liar misled or stopped newcomers
 - [551](551-a-misled-peers-abdication.md) What a misled peer has signed stops it in the true world

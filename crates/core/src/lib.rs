@@ -60,7 +60,8 @@
 //!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
 //!     nobody retains them, skip to a checkpoint that one of its [`Roots`] names (`sync/trust.rs`) and
-//!     report a lost [`Gap`]. With no root, wait and say so.
+//!     report a lost [`Gap`]. With no root, wait and say so. A newcomer first has its witnesses confirm
+//!     what small councils have sealed.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
 //!     there only if the world stalls, and say in each vote how good the memory is (`council/fence.rs`).
 //!
