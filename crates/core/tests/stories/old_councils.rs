@@ -98,7 +98,8 @@ fn a_lying_founder_cannot_pass_off_the_true_events_as_a_quiet_stretch() {
     village.run(850.0);
     // At first nobody serves the first rounds, so the step is the faster way.
     censor(&mut village, |frame| {
-        matches!(frame, Frame::Message(Message::Fetch(Object::Sets(from, _), ..)) if from.0 < 4096)
+        let Frame::Message(Message::Fetch(object, ..)) = frame else { return false };
+        matches!(object, Object::Sets(from, _) if from.0 < 4096)
     });
     let newcomer = village.add(LIAR);
     village.run(8.0);
