@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration_core::wire::{Frame, Message, Object};
-use murmuration_core::{Cause, Gap, Phase, Record};
+use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
 use crate::village::Village;
 
@@ -138,4 +138,14 @@ fn known_issue_a_lying_founder_misleads_a_returning_guest_whose_lasting_contacts
     village.run(10.0);
     village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
     assert_finds_the_true_history(&mut village, GUEST);
+}
+
+/// Such rounds cannot be confirmed, and no witness says that it lacks the first of them.
+#[test]
+fn a_newcomer_skips_on_when_all_logs_break_off_before_a_mark() {
+    let (mut village, _) = grown_world(&HONEST);
+    let next = village.pass_checkpoint(2).round;
+    village.houses.iter_mut().for_each(|house| house.holes.push(Round(20)..next));
+    let newcomer = village.add(2);
+    village.assert_skipped_once(newcomer, 2);
 }
