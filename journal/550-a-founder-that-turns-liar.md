@@ -30,11 +30,15 @@ That ends once its head is in the council that a majority says is sitting. Until
 | Hold a step over a quiet stretch like a round, and confirm the mark after it | A true checkpoint says nothing of false rounds that were held before the step |
 | Make every peer wait for its witnesses | A world would stop for want of a seat whose lasting contacts are gone, or are waiting for that seat |
 
-**Tests.** The two `a_founder_that_turns_liar…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs), and [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), all simulated. Each fails with the vetting off.
+**Tests.** The two `a_founder_that_turns_liar…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs), and [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), all simulated. Those with a liar fail with the vetting off.
+
+**A bug of the first version.** It asked witnesses whether they lacked the round after its head. Where their logs broke off before a mark, they had that round, so the newcomer neither delivered nor skipped (the fuzzer's seed 4000110).
+It now asks about the round after those that it holds, and those are then part of its `lost` gap.
 
 **Cost.** Two more messages, and no change of a format. A peer of an earlier build does not answer them, so it counts as a silent witness. Rounds that are held are applied twice.
 In a simulated world of four seats with round trips of 40 ms, as means of ten joins, a newcomer is `live` after 3.66 s where it took 3.56 s. With a ticket and silent lasting contacts it takes 6.64 s.
 A newcomer with no ticket needs most lasting contacts until it has caught up, where it needed them only to start. A council of over 64 seats costs nothing.
+On the overloaded lines of `regressions/crowded-server`, seeds 0 to 1499, 51 joins took over 30 s where 46 did, and 10 runs ended with a peer still behind where 6 did.
 
 **What is left.** Whoever has a quorum of a past council's keys can still mislead or stop these:
 
