@@ -305,3 +305,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long
 - [550](550-a-founder-that-turns-liar.md) A founder that turned liar misled or stopped newcomers
 - [551](551-a-misled-peers-abdication.md) What a misled peer has signed stops it in the true world
+- [560](560-contacts-that-disagreed-and-went.md) Contacts that had disagreed and gone were not reported as silent

@@ -11,6 +11,7 @@
 //!
 //! A newcomer whose lone contact is not seconded replays from the founding, if its world file names that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::chain::council::Notary;
@@ -34,6 +35,8 @@ const LASTING_FIRST: Duration = Duration::from_secs(20);
 const FOUNDER_FIRST: Duration = Duration::from_secs(5);
 /// The second inquiry starts again this often while it brings nothing.
 const SECOND_LIFE: Duration = Duration::from_secs(10);
+/// A witness that has named nothing for this long is reported as silent, whatever it said before.
+const SILENCE: Duration = Duration::from_secs(10);
 /// Bounds the questions that a witness can cause in one pause, by changing its advice.
 const MAX_QUESTIONS: usize = 256;
 
@@ -66,6 +69,9 @@ pub(super) struct Search {
     /// The seats whose proofs it has checked since then.
     checked: Vec<PeerId>,
     backoff: Backoff,
+    /// When it last asked, and what that time was when each witness last named a checkpoint.
+    asked_at: Time,
+    heard: BTreeMap<PeerId, Time>,
     /// How many checkpoints could not be fetched.
     failures: usize,
 }
@@ -124,6 +130,8 @@ impl Search {
             asked,
             checked,
             backoff,
+            asked_at: net.now,
+            heard: BTreeMap::new(),
             failures,
         };
         search.begin_main(roots);
@@ -211,12 +219,13 @@ impl Search {
         if now.since(self.began) <= patience || self.choices().any(|(_, is_gone)| !is_gone) {
             return None;
         }
+        let answers = |id| self.heard.get(&id).is_some_and(|&then| now.since(then) < SILENCE);
         Some(match self.vouched().next() {
             Some((id, _)) if roots.checkpoint == Some(id) => Cause::GivenCheckpointGone,
             Some(_) => Cause::CheckpointNotServed,
             None if is_doubted => Cause::LoneContact,
             None if roots.witnesses(self.is_new).is_empty() => Cause::NoRoot,
-            None => match (roots.lasting_contacts.is_empty(), self.main.has_heard_most()) {
+            None => match (roots.lasting_contacts.is_empty(), self.main.has_heard_most(answers)) {
                 (false, true) => Cause::LastingContactsDisagree,
                 (false, false) => Cause::LastingContactsSilent,
                 (true, true) => Cause::ContactsDisagree,
@@ -276,6 +285,7 @@ impl Search {
     pub fn ask(&mut self, net: &mut Net, roots: &Roots, own: Option<&Ledger>, way: &Bootstrap) {
         self.widen(net.now, roots, own, way.me.id);
         if self.backoff.is_due(net.now) {
+            self.asked_at = net.now;
             self.asked.clear();
             self.checked.clear();
             self.has_asked_for_first = false;
@@ -332,6 +342,9 @@ impl Search {
             && self.first.is_none_or(|(other, is_gone)| is_gone && other != id)
         {
             self.first = Some((id, false));
+        }
+        if matches!(message, Message::Checkpoint(..)) && self.main.is_witness(from) {
+            self.heard.insert(from, self.asked_at);
         }
         self.main.on_message(from, message);
         self.second.iter_mut().for_each(|it| it.0.on_message(from, message));

@@ -149,3 +149,23 @@ fn a_newcomer_skips_on_when_all_logs_break_off_before_a_mark() {
     let newcomer = village.add(2);
     village.assert_skipped_once(newcomer, 2);
 }
+
+#[test]
+fn contacts_that_disagreed_and_then_went_are_reported_as_silent() {
+    let (mut village, _) = grown_world(&[]);
+    village.forger = Some(Box::new(|from, _, frame| {
+        if let Frame::Message(Message::Checkpoint(_, named)) = frame {
+            named.hash[0] ^= from as u8;
+        }
+    }));
+    censor(&mut village, |it| matches!(it, Frame::Message(Message::Testimony(_))));
+    village.more_contacts = vec![2];
+    let newcomer = village.add(LIAR);
+    let cause = |village: &mut Village| {
+        village.run(15.0);
+        village.with(newcomer, |peer, now| peer.status(now)).cause
+    };
+    assert_eq!(cause(&mut village), Cause::ContactsDisagree);
+    village.cut_power(2);
+    assert_eq!(cause(&mut village), Cause::ContactsSilent);
+}
