@@ -303,8 +303,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [510](510-an-old-council-goes-on-beside-its-friends.md) An old council went on beside its running friends
 - [520](520-a-restart-undid-a-stop.md) A restart undid a stop as `diverged`
 - [530](530-a-certificate-that-does-not-fit.md) Lying hubs made a certificate too long
-- [550](550-a-founder-that-turns-liar.md) A founder that turns liar misleads or stops newcomers
+- [550](550-a-founder-that-turns-liar.md) A founder that turned liar misled or stopped newcomers
 - [551](551-a-misled-peers-abdication.md) What a misled peer has signed stops it in the true world
+- [560](560-contacts-that-disagreed-and-went.md) Contacts that had disagreed and gone were not reported as silent
 - [570](570-a-newer-log-that-the-watermark-missed.md) A log of another run that the watermark missed
 - [571](571-two-runs-across-a-hole.md) Segments of a run that was given up came back across a hole
 - [572](572-a-miscounted-request.md) A look-up said never, and a call behind a miscounted request was then delivered
