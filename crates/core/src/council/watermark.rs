@@ -57,7 +57,7 @@ pub(crate) struct VoteCount {
     is_noted: bool,
     /// The series and the count with which the log was found.
     found: Option<(u64, u64)>,
-    /// The watermark that showed the log to be old. It stands until this run has voted or found its fence.
+    /// A watermark with votes that the log lacks. It stands until this run has voted or found its fence.
     missed: Option<Watermark>,
 }
 
@@ -94,13 +94,15 @@ impl VoteCount {
         let is_later = self.found.is_some_and(is_later);
         if votes < watermark.votes {
             let is_old = self.found.is_some() && !is_later;
-            self.missed = is_old.then_some(watermark);
             if !is_later {
+                self.missed = Some(watermark);
                 self.follow(watermark.series);
             }
             return if is_old { Finding::Old } else { Finding::Nothing };
         }
-        if !is_later {
+        // A log changes its series only for a higher number, or the machine that it came from would call it old.
+        let is_earlier = |(series, _)| series & GENERATION < watermark.series & GENERATION;
+        if found.is_some() || self.found.is_none_or(is_earlier) {
             (self.series, self.appended, self.synced) = (watermark.series, votes, votes);
         }
         Finding::Current

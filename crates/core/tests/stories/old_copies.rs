@@ -899,3 +899,33 @@ fn a_short_run_of_an_old_log_does_not_blind_the_watermark() {
     assert!(village.accepts(0, "accepted"));
     assert!(knows_for_a_copy(&mut village, old));
 }
+
+/// Two machines stay up, and the only seat's disk goes from one to the other. Its first run casts no vote.
+#[test]
+fn a_sound_log_that_moves_between_two_machines_is_not_taken_for_a_copy() {
+    let mut village = Village::of(1);
+    village.cut_power(0);
+    village.start(0, 0);
+    let mut idle_machine = None;
+    for _ in 0..4 {
+        village.kill(0);
+        std::mem::swap(&mut village.houses[0].watermark, &mut idle_machine);
+        village.start(0, 0);
+        village.run(30.0);
+        assert_ne!(status(&mut village, 0).cause, Cause::FolderIsCopy);
+        assert!(village.accepts(0, "accepted"));
+    }
+}
+
+/// It is started once with no log at all, before a backup is put in.
+#[test]
+fn a_short_run_with_no_log_does_not_blind_the_watermark() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    assert!(village.accepts(0, "accepted"));
+    village.kill(0);
+    village.houses[0].disk.clear();
+    village.start(0, 1);
+    village.run(1.0);
+    assert!(knows_for_a_copy(&mut village, old));
+}
