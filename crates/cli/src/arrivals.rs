@@ -13,8 +13,8 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 
+use hyper::Request;
 use hyper::body::Body;
-use hyper::{Method, Request};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,8 +22,8 @@ use tokio::sync::{mpsc, oneshot};
 
 /// A call that is older than this many closed keys is stale whatever its key.
 const MAX_CLOSED: usize = 1 << 16;
-/// Enough for a request's method and the space after it.
-const OPENING_BYTES: usize = 8;
+/// Enough for the first line of a request that publishes.
+const OPENING_BYTES: usize = 32;
 
 /// How many times keys have been closed. It stands in for a clock.
 pub(crate) type Epoch = u64;
@@ -104,6 +104,8 @@ struct Times {
     /// Those of the last call. The next is as old if it came in the same read.
     call: Epoch,
     last_read: Epoch,
+    /// The last read before the last call ended.
+    ended: Epoch,
     /// How many have been read that no call accounts for.
     bytes: usize,
     /// The first that were read since calls seemed to account for all.
@@ -135,11 +137,13 @@ pub(crate) struct Caller(Arc<Connection>);
 
 impl Caller {
     /// Says that the head of a request has been read.
-    pub fn begin_request(&self, method: &Method) {
-        let (mut times, start) = (lock(&self.0.times), format!("{method} "));
-        // Its first bytes were counted for the call before, so it may be as old.
-        if times.opening.take().is_some_and(|it| !it.starts_with(start.as_bytes())) {
-            times.read = None;
+    pub fn begin_request<B>(&self, request: &Request<B>) {
+        let line = format!("{} {} HTTP/", request.method(), request.uri());
+        let start = &line.as_bytes()[..line.len().min(OPENING_BYTES)];
+        let mut times = lock(&self.0.times);
+        // Its first bytes were counted for the call before, so they came in that one's last read.
+        if times.opening.take().is_some_and(|it| !it.starts_with(start)) {
+            times.read = Some(times.ended);
         }
         times.begin_call();
     }
@@ -151,6 +155,7 @@ impl Caller {
         let mut times = lock(&self.0.times);
         times.bytes = bytes.map_or(0, |bytes| times.bytes.saturating_sub(bytes));
         times.read = (times.bytes > 0).then_some(times.last_read);
+        times.ended = times.last_read;
         times.opening = (times.bytes == 0).then(Vec::new);
     }
 

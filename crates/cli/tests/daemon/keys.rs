@@ -214,3 +214,42 @@ fn a_call_is_no_newer_than_it_is_behind_a_request_whose_bytes_were_miscounted() 
     });
     assert!(answers.iter().all(|it| it.contains(r#""error":"unknown""#)), "{answers:?}");
 }
+
+#[test]
+fn a_retry_is_taken_on_a_connection_whose_pipeline_is_never_empty() {
+    let world = World::new();
+    let peer = world.found("a");
+    let Peer { api, token, .. } = &peer;
+    let call = format!(
+        "POST /v1/events HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\n\
+         Idempotency-Key: k\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"
+    );
+    let ((start, rest), mut stream) = (call.split_at(9), connect(&peer));
+    stream.write_all(start.as_bytes()).unwrap();
+    assert_eq!(fate(&peer, "k"), "never");
+    let answers = [(); 2].map(|()| {
+        stream.write_all([rest, start].concat().as_bytes()).unwrap();
+        response(&stream)
+    });
+    assert!(answers[0].contains(r#""error":"unknown""#), "{answers:?}");
+    assert!(answers[1].contains(r#""position":1"#), "{answers:?}");
+}
+
+#[test]
+fn a_key_that_begins_like_a_request_does_not_make_its_call_seem_newer() {
+    let world = World::new();
+    let peer = world.found("a");
+    let terse =
+        format!("GET /healthz HTTP/1.1\r\nHost:{}\r\n{}\r\n", peer.api, "a:b\r\n".repeat(90));
+    let call = format!(
+        "POST /v1/events HTTP/1.1\r\nIdempotency-Key: POST order\r\nHost: {}\r\n\
+         Authorization: Bearer {}\r\nContent-Length: 0\r\n\r\n",
+        peer.api, peer.token
+    );
+    let ((start, rest), mut stream) = (call.split_at(call.rfind("POST").unwrap()), connect(&peer));
+    stream.write_all([&terse, start].concat().as_bytes()).unwrap();
+    response(&stream);
+    assert_eq!(fate(&peer, "POST%20order"), "never");
+    stream.write_all(rest.as_bytes()).unwrap();
+    assert!(response(&stream).contains(r#""error":"unknown""#));
+}
