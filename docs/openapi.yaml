@@ -153,6 +153,7 @@ paths:
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
             peer's world has not heard of that history.
           content: *error
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
 
   /v1/batch:
     post:
@@ -242,6 +243,7 @@ paths:
       security: [token: [], query_token: []]
       responses:
         "101": { description: The WebSocket is open. }
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
         "429":
           description: "`busy`: a peer serves at most 64 WebSockets."
           headers: *retry_after
@@ -269,6 +271,7 @@ paths:
                     items: { $ref: "#/components/schemas/Cursor" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
 
   /v1/cursors/{name}:
     parameters:
@@ -291,6 +294,7 @@ paths:
         "404":
           description: "`not_found`."
           content: *error
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
     put:
       operationId: commitCursor
       summary: Record durably how far a consumer has got
@@ -320,6 +324,7 @@ paths:
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "507": { $ref: "#/components/responses/Disk" }
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
     delete:
       operationId: deleteCursor
       summary: Forget a cursor
@@ -329,6 +334,7 @@ paths:
         "507": { $ref: "#/components/responses/Disk" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/CursorsUnknown" }
 
   /v1/snapshots/{position}:
     put:
@@ -736,6 +742,10 @@ components:
       content: *error
     Forbidden:
       description: "`forbidden`: the `Host` or `Origin` may belong to a hostile web page."
+      content: *error
+    CursorsUnknown:
+      description: "`joining`: a peer with no log, whose world file is from before the founding, cannot tell yet whether its cursors are of its world."
+      headers: *retry_after
       content: *error
     Disk:
       description: "`disk`: the change could not be written."

@@ -7,7 +7,7 @@
 
 **Cause.** `cursors.json` named no world. `way-back` [did](415-a-way-back-into-another-world.md), but not the founding.
 
-**Fix.** Both name the world and its founding, and another's is ignored. A peer whose file is from before the founding, and that has no log, can compare only the world.
+**Fix.** Both name the world and its founding, and another's is ignored. A peer whose file is from before the founding, and that has no log, can compare only the world at its start, so [its cursors wait](593-a-cursor-of-another-founding.md).
 
 **Tests.** `a_cursor_of_another_world_skips_no_event` in [`daemon/disks.rs`](../crates/cli/tests/daemon/disks.rs), and `a_folder_that_has_lost_its_log_does_not_look_for_its_friends_of_another_founding` in [`games/founding.rs`](../crates/murmuration/tests/games/founding.rs).
 

@@ -11,7 +11,7 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
-use murmuration::{Bookmark, HistoryId, Position, Stopped};
+use murmuration::{Bookmark, HistoryId, Node, Position, Stopped};
 use serde::{Deserialize, Serialize};
 
 use super::{Api, ApiError, Shared, request};
@@ -35,11 +35,26 @@ struct Stored {
     table: Table,
 }
 
+impl Stored {
+    /// The cursors that count at a peer whose world has this [name](murmuration::Node::world_name).
+    fn table_in(&self, own: &str) -> Result<Table, ApiError> {
+        if own.starts_with(&self.world) {
+            Ok(self.table.clone())
+        } else if self.world.starts_with(own) {
+            let message =
+                "until this peer has joined, it cannot tell whether its cursors are of its world";
+            Err(ApiError::unavailable("joining", message))
+        } else {
+            Ok(Table::new())
+        }
+    }
+}
+
 pub(super) struct Cursors {
     /// Locked for the length of a write, so that changes take turns.
     file: Mutex<PathBuf>,
     /// What the file durably holds. Readers never wait for the disk.
-    table: RwLock<Table>,
+    stored: RwLock<Stored>,
 }
 
 impl Cursors {
@@ -49,25 +64,25 @@ impl Cursors {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Stored::default()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        let Stored { world, mut table } = stored.with_context(|| {
+        let stored: Stored = stored.with_context(|| {
             format!("cannot read {}; mend it, or delete it to forget all cursors", file.display())
         })?;
-        if !world.starts_with(own) && !own.starts_with(&world) {
+        if !stored.world.starts_with(own) && !own.starts_with(&stored.world) {
             tracing::warn!(
                 "the cursors in {} are of another world, and are ignored",
                 file.display()
             );
-            table.clear();
         }
-        Ok(Self { file: Mutex::new(file), table: RwLock::new(table) })
+        Ok(Self { file: Mutex::new(file), stored: RwLock::new(stored) })
     }
 
-    pub fn get(&self, name: &str) -> Option<Bookmark> {
-        self.table.read().expect(NO_PANIC).get(name).copied()
+    pub fn get(&self, node: &Node, name: &str) -> Result<Option<Bookmark>, ApiError> {
+        Ok(self.all(node)?.remove(name))
     }
 
-    pub fn all(&self) -> Table {
-        self.table.read().expect(NO_PANIC).clone()
+    pub fn all(&self, node: &Node) -> Result<Table, ApiError> {
+        let own = node.world_name();
+        self.stored.read().expect(NO_PANIC).table_in(&own)
     }
 
     /// Blocks until the change is durable.
@@ -77,14 +92,15 @@ impl Cursors {
         edit: impl FnOnce(&mut Table) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
         let file = self.file.lock().expect(NO_PANIC);
-        let mut stored = Stored { world, table: self.all() };
+        let table = self.stored.read().expect(NO_PANIC).table_in(&world)?;
+        let mut stored = Stored { world, table };
         let result = edit(&mut stored.table)?;
         let json = serde_json::to_vec(&stored).expect("names and numbers always encode");
         data_dir::replace(&file, &json).map_err(|error| {
             let message = format!("cannot write {}: {error}; check the disk", file.display());
             ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk", message)
         })?;
-        *self.table.write().expect(NO_PANIC) = stored.table;
+        *self.stored.write().expect(NO_PANIC) = stored;
         Ok(result)
     }
 }
@@ -121,15 +137,15 @@ pub(super) struct List {
     cursors: Vec<Cursor>,
 }
 
-pub(super) async fn list(State(api): Shared) -> Json<List> {
-    let cursors = api.cursors.all().into_iter().map(|(name, place)| cursor(name, place));
-    Json(List { cursors: cursors.collect() })
+pub(super) async fn list(State(api): Shared) -> Result<Json<List>, ApiError> {
+    let cursors = api.cursors.all(&api.node)?.into_iter().map(|(name, place)| cursor(name, place));
+    Ok(Json(List { cursors: cursors.collect() }))
 }
 
 pub(super) async fn get(State(api): Shared, name: Name) -> Result<Json<Cursor>, ApiError> {
     let name = checked(name)?;
     let missing = || ApiError::not_found(format!("there is no cursor {name}; a PUT creates it"));
-    let place = api.cursors.get(&name).ok_or_else(missing)?;
+    let place = api.cursors.get(&api.node, &name)?.ok_or_else(missing)?;
     Ok(Json(cursor(name, place)))
 }
 
@@ -154,7 +170,7 @@ pub(super) async fn put(
             format!("this peer is at position {delivered}; commit only what it delivered");
         return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
     }
-    let refused = match api.cursors.get(&name).filter(|it| position < it.position) {
+    let refused = match api.cursors.get(&node, &name)?.filter(|it| position < it.position) {
         Some(old) if matches!(node.compare(old).await, Err(Stopped::GivenUp(_))) => Some(old),
         _ => None,
     };

@@ -43,7 +43,7 @@ impl Start {
         });
         let Some(name) = &self.cursor else { return Ok(after) };
         cursors::check_name(name)?;
-        Ok(Some(api.cursors.get(name).or(after).unwrap_or_default()))
+        Ok(Some(api.cursors.get(&api.node, name)?.or(after).unwrap_or_default()))
     }
 }
 
@@ -119,7 +119,7 @@ pub(super) async fn events(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
-    let after = last_event_id(&headers)?.or(start.place(&api)?);
+    let after = last_event_id(&headers)?.map_or_else(|| start.place(&api), |it| Ok(Some(it)))?;
     let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
     let reader =
         Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?, start.clock)?;

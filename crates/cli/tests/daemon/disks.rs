@@ -316,3 +316,53 @@ fn a_cursor_whose_checksum_is_refused_goes_back_when_its_reader_starts_over() {
     assert_eq!(commit(&host, &host.events(0).next().unwrap())["position"], 1);
     assert_eq!(first_at_cursor(&host)["position"], 2);
 }
+
+/// The guest's world file is from before both foundings, so it starts without knowing which is its own.
+#[test]
+fn a_cursor_of_another_founding_skips_no_event_whatever_the_world_file_names() {
+    let world = World::new();
+    world.shell("cp world early");
+    let guest_of = |host: &Peer| {
+        world.shell("cp early world");
+        world.start("guest", &format!("--join {}", host.contact))
+    };
+    let host = world.found("a");
+    host.publish(b"old").ok();
+    let guest = guest_of(&host).live();
+    guest.events(0).next().unwrap();
+    commit(&guest, &json!({ "position": 1 }));
+    drop(guest);
+
+    // In the same founding the cursor stays.
+    world.shell("rm -r guest/log");
+    host.process.signal("STOP");
+    let guest = guest_of(&host);
+    let before_joining = guest.get("/v1/cursors/reader").status;
+    host.process.signal("CONT");
+    eventually("it has the cursor", || {
+        (guest.get("/v1/cursors/reader").status == 200).then_some(())
+    });
+    drop((host, guest));
+
+    world.shell("rm -r guest/log");
+    let host = world.found("b");
+    host.publish(b"first").ok();
+    host.publish(b"second").ok();
+    assert_eq!(first_at_cursor(&guest_of(&host).live())["position"], 1);
+    assert_eq!(before_joining, 503);
+}
+
+/// The stamp goes back with the log, as in a snapshot of the file system, so only the watermark notices.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_log_that_was_given_up_by_trusting_an_older_one_does_not_pass_for_that_one() {
+    let world = World::new();
+    world.found("a").publish(b"kept").ok();
+    world.shell("cp -a a/log older && ln a/stamp stamp");
+    world.start("a", "").live().publish_all(&payloads(8, 16 * 1024));
+    world.shell("mv a/log given-up && mv older a/log && mv stamp a/stamp");
+    assert_eq!(world.start("a", "--trust-folder").live().publish(b"accepted").ok()["position"], 2);
+    world.succeeds("log verify --data a");
+    world.shell("cp given-up/* a/log");
+    assert!(world.run("log verify --data a", b"").is_err());
+}

@@ -1,0 +1,12 @@
+# 591. A trusted log kept the lineage of the run that it gave up
+
+**How it showed.** At a real lone host the log and the stamp went back together, as in a snapshot of the file system. It was trusted, and accepted an event.
+The longer log that had been given up was then poured over it, and `log verify` passed that, with another event at the same position.
+
+**Cause.** A new lineage began only if the stamp showed a copy. So the two runs had one lineage, and neither the stamp nor the checks of [420](420-segments-of-two-runs.md) and [571](571-two-runs-across-a-hole.md) could tell them apart.
+
+**Fix.** Every start with `--trust-folder` begins a lineage.
+
+**Test.** `a_log_that_was_given_up_by_trusting_an_older_one…` in [`daemon/disks.rs`](../crates/cli/tests/daemon/disks.rs).
+
+**Cost.** Each such start begins a segment, and the retention keeps that stretch even if it is empty. If the start fails before it has written its stamp, the folder counts as a copy, so the next start needs the flag too.
