@@ -139,10 +139,12 @@ impl Caller {
     /// Says that the head of a request has been read.
     pub fn begin_request<B>(&self, request: &Request<B>) {
         let line = format!("{} {} HTTP/", request.method(), request.uri());
-        let start = &line.as_bytes()[..line.len().min(OPENING_BYTES)];
+        let start = line.as_bytes()[..line.len().min(OPENING_BYTES)].trim_ascii_end();
+        let repeats = |value: &[u8]| value.windows(start.len()).any(|it| it == start);
+        let is_unique = !request.headers().values().any(|it| repeats(it.as_bytes()));
         let mut times = lock(&self.0.times);
-        // Its first bytes were counted for the call before, so they came in that one's last read.
-        if times.opening.take().is_some_and(|it| !it.starts_with(start)) {
+        // Its first bytes may have been counted for the call before. They then came in that one's last read.
+        if times.opening.take().is_some_and(|it| !(is_unique && it.starts_with(start))) {
             times.read = Some(times.ended);
         }
         times.begin_call();

@@ -241,15 +241,20 @@ fn a_key_that_begins_like_a_request_does_not_make_its_call_seem_newer() {
     let peer = world.found("a");
     let terse =
         format!("GET /healthz HTTP/1.1\r\nHost:{}\r\n{}\r\n", peer.api, "a:b\r\n".repeat(90));
-    let call = format!(
-        "POST /v1/events HTTP/1.1\r\nIdempotency-Key: POST order\r\nHost: {}\r\n\
-         Authorization: Bearer {}\r\nContent-Length: 0\r\n\r\n",
-        peer.api, peer.token
-    );
-    let ((start, rest), mut stream) = (call.split_at(call.rfind("POST").unwrap()), connect(&peer));
-    stream.write_all([&terse, start].concat().as_bytes()).unwrap();
-    response(&stream);
-    assert_eq!(fate(&peer, "POST%20order"), "never");
-    stream.write_all(rest.as_bytes()).unwrap();
-    assert!(response(&stream).contains(r#""error":"unknown""#));
+    for (key, path) in [
+        ("POST order", "POST%20order"),
+        ("POST /v1/events HTTP/", "POST%20%2Fv1%2Fevents%20HTTP%2F"),
+    ] {
+        let call = format!(
+            "POST /v1/events HTTP/1.1\r\nIdempotency-Key: {key}\r\nHost: {}\r\n\
+             Authorization: Bearer {}\r\nContent-Length: 0\r\n\r\n",
+            peer.api, peer.token
+        );
+        let ((start, rest), mut stream) = (call.split_at(call.rfind(key).unwrap()), connect(&peer));
+        stream.write_all([&terse, start].concat().as_bytes()).unwrap();
+        response(&stream);
+        assert_eq!(fate(&peer, path), "never");
+        stream.write_all(rest.as_bytes()).unwrap();
+        assert!(response(&stream).contains(r#""error":"unknown""#), "{key}");
+    }
 }
