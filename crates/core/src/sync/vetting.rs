@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::chain::ledger::Ledger;
+use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger};
 use crate::chain::marks::Mark;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Sum;
@@ -72,6 +72,10 @@ impl Run {
         self.tip.head + 1 - self.rounds.len() as u64
     }
 
+    fn last_mark(&self) -> Option<Round> {
+        self.marks.back().map(|it| it.round)
+    }
+
     fn is_too_large(&self) -> bool {
         self.bytes > MOST_BYTES.0 + MOST_BYTES.1 * self.tip.limits.capacity_per_round
     }
@@ -98,6 +102,18 @@ struct Witness {
 impl Witness {
     fn is_fresh(&self, now: Time) -> bool {
         self.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE)
+    }
+
+    /// The round of the mark that it has named when asked about `round`, unless it is behind or denies the run.
+    fn nearest(&self, round: Option<Round>) -> Option<Round> {
+        let (asked, mark) = self.answer?;
+        (Some(asked) == round && self.settled.is_some() && !self.denies).then_some(mark.round)
+    }
+
+    /// Whether it remembers no mark after `head` and up to `round`, and has dropped a checkpoint's name before that.
+    fn has_forgotten(&self, head: Round, round: Option<Round>) -> bool {
+        let named = self.nearest(round).zip(round);
+        named.is_some_and(|(it, round)| it <= head && round.since(it) >= CHECKPOINT_ROUNDS)
     }
 }
 
@@ -155,6 +171,15 @@ impl Vetting {
         self.run.as_ref().map(Run::first).is_some_and(|first| {
             self.is_over || first <= self.waived || self.is_majority(|it| it.agrees >= first)
         })
+    }
+
+    /// Whether rounds that are held may yet be delivered, so that a skip would lose them for nothing.
+    pub fn has_hope(&self, now: Time) -> bool {
+        let last = self.run.as_ref().and_then(Run::last_mark);
+        self.can_release()
+            || (last.is_some()
+                && !self.is_majority(|it| it.nearest(last).is_some())
+                && self.delay(now) != Some(Cause::LastingContactsDisagree))
     }
 
     /// Whether it can hold another round.
@@ -238,7 +263,10 @@ impl Vetting {
         self.proposed.take_if(|it| it.0 != id);
         let mark = Mark { round: id.round, hash: id.hash };
         let (_, since) = *self.proposed.get_or_insert((id, now));
-        if !self.is_wary(own) || self.is_majority(|it| it.answer == Some((id.round, mark))) {
+        let allows = |it: &Witness| {
+            it.answer == Some((id.round, mark)) || it.has_forgotten(own.head, Some(id.round))
+        };
+        if !self.is_wary(own) || self.is_majority(allows) {
             return Some(true);
         }
         (now.since(since) > TURN).then_some(false)
@@ -264,7 +292,14 @@ impl Vetting {
     }
 
     /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
-    pub fn review(&mut self, now: Time, roots: &Roots, own: Option<&Ledger>, is_new: bool) -> bool {
+    /// `is_refused` says that servers lack the round after the run.
+    pub fn review(
+        &mut self,
+        now: Time,
+        roots: &Roots,
+        own: Option<&Ledger>,
+        (is_new, is_refused): (bool, bool),
+    ) -> bool {
         if self.is_over {
             return false;
         }
@@ -303,12 +338,14 @@ impl Vetting {
             return self.witnesses.iter().any(|it| it.denies);
         }
         let Some(run) = &self.run else { return false };
-        let last = run.marks.back().map(|it| it.round);
-        let is_at_a_loss =
-            |it: &Witness| it.answer.map(|it| it.0) == last && it.settled.is_some() && !it.denies;
-        let has_no_mark = self.is_majority(is_at_a_loss);
-        if has_no_mark && run.is_too_long() {
+        let last = run.last_mark();
+        let has_no_mark = self.is_majority(|it| it.nearest(last).is_some());
+        let is_forgotten = self.is_majority(|it| it.has_forgotten(own.head, last));
+        if (has_no_mark && run.is_too_long())
+            || (is_forgotten && (is_refused || run.is_too_large()))
+        {
             self.waived = run.tip.head;
+            return false;
         }
         is_refuted || (run.is_too_large() && (has_no_mark || last.is_none()))
     }
@@ -326,7 +363,7 @@ impl Vetting {
             self.secret = net.rng.u64(..);
         }
         let began = *self.began.get_or_insert(net.now);
-        let last = self.run.as_ref().and_then(|run| Some(run.marks.back()?.round));
+        let last = self.run.as_ref().and_then(Run::last_mark);
         let round = self.proposed.map(|it| it.0.round).or(last).unwrap_or(self.asked.0);
         if round != self.asked.0 && net.now >= self.asked.1 {
             (self.asked, self.backoff) = ((round, net.now + LEAST_PAUSE), Backoff::default());

@@ -28,6 +28,7 @@ mod ghosts;
 mod guests;
 mod handovers;
 mod heartbeats;
+mod held_rounds;
 mod histories;
 mod hubs;
 mod keys;

@@ -1,0 +1,130 @@
+//! Honest peers whose replay waits for their witnesses.
+
+use std::time::Duration;
+
+use murmuration_core::wire::{Frame, Mark, Message};
+use murmuration_core::{Position, Round};
+
+use crate::steps::{HOST, STRETCH, assert_gets_on, lost_gaps, run_to, status};
+use crate::village::{Village, identity};
+
+/// Two seats, one event, and then a quiet stretch that both logs have dropped.
+fn world_with_a_hole() -> Village {
+    let mut village = Village::of(2).listing(&[HOST]);
+    run_to(&mut village, HOST, STRETCH - 200);
+    assert!(village.accepts(HOST, "retained"));
+    run_to(&mut village, HOST, 2 * STRETCH + 200);
+    let hole = Round(STRETCH + 1)..Round(2 * STRETCH + 1);
+    village.houses.iter_mut().for_each(|house| house.holes.push(hole.clone()));
+    village
+}
+
+fn assert_has_it_all(village: &mut Village, index: usize) {
+    village.settle();
+    assert_eq!((village.story(index), lost_gaps(village, index)), (village.story(HOST), vec![]));
+}
+
+#[test]
+fn a_newcomer_whose_disk_hangs_does_not_skip_the_rounds_that_it_holds() {
+    let mut village = world_with_a_hole();
+    let newcomer = village.add(HOST);
+    village.houses[newcomer].is_frozen = true;
+    village.run(10.0);
+    village.houses[newcomer].is_frozen = false;
+    assert_has_it_all(&mut village, newcomer);
+}
+
+#[test]
+fn a_newcomer_whose_marks_are_late_does_not_skip_the_rounds_that_it_holds() {
+    let mut village = world_with_a_hole();
+    let until = village.now + Duration::from_secs(6);
+    village.censor = Some(Box::new(move |now, _, datagram| {
+        let is_mark = |it| matches!(it, Frame::Message(Message::Mark(_)));
+        now < until && Frame::parse(datagram).flatten().any(is_mark)
+    }));
+    let newcomer = village.add(HOST);
+    assert_has_it_all(&mut village, newcomer);
+}
+
+/// Has the host answer as if its ledger had dropped the names of the checkpoints between the first and
+/// `next`, as that of a world with over 1,024 does.
+fn forget_checkpoints(village: &mut Village, next: Round) {
+    let world = village.world.id();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let Frame::Message(Message::Mark(answer)) = frame
+            && from == HOST
+            && answer.question.round < next
+        {
+            answer.mark = Mark { round: Round(0), ..answer.mark };
+            answer.signature = identity(HOST).sign(&answer.statement(&world));
+        }
+    }));
+}
+
+#[test]
+fn a_newcomer_gets_the_events_before_a_hole_whose_checkpoints_its_witness_has_forgotten() {
+    let mut village = world_with_a_hole();
+    assert!(village.accepts(HOST, "after the hole"));
+    forget_checkpoints(&mut village, Round(2 * STRETCH + 1));
+    let newcomer = village.add(HOST);
+    assert_has_it_all(&mut village, newcomer);
+}
+
+/// It was stopped just after it had got its checkpoint, and there is more to replay than it can hold.
+#[test]
+fn a_newcomer_gets_through_a_busy_time_whose_checkpoints_its_witness_has_forgotten() {
+    let small = |it: &mut Village| it.world.capacity_bytes_per_s = 200_000;
+    let mut village = Village::with_settings(1, small).listing(&[HOST]);
+    let newcomer = village.add(HOST);
+    while village.houses[newcomer].disk.is_empty() {
+        village.run(0.001);
+    }
+    village.cut_power(newcomer);
+    village.add(HOST);
+    village.settle();
+    let last = (0..45).map(|_| village.pass_checkpoint(HOST)).last().unwrap();
+    forget_checkpoints(&mut village, last.round);
+    village.start(newcomer, HOST);
+    assert_gets_on(&mut village, newcomer, HOST, 90.0);
+    assert_eq!(village.houses[newcomer].events, village.houses[HOST].events);
+}
+
+/// The world has lost its quorum, and the owner starts a new peer to recover it. A recovery keeps only what
+/// the roll call has found.
+#[test]
+fn a_roll_call_does_not_end_without_the_rounds_that_wait_for_witnesses() {
+    let mut village = Village::of(4).listing(&[1]);
+    assert!(village.accepts(HOST, "accepted"));
+    village.run(1.0);
+    (2..4).for_each(|index| village.cut_power(index));
+    let caller = village.add(HOST);
+    while village.houses[caller].disk.is_empty() {
+        village.run(0.001);
+    }
+    village.cut_power(1);
+    village.run(1.0);
+    village.with(caller, |peer, now| peer.call_roll(now)).unwrap();
+    village.run(10.0);
+    let early = village.with(caller, |peer, _| peer.roll().cloned());
+    village.start(1, HOST);
+    village.run(10.0);
+    let roll = early.or_else(|| village.with(caller, |peer, _| peer.roll().cloned()));
+    assert_eq!(roll.expect("it ends").position, Position(1));
+}
+
+/// No mark can confirm the last rounds of logs that break off in the middle of a term of a past council.
+#[test]
+#[should_panic(expected = "a retained event is missing")]
+fn known_issue_a_newcomer_skips_retained_rounds_that_no_mark_follows() {
+    let mut village = Village::of(2).listing(&[HOST]);
+    let mark = status(&mut village, HOST).round.0.next_multiple_of(32);
+    run_to(&mut village, HOST, mark);
+    assert!(village.accepts(HOST, "retained"));
+    village.add(HOST);
+    village.settle();
+    let hole = Round(mark + 30)..village.pass_checkpoint(HOST).round;
+    village.houses.iter_mut().for_each(|house| house.holes.push(hole.clone()));
+    let newcomer = village.add(HOST);
+    village.settle();
+    assert!(village.story(newcomer).contains(&"retained".into()), "a retained event is missing");
+}
