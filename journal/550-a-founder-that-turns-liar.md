@@ -34,6 +34,7 @@ That ends once its head is in the council that a majority says is sitting. Until
 
 **A bug of the first version.** It asked witnesses whether they lacked the round after its head. Where their logs broke off before a mark, they had that round, so the newcomer neither delivered nor skipped (the fuzzer's seed 4000110).
 It now asks about the round after those that it holds, and those are then part of its `lost` gap.
+[600](600-a-skip-past-held-rounds.md), [601](601-witnesses-that-have-forgotten.md) and [602](602-a-roll-call-without-the-held-rounds.md) are three more.
 
 **Cost.** Two more messages, and no change of a format. A peer of an earlier build does not answer them, so it counts as a silent witness. Rounds that are held are applied twice.
 In a simulated world of four seats with round trips of 40 ms, as means of ten joins, a newcomer is `live` after 3.66 s where it took 3.56 s. With a ticket and silent lasting contacts it takes 6.64 s.
@@ -42,8 +43,8 @@ On the overloaded lines of `regressions/crowded-server`, seeds 0 to 1499, 51 joi
 
 **What is left.** Whoever has a quorum of a past council's keys can still mislead or stop these:
 
-- A peer of the table's last two rows, if its witnesses are silent for that long. `known_issue_a_lying_founder_misleads_a_returning_guest…` shows it.
+- A peer of the table's last two rows, if its witnesses are silent for that long, or if the liar keeps it from rounds that they could confirm. `known_issue_a_lying_founder_misleads_a_returning_guest…` shows it.
 - A member that has a seat in its own ledger, has no lasting contacts, or was only paused or cut off.
 - A peer whose witnesses lie, or are behind without knowing it, so that most take that council to be sitting. [A lone contact that is the founder](213-a-made-up-world.md) is one case.
-- Any peer, in the rounds of a council of over 64 seats, or in 32,768 rounds on end of which most witnesses remember no checkpoint. A ledger names 1,024.
+- Any peer, in the rounds of a council of over 64 seats, or in a stretch of which most witnesses [have forgotten a checkpoint](601-witnesses-that-have-forgotten.md). A ledger names 1,024.
 - Any peer within 48 rounds of that council's last, with a second proof, unless witnesses confirmed that round to it.

@@ -312,3 +312,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [573](573-what-another-world-left-in-a-folder.md) A cursor and a way back of another world
 - [574](574-a-cursor-that-would-not-go-back.md) A refused cursor would not go back, and `tail` took no checksum
 - [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers can still hold up
+- [600](600-a-skip-past-held-rounds.md) A skip lost rounds that waited for witnesses
+- [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
+- [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
