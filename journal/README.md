@@ -316,3 +316,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [591](591-a-trusted-log-kept-its-lineage.md) A trusted log kept the lineage of the run that it gave up
 - [592](592-a-date-that-never-moved.md) A connection's date that never moved, and a key that looked like a request
 - [593](593-a-cursor-of-another-founding.md) A cursor of another founding skipped events
+- [600](600-a-skip-past-held-rounds.md) A skip lost rounds that waited for witnesses
+- [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
+- [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
