@@ -18,4 +18,4 @@ Rarely a member that fell behind is still replaying 40 s after the load has ende
 Before [550](550-a-founder-that-turns-liar.md) was fixed they were 46 and 6.
 
 **Tests.** `a_voter_that_was_once_silent_is_asked_again…` for the fix. For what is left, "a newcomer to overloaded lines may replay nothing until the load ends", in the lab's `known/mod.rs`.
-That row judges only the first seed that fails, and no test shows the rarer `NoProgress`.
+That row judges only the first seed that fails, so `known_issue_a_member_still_replays…` beside it shows the rarer `NoProgress`.

@@ -319,3 +319,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [600](600-a-skip-past-held-rounds.md) A skip lost rounds that waited for witnesses
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
+- [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
