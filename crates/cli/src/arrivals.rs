@@ -110,6 +110,9 @@ struct Times {
     bytes: usize,
     /// The first that were read since calls seemed to account for all.
     opening: Option<Vec<u8>>,
+    /// Whether any byte has been read that can begin a WebSocket's frame, and whether by the last call's end.
+    has_binary: bool,
+    had_binary: bool,
 }
 
 impl Times {
@@ -157,8 +160,17 @@ impl Caller {
         let mut times = lock(&self.0.times);
         times.bytes = bytes.map_or(0, |bytes| times.bytes.saturating_sub(bytes));
         times.read = (times.bytes > 0).then_some(times.last_read);
-        times.ended = times.last_read;
+        (times.ended, times.had_binary) = (times.last_read, times.has_binary);
         times.opening = (times.bytes == 0).then(Vec::new);
+    }
+
+    /// Says that the last request has opened a WebSocket. If frames may have come with it, their bytes may
+    /// have been counted as its own. Each message is then dated by the last read of the call before.
+    pub fn begin_socket(&self) {
+        let mut times = lock(&self.0.times);
+        if times.had_binary {
+            (times.bytes, times.read) = (usize::MAX, Some(times.ended));
+        }
     }
 
     /// Says that a WebSocket's message of this length has been read.
@@ -235,8 +247,10 @@ impl AsyncRead for Watched {
                 let since = times.unread.unwrap_or(book.epoch);
                 times.read.get_or_insert(since);
                 (times.last_read, times.bytes) = (since, times.bytes.saturating_add(count));
+                let new = &buffer.filled()[buffer.filled().len() - count..];
+                // A frame begins with its opcode, which is under 3 unless the top bit is set.
+                times.has_binary = times.has_binary || new.iter().any(|it| !(3..128).contains(it));
                 if let Some(opening) = &mut times.opening {
-                    let new = &buffer.filled()[buffer.filled().len() - count..];
                     opening.extend(new.iter().take(OPENING_BYTES - opening.len()));
                 }
                 // What the sender had no room for comes in as room is made, and is as old.

@@ -70,6 +70,7 @@ async fn converse(
     caller: Source,
     mut reader: Option<Reader>,
 ) -> Result<(), axum::Error> {
+    caller.iter().for_each(|caller| caller.begin_socket());
     let mut replies = FuturesOrdered::new();
     loop {
         tokio::select! {

@@ -4,7 +4,8 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use serde_json::{Value, json};
-use tungstenite::Message;
+use tungstenite::protocol::Role;
+use tungstenite::{Message, WebSocket};
 
 use crate::harness::{PATIENCE, Peer, World, eventually};
 use crate::owner::{accepted, story, wait_for};
@@ -256,5 +257,42 @@ fn a_key_that_begins_like_a_request_does_not_make_its_call_seem_newer() {
         assert_eq!(fate(&peer, path), "never");
         stream.write_all(rest.as_bytes()).unwrap();
         assert!(response(&stream).contains(r#""error":"unknown""#), "{key}");
+    }
+}
+
+#[test]
+fn a_frame_that_was_sent_before_its_socket_opened_is_no_newer_than_it_is() {
+    let world = World::new();
+    let peer = world.found("a");
+    let frame = |key: &str| {
+        let call = json!({ "type": "publish", "ref": 1, "payload": "", "idempotency_key": key });
+        let call = call.to_string();
+        [&[0x81, 0x80 | call.len() as u8, 0, 0, 0, 0], call.as_bytes()].concat()
+    };
+    // Each header with no space after its name is counted as a byte longer than it is.
+    let upgrade = format!(
+        "GET /v1/socket?access_token={} HTTP/1.1\r\nHost:{}\r\nConnection:Upgrade\r\nUpgrade:websocket\r\n\
+         Sec-WebSocket-Version:13\r\nSec-WebSocket-Key:dGhlIHNhbXBsZSBub25jZQ==\r\n{}\r\n",
+        peer.token,
+        peer.api,
+        "a:b\r\n".repeat(90)
+    );
+    for (key, whole) in [("first", vec![]), ("second", frame("other"))] {
+        let (call, mut stream) = (frame(key), connect(&peer));
+        stream.write_all(&[upgrade.as_bytes(), &whole, &call[..10]].concat()).unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(0);
+            stream.read_exact(std::slice::from_mut(head.last_mut().unwrap())).unwrap();
+        }
+        let mut socket = WebSocket::from_raw_socket(stream, Role::Client, None);
+        if !whole.is_empty() {
+            socket.read().unwrap();
+        }
+        assert_eq!(fate(&peer, key), "never");
+        socket.get_mut().write_all(&call[10..]).unwrap();
+        assert!(socket.read().unwrap().to_string().contains(r#""status":504"#), "{key}");
+        socket.get_mut().write_all(&call).unwrap();
+        assert!(socket.read().unwrap().to_string().contains("position"), "{key}");
     }
 }
