@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::chain::block::Block;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelSet};
+use crate::chain::parcel::{Parcel, ParcelSet, Scope};
 use crate::chain::sum::Sum;
 use crate::types::{Hash, PeerId, Scheme};
 
@@ -49,16 +49,31 @@ impl Shared {
 
 impl Shared {
     /// The parcel in `bytes`, if it is well formed and `author` signed it.
-    pub(crate) fn verify(&self, world: &Hash, author: PeerId, bytes: &[u8]) -> Option<Arc<Parcel>> {
+    pub(crate) fn verify(
+        &self,
+        scope: &Scope,
+        author: PeerId,
+        bytes: &[u8],
+    ) -> Option<Arc<Parcel>> {
         let check = || {
             let parcel = Parcel::parse(author, Bytes::copy_from_slice(bytes)).ok()?;
-            parcel.is_authentic(world).then(|| Arc::new(parcel))
+            scope.covers(&parcel).then(|| Arc::new(parcel))
         };
         #[cfg(feature = "lab")]
         if let Some(tables) = &self.tables {
-            return tables.verify((world, author, bytes), check);
+            return tables.verify((&scope.history, author, bytes), check);
         }
         check()
+    }
+
+    /// Whether every parcel of a set is signed by its author.
+    pub(crate) fn verify_set(&self, scope: &Scope, set: &ParcelSet) -> bool {
+        #[cfg(feature = "lab")]
+        if let Some(tables) = &self.tables {
+            let verify = |it: &Arc<Parcel>| self.verify(scope, it.author, &it.bytes).is_some();
+            return tables.verify_set(&scope.history, set, || set.parcels().iter().all(verify));
+        }
+        scope.covers_all(set.parcels())
     }
 
     /// Applies the next round's sealed set to `ledger`.

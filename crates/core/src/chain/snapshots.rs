@@ -85,7 +85,8 @@ impl Snapshots {
             rivals.map(votes).max().unwrap_or(0)
         };
         let floor = self.floor(council.len());
-        let needed = floor.max(council.thresholds().liars + 1);
+        // Liars can repeat the hash of a game that has a bug, so two honest games must have computed it.
+        let needed = floor.max(council.thresholds().liars + floor.clamp(1, 2));
         // A leader needs only the floor from then on, or liars could stop it by withdrawing.
         self.leader
             .take_if(|(it, _)| votes(it) < floor || rival_votes(it) >= votes(it).max(needed));

@@ -32,6 +32,8 @@ pub(crate) struct RateLimits {
     pub heartbeats: Debts,
     /// For false signatures on parcels.
     pub forgeries: Debts,
+    /// For late parcels that must be looked up in the log.
+    pub stragglers: Debts,
 }
 
 pub(crate) struct RateLimit {
@@ -68,8 +70,9 @@ impl RateLimits {
     pub fn new() -> Self {
         let rate_limit = |streams| RateLimit { streams, bytes_per_s: 0.0, debts: Debts::default() };
         let (requests, urgent, pushes) = (rate_limit(1.5), rate_limit(0.5), rate_limit(3.0));
-        let (replies, heartbeats, forgeries) = Default::default();
-        Self { requests, history: rate_limit(1.5), urgent, pushes, replies, heartbeats, forgeries }
+        let (replies, heartbeats, forgeries, stragglers) = Default::default();
+        let history = rate_limit(1.5);
+        Self { requests, history, urgent, pushes, replies, heartbeats, forgeries, stragglers }
     }
 
     pub fn review(&mut self, net: &Net, stream_bytes_per_s: f64) {
@@ -80,7 +83,9 @@ impl RateLimits {
                 .min(MOST_SHARE * net.uplink.bytes_per_s());
             rate_limit.debts.review(net.now);
         }
-        for debts in [&mut self.replies, &mut self.heartbeats, &mut self.forgeries] {
+        for debts in
+            [&mut self.replies, &mut self.heartbeats, &mut self.forgeries, &mut self.stragglers]
+        {
             debts.review(net.now);
         }
     }

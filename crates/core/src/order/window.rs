@@ -95,14 +95,17 @@ impl Window {
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
         done.pool.abandon(net);
-        let left_out = |parcel: &&Arc<Parcel>| block.set.named(parcel.header.name).next().is_none();
-        let late = Vec::from_iter(done.pool.parcels().filter(left_out));
-        let names = late.iter().map(|parcel| parcel.header.name).collect();
+        let left_out = |name: ParcelId| block.set.named(name).next().is_none();
+        let pooled = done.pool.parcels().filter(|parcel| left_out(parcel.header.name));
+        let mut late = Vec::from_iter(pooled.map(|it| (it.header.name, it.event_count())));
+        let is_new = |name| left_out(name) && done.pool.versions(name).next().is_none();
+        late.extend(done.turned_away.into_iter().filter(|it| is_new(it.0)));
+        let names = late.iter().map(|it| it.0).collect();
         self.recent.push_front(Recent { block: block.clone(), term, late: names });
         self.recent.truncate(RECENT_ROUNDS);
         self.head = ledger.head;
         self.open_round(net, ledger, ledger.head + WINDOW);
-        late.iter().map(|parcel| parcel.event_count()).sum()
+        late.iter().map(|it| it.1).sum()
     }
 
     /// The set with this digest, if this peer has it.

@@ -96,7 +96,7 @@ impl Peer {
                 new.push(Arc::new(parcel));
             }
         }
-        if new.len() < 2 || !Parcel::are_authentic(&new, &replica.ledger.generation()) {
+        if new.len() < 2 || !Parcel::are_authentic(&new, |round| replica.ledger.scope(round)) {
             new.clear();
         }
         new

@@ -126,15 +126,18 @@ impl Peer {
 
     /// Seals empty rounds on its own signature, as if that were a proof.
     pub fn forge_rounds(&mut self, now: Time, rounds: u64) {
+        (0..rounds).for_each(|_| self.forge_round(now, Vec::new()));
+    }
+
+    /// The same for one round of any parcels.
+    pub fn forge_round(&mut self, now: Time, parcels: Vec<Arc<Parcel>>) {
         self.wake(now);
-        for _ in 0..rounds {
-            let Some(Replica { ledger, .. }) = &self.replica else { return };
-            let (round, step, digest) = (ledger.head + 1, Step::Precommit, ParcelSet::EMPTY);
-            let anchor = ledger.term(round).anchor;
-            let statement =
-                Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
-            self.deliver(Arc::default(), self.sign_vote(statement, Memory::Sure).map(Arc::new));
-        }
+        let Some(Replica { ledger, .. }) = &self.replica else { return };
+        let set = Arc::new(ParcelSet::from(parcels));
+        let (round, step, digest) = (ledger.head + 1, Step::Precommit, set.digest());
+        let anchor = ledger.term(round).anchor;
+        let statement = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+        self.deliver(set, self.sign_vote(statement, Memory::Sure).map(Arc::new));
     }
 
     /// Where the vote on the next round stands here, for whoever is debugging it.

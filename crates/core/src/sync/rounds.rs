@@ -27,6 +27,8 @@ const FIRST_ROUND_BYTES: u64 = 32 << 10;
 /// About how much is fetched ahead of the round that is next.
 const AHEAD_BYTES: u64 = 16 << 20;
 const MAX_AHEAD_ROUNDS: u64 = 8192;
+/// What a parcel's signature takes to check in a batch.
+const SIGNATURE_US: u64 = 27;
 
 /// One round, as a server sends it.
 #[derive(Serialize, Deserialize)]
@@ -167,8 +169,13 @@ impl Rounds {
         }
     }
 
-    /// Checks the round after the ledger's head, if it is here. Its proof covers its parcels' signatures.
-    pub fn check_next(&mut self, ledger: &Ledger, notary: &mut Notary) -> Option<Checked> {
+    /// Checks the round after the ledger's head, if it is here. No proof stands in for a publisher's signature.
+    pub fn check_next(
+        &mut self,
+        ledger: &Ledger,
+        notary: &mut Notary,
+        shared: &Shared,
+    ) -> Option<Checked> {
         let round = ledger.head + 1;
         while let Some(&old) = self.served.keys().next().filter(|&&first| first < round) {
             self.remove(old);
@@ -191,6 +198,10 @@ impl Rounds {
         };
         Some(match verdict {
             Verdict::Certificate => {
+                notary.spent_us += SIGNATURE_US * set.parcels().len() as u64;
+                if !shared.verify_set(&ledger.scope(round), &set) {
+                    return Some(Checked::False(server));
+                }
                 self.checked.clone_from(&proof);
                 Checked::Sealed(set, proof)
             }

@@ -381,3 +381,13 @@ fn seats_whose_certificates_have_run_out_can_restart_and_vote_until_they_are_off
     village.run(30.0);
     assert!(village.accepts(0, "alone"));
 }
+
+#[test]
+#[should_panic(expected = "Expired")]
+fn known_issue_a_certificate_that_was_signed_on_a_clock_far_ahead_expires_all_others() {
+    let mut village = certified(&[HOUR, HOUR]);
+    certify(&mut village, 2, 1000 + 365 * 24 * 3600, HOUR);
+    village.add(0);
+    village.run(5.0);
+    assert_eq!(standing(&mut village, 1), Ok(()));
+}

@@ -268,3 +268,18 @@ fn a_peer_serves_history_within_its_upload_limit_and_even_at_a_limit_of_nothing(
         assert!(40 * MAX_PAYLOAD_BYTES <= seconds * most_bytes_per_s, "it took {seconds} s");
     }
 }
+
+#[test]
+#[should_panic(expected = "it has no state")]
+fn known_issue_a_newcomer_waits_for_the_next_snapshot_if_the_newest_is_older_than_every_log() {
+    let mut village = Village::of(3);
+    village.hand_over(0..3, &snapshot(1, "old", 10));
+    village.fill(100);
+    let kept = village.with(0, |peer, now| peer.status(now).round);
+    village.fill(100);
+    village.houses.iter_mut().for_each(|house| house.retains_from = kept);
+    let newcomer = village.add(0);
+    village.settle();
+    let [Gap::Lost { through, .. }] = village.houses[newcomer].gaps[..] else { panic!("one gap") };
+    assert!(village.fetch(newcomer, through.0).is_some(), "it has no state");
+}

@@ -1,6 +1,6 @@
 //! The memo that simulated peers share, to save time and memory. It is not in a player's build.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -25,6 +25,8 @@ pub(super) struct Tables {
     /// One worker's own copies, so that counting references stays within one core's cache.
     nearby: Arc<Mutex<Verified>>,
     verified: Arc<Mutex<Verified>>,
+    /// The sets that are authentic, by a hash of what they are signed for and by whom.
+    sets: Arc<Mutex<BTreeSet<Hash>>>,
     applied: Arc<Mutex<BTreeMap<Application, Applied>>>,
     /// What the peers' logs hold: blocks by their chain and proof, and checkpoints' ledgers by their hash.
     blocks: Originals<Block>,
@@ -97,6 +99,15 @@ impl Tables {
         let copy = Arc::new(Parcel::clone(&parcel));
         nearby.insert(key, copy.clone());
         Some(copy)
+    }
+
+    /// What `check` makes of a set, unless another peer has already found it authentic.
+    pub fn verify_set(&self, world: &Hash, set: &ParcelSet, check: impl FnOnce() -> bool) -> bool {
+        let mut name = blake3::Hasher::new_keyed(world);
+        set.parcels().iter().for_each(|parcel| _ = name.update(&parcel.author.0));
+        let name = name.update(set.hash()).finalize().into();
+        let is_known = set.parcels().is_empty() || lock(&self.sets).contains(&name);
+        is_known || check().then(|| lock(&self.sets).insert(name)).is_some()
     }
 
     pub fn apply(

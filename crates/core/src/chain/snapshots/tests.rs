@@ -85,9 +85,27 @@ fn as_many_seats_as_may_lie_seal_nothing_even_if_nobody_contradicts_them() {
         count.report(0..liars, Some(offer(20, b'n')));
         count.report(liars..seats, None);
         assert_eq!(count.settle(), "");
-        count.report(liars..=2 * liars, Some(offer(10, b'a')));
+        count.report(liars..=2 * liars + 1, Some(offer(10, b'a')));
         assert_eq!(count.settle(), "a");
     }
+}
+
+#[test]
+fn liars_who_repeat_the_hash_of_one_faulty_game_do_not_seal_it() {
+    for (seats, liars) in [(10, 1), (20, 2), (100, 10), (2048, 204)] {
+        let mut count = Count::of(seats);
+        count.report(0..=liars, Some(offer(10, b'b')));
+        count.report([liars + 1], Some(offer(10, b'a')));
+        assert_eq!(count.settle(), "", "{seats} seats");
+    }
+}
+
+/// The ledger sees the same if the twelve are right and the ten lie. It must then seal, or liars could stop every seal.
+#[test]
+#[should_panic(expected = "a wrong hash is sealed")]
+fn known_issue_liars_and_two_games_with_one_bug_outvote_ten_games_that_are_right() {
+    let seats = "b".repeat(12) + &"a".repeat(10) + &"-".repeat(78);
+    assert_ne!(sealed(&seats), "b", "a wrong hash is sealed");
 }
 
 #[test]
@@ -109,11 +127,11 @@ fn liars_of_different_councils_do_not_add_up() {
 fn liars_can_neither_fill_the_ledger_nor_crowd_out_an_honest_report() {
     let mut count = Count::of(200);
     count.seat(0..100, 10);
-    for turn in 0..11 {
+    for turn in 0..12 {
         count.report([10 + turn], Some(offer(10, b'a')));
         for junk in 0..=u8::MAX {
             count.report((0..10).chain(100..200), Some(offer(junk.into(), junk | 128)));
-            assert!(count.snapshots.reports.len() <= 21);
+            assert!(count.snapshots.reports.len() <= 22);
         }
     }
     assert_eq!(count.settle(), "a");

@@ -394,6 +394,18 @@ fn empty_rounds_between_events_push_out_only_those_that_a_snapshot_covers() {
     assert_eq!(growing.grow(1, 0).retained_after, Position(10));
 }
 
+#[test]
+#[should_panic(expected = "the log outgrows its retention")]
+fn known_issue_a_trickle_of_events_with_no_snapshot_takes_a_log_past_its_retention() {
+    let mut growing = Growing::new();
+    for _ in 0..20 {
+        growing.grow(4, 0);
+        growing.grow(1, 1);
+        let bytes = growing.grow(5, 0).retained_bytes;
+        assert!(bytes <= 3 * RETENTION, "the log outgrows its retention");
+    }
+}
+
 /// One event in each stretch keeps that from being dropped as quiet.
 #[test]
 fn void_parcels_cannot_take_a_log_past_its_retention() {

@@ -1,0 +1,103 @@
+//! Events that come too late, by however much.
+
+use murmuration_core::Gap;
+use murmuration_core::wire::{Frame, Message, Parcel};
+
+use crate::forgery::{hand_over, tell};
+use crate::steps::{BOB, HOST};
+use crate::village::{Village, identity};
+
+const CAT: usize = 2;
+
+fn late_events(village: &Village, index: usize) -> u64 {
+    let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
+    village.houses[index].gaps.iter().map(late).sum()
+}
+
+/// Has a peer publish an event, and returns its parcel. Nothing that the peer sends meanwhile arrives.
+pub fn intercept(village: &mut Village, index: usize, payload: &'static str) -> Vec<u8> {
+    village.wiretap = Some(index);
+    village.publish(index, payload).unwrap();
+    let parcel = (0..500).find_map(|_| {
+        village.run(0.001);
+        let mut frames = village.tapped.iter().flat_map(|it| Frame::parse(&it.2).flatten());
+        frames.find_map(|frame| match frame {
+            Frame::Ball(_, parcel) => Some(parcel.to_vec()),
+            Frame::Message(Message::Submit(_, parcel)) => Some(parcel.to_vec()),
+            _ => None,
+        })
+    });
+    (village.wiretap, village.tapped) = (None, Vec::new());
+    parcel.expect("it is sent")
+}
+
+#[test]
+fn an_event_is_reported_once_however_late_it_comes() {
+    for (seconds, is_restarted) in [(2.0, false), (8.0, false), (60.0, false), (450.0, true)] {
+        let mut village = Village::of(3);
+        let parcel = intercept(&mut village, BOB, "late");
+        village.kill(BOB);
+        village.start(BOB, HOST);
+        village.run(seconds);
+        if is_restarted {
+            village.kill(HOST);
+            village.start(HOST, CAT);
+            village.settle();
+        }
+        for _ in 0..2 {
+            tell(&mut village, CAT, HOST, &Frame::Ball(0, &parcel));
+            village.run(1.5);
+            assert_eq!(late_events(&village, HOST), 1, "after {seconds} s");
+        }
+        assert!(village.story(HOST).is_empty());
+    }
+}
+
+#[test]
+fn neither_an_old_copy_of_a_delivered_event_nor_a_forgery_is_reported() {
+    let mut village = Village::of(3);
+    let parcel = intercept(&mut village, BOB, "in time");
+    [HOST, CAT].into_iter().for_each(|to| tell(&mut village, BOB, to, &Frame::Ball(0, &parcel)));
+    village.run(20.0);
+    let mut forged = parcel.clone();
+    forged[0] ^= 1;
+    for bytes in [parcel, forged] {
+        tell(&mut village, BOB, HOST, &Frame::Ball(0, &bytes));
+        village.run(1.5);
+    }
+    assert_eq!((village.story(HOST), late_events(&village, HOST)), (vec!["in time".into()], 0));
+}
+
+#[test]
+fn an_event_is_reported_though_its_publisher_has_since_been_evicted() {
+    let mut village = Village::of(3);
+    let parcel = intercept(&mut village, BOB, "late");
+    village.cut_power(BOB);
+    village.run(40.0);
+    assert_eq!(village.with(HOST, |peer, _| peer.slot_of(identity(BOB).id())), None);
+    let parcel = Parcel::parse(identity(BOB).id(), parcel.into());
+    hand_over(&mut village, BOB, &[HOST], &parcel.unwrap());
+    village.run(1.5);
+    assert_eq!(late_events(&village, HOST), 1);
+}
+
+#[test]
+fn a_hub_reports_an_event_that_it_has_turned_away() {
+    for seconds in [0.25, 2.0] {
+        let mut village = Village::on_strong_lines(66, 0, |_| {});
+        village.settle();
+        let mut find =
+            |is_hub| (0..66).find(|&it| village.with(it, |peer, _| peer.collects()) == is_hub);
+        let (hub, publisher) = (find(true).unwrap(), find(false).unwrap());
+        let parcel = intercept(&mut village, publisher, "late");
+        village.cut_power(publisher);
+        village.run(seconds);
+        tell(&mut village, publisher, hub, &Frame::Message(Message::Submit((0, 1), parcel.into())));
+        village.run(2.0);
+        assert_eq!(
+            (village.story(hub), late_events(&village, hub)),
+            (vec![], 1),
+            "after {seconds} s"
+        );
+    }
+}
