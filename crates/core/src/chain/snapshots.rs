@@ -3,7 +3,7 @@
 //! Only a game can compute its state, so seats report their games' hashes in the order. A hash
 //! *leads* once more seats of the sitting council report it than that council bears liars, and more
 //! than report any other at its position. It is *sealed* when it has led for a window, or at once if
-//! most seats report it. At least one honest game has then computed it.
+//! most seats report it. At least one honest game has then computed it, and two where liars are borne.
 //!
 //! The ledger keeps one report for each sitting seat. A liar can thus replace only its own report, and
 //! the reports of different councils never add up. `docs/snapshots.md` has the whole argument.
@@ -21,7 +21,7 @@ const MAX_SEALED: usize = 16;
 /// How many seats report in a round, on average at most (journal 103).
 const REPORTS_PER_ROUND: usize = 8;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Snapshots {
     /// Oldest first.
     pub sealed: Vec<Offer>,
@@ -32,8 +32,19 @@ pub(crate) struct Snapshots {
     /// Where the order stood when the present count began. Seats report their first snapshot from
     /// there on, so they choose the same one however often their games take one.
     start: (Round, Position),
+    /// Whether a hash needs two honest games. One will do in a world that was founded before
+    /// `murmuration/8`, since a replay of its history must seal what was sealed then.
+    needs_two: bool,
     /// The round under way has brought a report.
+    #[serde(skip)]
     has_news: bool,
+}
+
+impl Default for Snapshots {
+    fn default() -> Self {
+        let (sealed, reports, leader, start) = Default::default();
+        Self { sealed, reports, leader, start, needs_two: true, has_news: false }
+    }
 }
 
 /// The mean number of rounds that a seat waits before it reports.
@@ -86,7 +97,8 @@ impl Snapshots {
         };
         let floor = self.floor(council.len());
         // Liars can repeat the hash of a game that has a bug, so two honest games must have computed it.
-        let needed = floor.max(council.thresholds().liars + floor.clamp(1, 2));
+        let honest = if self.needs_two { floor.clamp(1, 2) } else { 1 };
+        let needed = floor.max(council.thresholds().liars + honest);
         // A leader needs only the floor from then on, or liars could stop it by withdrawing.
         self.leader
             .take_if(|(it, _)| votes(it) < floor || rival_votes(it) >= votes(it).max(needed));

@@ -142,6 +142,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "may stop the world")]
+    fn known_issue_a_second_loss_of_a_third_may_stop_a_large_world() {
+        for members in [10_000, 100_000] {
+            let survival = draw(members, 10).after_loss().survival(PLANNED_OUTAGE);
+            assert!(survival >= SURVIVAL, "it may stop the world: {survival}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "848 chosen lines")]
+    fn known_issue_a_flood_on_chosen_seats_stops_a_world_that_bears_a_larger_outage() {
+        let council = draw(10_000, 10).fresh();
+        let enough = council.seats - council.quorum() + 1;
+        assert!(enough as f64 > PLANNED_OUTAGE * 10_000.0, "{enough} chosen lines stop the world");
+    }
+
+    #[test]
     fn where_everyone_sits_nothing_is_left_to_chance() {
         assert_eq!(draw(100, 10).outage_survived_percent(), 44);
         assert_eq!(draw(2, 10).outage_survived_percent(), 0);

@@ -298,4 +298,16 @@ mod tests {
             assert!(hopeless.miss_chance(40.0) > 0.5);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the bound is not met")]
+    fn known_issue_the_chance_of_a_miss_is_not_bounded_with_many_dead_links_or_long_round_trips() {
+        let meets = |dead, round_trip_ms| {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            let world = Conditions { round_trip, ..world(10_000, 0.01, dead) };
+            world.miss_chance(40.0) <= params::MISS_TARGET
+        };
+        assert!(meets(0.1, 300));
+        assert!(meets(0.25, 300) || meets(0.1, 600), "the bound is not met");
+    }
 }

@@ -10,6 +10,7 @@ use murmuration_core::wire::{
 };
 use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Scheme, Status};
 
+use crate::forgery::round_under_way;
 use crate::village::{Village, identity};
 
 const LIAR: usize = 0;
@@ -189,4 +190,22 @@ fn timers_that_were_all_sped_up_return_to_their_own_pace() {
     let rounds = round(&mut village).since(before);
     assert!((170..230).contains(&rounds), "{rounds} rounds in 20 s");
     assert!(village.accepts(5, "on time"));
+}
+
+/// Each sends one parcel a round, whose index claims that 80 came before it.
+#[test]
+#[should_panic(expected = "the world is throttled")]
+fn known_issue_two_cheaters_can_have_a_world_throttled_that_is_not_flooded() {
+    let mut village = Village::of(20);
+    let first = round_under_way(&mut village, VICTIM) + 3;
+    for (liar, ahead) in [2, 3].into_iter().flat_map(|liar| (0..20).map(move |it| (liar, it))) {
+        let slot = village.with(VICTIM, |peer, _| peer.slot_of(identity(liar).id())).unwrap();
+        let (name, mut items) = (ParcelId { slot, index: 80 }, Vec::new());
+        Item::Piece(&[0; 1000]).write(&mut items);
+        let header = Header { round: first + ahead, name, sequence: 0, fraction: 0 };
+        let parcel = Parcel::sign(&village.world.id(), &identity(liar), header, &items);
+        tell(&mut village, liar, &Frame::Ball(0, &parcel.bytes));
+    }
+    village.run(1.0);
+    assert_eq!(status(&mut village).counters.throttles, 0, "the world is throttled");
 }

@@ -296,6 +296,32 @@ fn a_liar_that_claims_to_have_the_rounds_cannot_keep_a_member_from_skipping() {
     assert_eq!(village.phase(VICTIM), Phase::Live, "{}", village.reason(VICTIM));
 }
 
+/// The liar alone retains the rounds, and gives out one in each two seconds.
+#[test]
+#[should_panic(expected = "it still replays")]
+fn known_issue_a_server_that_drips_true_rounds_keeps_a_member_from_skipping() {
+    let mut village =
+        Village::with_settings(3, |it| it.followers.extend([LIAR, VICTIM])).listing(&[HOST]);
+    let head = village.with(VICTIM, |peer, now| peer.status(now)).round;
+    village.cut_power(VICTIM);
+    village.outlive_retention(HOST);
+    village.houses[LIAR].retains_from = Round(0);
+    let end = village.houses[HOST].retains_from;
+    village.forger = Some(Box::new(|from, _, frame| {
+        if from == LIAR && matches!(frame, Frame::Message(Message::Missing(_))) {
+            *frame = Frame::Message(Message::Ping(Default::default()));
+        }
+    }));
+    village.start(VICTIM, HOST);
+    for drop in 2..47 {
+        village.houses[LIAR].holes.clear();
+        village.houses[LIAR].holes.push(head + drop..end);
+        village.run(2.0);
+    }
+    assert!(village.with(VICTIM, |peer, now| peer.status(now)).round > head + 20, "none came");
+    assert_eq!(village.phase(VICTIM), Phase::Live, "it still replays");
+}
+
 /// The liar's first round is a true recovery, and is refused only because a later one gave it up.
 #[test]
 fn rounds_that_were_given_up_cannot_keep_a_member_from_skipping() {

@@ -100,6 +100,15 @@ fn liars_who_repeat_the_hash_of_one_faulty_game_do_not_seal_it() {
     }
 }
 
+#[test]
+fn a_world_from_before_that_rule_seals_what_it_sealed_then() {
+    let mut count = Count::of(100);
+    // No sealed hash, no report, no leader, a start at zero, and no news.
+    count.snapshots = crate::types::codec::unpack(&[0; 6]).unwrap();
+    count.report(0..11, Some(offer(10, b'a')));
+    assert_eq!(count.settle(), "a");
+}
+
 /// The ledger sees the same if the twelve are right and the ten lie. It must then seal, or liars could stop every seal.
 #[test]
 #[should_panic(expected = "a wrong hash is sealed")]

@@ -360,3 +360,45 @@ fn knocks_through_a_relay_cannot_use_up_their_targets_share_of_it() {
     let arrived = talk_through_a_pestered_relay(4, to_victim);
     assert_eq!(arrived, 100);
 }
+
+#[test]
+#[should_panic(expected = "the forged refusal is believed")]
+fn known_issue_whoever_sees_a_knock_can_forge_its_refusal() {
+    let mut net = Internet::new(&[Public, Public]);
+    net.send(0, net.contact(1), 100);
+    net.run(1);
+    let Some(Greeting::Knock(nonce, ..)) = Greeting::decode(&net.hosts[0].sent[0]) else {
+        panic!("it knocks")
+    };
+    net.arrive(net.hosts[1].outside, net.hosts[0].outside, &Greeting::Refusal(nonce).encode());
+    net.run(100);
+    assert!(net.hosts[0].refused_by.is_empty(), "the forged refusal is believed");
+}
+
+#[test]
+#[should_panic(expected = "it takes a false address")]
+fn known_issue_members_on_two_hosts_mislead_a_peer_that_has_one_honest_witness() {
+    let mut net = Internet::new(&[Public; 4]);
+    (1..3).for_each(|liar| net.hosts[liar].lie = Some(bystander(1)));
+    for _ in 0..8 {
+        (1..4).for_each(|to| net.send(0, net.contact(to), 100));
+        net.run(500);
+    }
+    assert_eq!(net.contact(0).addr, net.hosts[0].outside, "it takes a false address");
+}
+
+#[test]
+#[should_panic(expected = "the honest host is not dialled")]
+fn known_issue_several_keys_that_name_an_honest_host_keep_others_from_dialling_it() {
+    let mut net = Internet::new(&[Public, Public]);
+    let honest = net.contact(1);
+    for turn in 1..630 {
+        let addr = SocketAddr::new(honest.addr.ip(), 1);
+        (9..15).for_each(|liar| net.send(0, Contact { id: id(liar), addr, relay: None }, 100));
+        if turn >= 600 {
+            net.send(0, honest, 100);
+        }
+        net.run(100);
+    }
+    assert!(!net.hosts[1].received.is_empty(), "the honest host is not dialled");
+}
