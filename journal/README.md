@@ -320,3 +320,12 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [700](700-a-late-event-with-no-gap.md) A late event was dropped with no gap
+- [701](701-a-replay-that-checked-no-signature.md) A replay delivered an event that nobody broadcast
+- [702](702-an-event-of-a-made-up-world.md) An event that was published in a made-up world was delivered in the true one
+- [703](703-liars-behind-a-faulty-game.md) Liars sealed the hash of one faulty game
+- [704](704-a-frame-before-its-socket.md) A call was delivered after `never`, from a frame that came before its socket opened
+- [705](705-a-certificate-from-the-future.md) A certificate that is signed on a clock far ahead expires all others
+- [706](706-snapshots-retention-and-a-second-loss.md) A snapshot that is too old, a log that grows, and a second loss
+- [707](707-what-cheaters-can-still-do.md) What cheaters can still do
+- [708](708-what-the-transport-does-not-defend.md) What the transport does not defend
