@@ -329,3 +329,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [706](706-snapshots-retention-and-a-second-loss.md) A snapshot that is too old, a log that grows, and a second loss
 - [707](707-what-cheaters-can-still-do.md) What cheaters can still do
 - [708](708-what-the-transport-does-not-defend.md) What the transport does not defend
+- [709](709-admitted-delays.md) Delays that earlier entries admitted
