@@ -91,6 +91,29 @@ pub fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {
     }
 }
 
+/// An ambush of 2 to 12 peers, and up to six more outages from which some return with old or empty disks.
+pub fn old_disks(seed: u64) -> Scenario {
+    let mut dice = Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
+    let mut scenario = ambush(medley(seed, &mut dice), &mut dice);
+    scenario.peers = dice.size(&[((2.0, 6.0), 70), ((6.0, 10.0), 25), ((10.0, 13.0), 5)]);
+    for nth in 0..dice.0.random_range(1..=6) {
+        let how = dice.one_of([StopHow::Crash, StopHow::PowerLoss]);
+        let disk = dice.one_of([Return::RolledBack, Return::RolledBack, Return::Empty]);
+        let on = dice.one_of([Amount::Count(1), Amount::Count(1), Amount::Share(0.5)]);
+        scenario.faults.push(Fault {
+            name: format!("disk-{nth}"),
+            at_s: dice.scale(1.0, 8.0),
+            for_s: Some(dice.scale(0.1, 5.0)),
+            every_s: None,
+            times: None,
+            redraw: false,
+            on: Target::Random(on),
+            kind: FaultKind::Stop { how, disk, new_address: false },
+        });
+    }
+    scenario
+}
+
 /// Any size of world, and any faults at any times.
 fn medley(seed: u64, dice: &mut Dice) -> Scenario {
     let peers = dice.size(&SIZES);

@@ -42,6 +42,9 @@ pub struct FuzzArgs {
     /// Take seeds from each family in turn, starting `--from` seeds into each.
     #[arg(long, conflicts_with_all = ["seed", "scenario"])]
     every_family: bool,
+    /// Make every seed an ambush with old and empty disks, and name those whose wrong answers are excused.
+    #[arg(long, conflicts_with_all = ["every_family", "scenario"])]
+    old_disks: bool,
     /// Give a seed up after this much real time, which counts as a failure.
     #[arg(long, value_name = "S", default_value_t = 600)]
     give_up_s: u64,
@@ -81,8 +84,10 @@ impl FuzzArgs {
             is_aimed,
             "a fault chooses its peers by watching the run: use `suite --seeds`"
         );
-        let draw = |seed| file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
+        let random = if self.old_disks { draw::old_disks } else { scenario };
+        let draw = |seed| file.clone().map_or_else(|| random(seed), |it| Scenario { seed, ..it });
         let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
+        let option = option.or(self.old_disks.then(|| " --old-disks".into()));
         let command = format!("murmuration-lab fuzz{}", option.unwrap_or_default());
         if let Some(seed) = self.seed {
             eprintln!("{}", toml::to_string(&draw(seed))?);
@@ -111,6 +116,10 @@ impl FuzzArgs {
             };
             let why = match &outcome {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
+                Outcome::Excused(it @ (Excuse::Rollbacks | Excuse::Amnesia)) if self.old_disks => {
+                    println!("seed {seed} was excused: {peers} peers, {it:?}");
+                    return Some(outcome);
+                }
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
                 _ if lateness != Lateness::default() && !self.safety_only => {
                     late.fetch_add(1, Ordering::Relaxed);
