@@ -197,7 +197,8 @@ pub enum StartError {
     match (.stands, .needs_repair) {
         (Position(0), false) => "after a recovery or a restored backup, this peer cannot vouch for the \
                                  reader's events after position 0".into(),
-        (stands, false) => format!("a restored backup or the owner's recovery gave up the events after position {stands}"),
+        (stands, false) => format!("a restored backup or the owner's recovery gave up the events after position {stands} \
+                                    (or may have, if the reader gave no checksum)"),
         (stands, true) => format!("the owner's recovery gave up the events after position {stands}"),
     },
     if *.needs_repair { "stop the peer, repair its data directory, start it again, " } else { "" }

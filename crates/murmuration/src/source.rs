@@ -10,7 +10,7 @@ use crate::bookmark::{Judge, Reader};
 use crate::clock::Clock;
 use crate::disk_thread::DiskHandle;
 use crate::feed::{Cursor, Deliveries, Feed};
-use crate::{Bookmark, GivenUp, Position, Stopped, lock};
+use crate::{Bookmark, Delivery, Gap, GivenUp, Position, Stopped, lock};
 
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
 /// one that can reach anybody in that history hears within a few heartbeats.
@@ -92,6 +92,11 @@ impl Source {
                     // Nothing shows where the two parted.
                     return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
                 }
+                // The log begins just after the place, so the reader would not even be told of a gap.
+                if matches!(delivery, Delivery::Gap(Gap::Lost { through, .. }) if through == place.position)
+                {
+                    lock(&self.judge).check_unproven(place.position)?;
+                }
             }
         }
         Ok(())
@@ -148,10 +153,10 @@ impl Source {
                 return Err(GivenUp { stands, needs_repair: true });
             }
         }
-        if self.reader == Reader::Game {
+        if self.reader != Reader::Showdown {
             let mut reached = Cursor::default();
             deliveries.iter().for_each(|(delivery, ..)| reached.pass(delivery));
-            judge.on_served(reached.position, &self.disk);
+            judge.served = judge.served.max(reached.position);
         }
         if place.history.is_none() && !deliveries.is_empty() {
             judge.end_doubt(&self.disk);

@@ -3,8 +3,8 @@
 use super::Peer;
 use crate::chain::sum::Sum;
 use crate::council::watermark::{Finding, Watermark};
-use crate::types::Round;
 use crate::types::codec::{pack, prefix};
+use crate::types::{Position, Round};
 use crate::vote::Memory;
 
 impl Peer {
@@ -23,6 +23,18 @@ impl Peer {
             Finding::Old => self.on_forgotten_vote(),
             Finding::Nothing => {}
         }
+    }
+
+    /// Takes where the log ended when its player vouched for it. Call this at that start and at every later
+    /// one, before anything else. If the log was a backup, the world now gives later positions to other events.
+    pub fn note_trust(&mut self, end: Position) {
+        self.fence.trusted_at = Some(end);
+    }
+
+    /// The last position that no trusted log, of this peer or of a seat, can have had used twice.
+    pub fn reused_after(&self) -> Option<Position> {
+        let sealed = self.replica.as_ref().and_then(|it| it.ledger.reused_after());
+        sealed.into_iter().chain(self.fence.trusted_at).min()
     }
 
     /// What its votes in a round say of its memory.

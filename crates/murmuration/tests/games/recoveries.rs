@@ -196,9 +196,8 @@ fn a_place_without_its_checksum_is_refused_there_too_and_also_after_a_restart() 
     resume_in_a_restored_backup(|bookmark| bookmark.position.into(), restart);
 }
 
-#[test]
-fn a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
-    let game = Game::new(20);
+/// Moves a lone host, which has one event, and publishes two more.
+fn trusted_host(game: &Game) -> Node {
     let ann = game.start("ann", None);
     publish(&ann, &["before"]);
     ann.stop().wait();
@@ -206,12 +205,44 @@ fn a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
     options.trust_folder = true;
     let ann = game.run(options);
     publish(&ann, &["moved", "on we go"]);
-    let told = GivenUp { stands: Position(1), needs_repair: false };
-    assert_eq!(next(&mut ann.subscribe(Position(2))), Err(told));
-    assert_eq!(next(&mut ann.subscribe(Position(1))).unwrap(), "moved");
-    assert_eq!(next(&mut ann.subscribe(Position(2))).unwrap(), "on we go");
+    ann
+}
+
+#[test]
+fn after_a_trusted_start_later_positions_need_their_checksums_for_good() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let told = Err(GivenUp { stands: Position(1), needs_repair: false });
+    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
+    let mut stream = ann.subscribe(Position(1));
+    assert_eq!(next(&mut stream).unwrap(), "moved");
+    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
     ann.stop().wait();
-    assert_eq!(next(&mut game.start("ann", None).subscribe(Position(2))).unwrap(), "on we go");
+    let ann = game.start("ann", None);
+    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
+    assert_eq!(next(&mut ann.subscribe(stream.bookmark())).unwrap(), "on we go");
+}
+
+#[test]
+fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_the_gap() {
+    let game = fast_world(20);
+    let ann = trusted_host(&game);
+    (0..2).for_each(|_| pass_checkpoint(&ann));
+    let start = ann.status().checkpoint.unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    (options.join, options.trust) = (vec![ann.status().contact.into()], Some(start));
+    let bob = game.run(options);
+    bob.live().wait().unwrap();
+    publish(&bob, &["later"]);
+    let told = Err(GivenUp { stands: Position(1), needs_repair: false });
+    assert_eq!(next(&mut bob.subscribe(start.position)), told);
+    // Its log has no checksum for the position at which it begins.
+    let other = Bookmark { checksum: Some(1), ..start.position.into() };
+    assert_eq!(next(&mut bob.subscribe(other)), told);
+    let mut stream = bob.subscribe(Position(0));
+    let mut read = || stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
+    assert!(matches!(read(), Delivery::Gap(Gap::Lost { .. })));
+    while !matches!(read(), Delivery::Event(it) if it.payload == "later") {}
 }
 
 /// A showdown that is over as soon as it has read what follows a position.
@@ -234,10 +265,8 @@ fn a_showdown_in_a_trusted_folder_is_neither_refused_nor_counted_as_a_reader() {
     }
 }
 
-/// Such a place says nothing by which the peer could tell it from the one that it has just served.
 #[test]
-#[should_panic(expected = "it reads Ok(\"built on the island\")")]
-fn known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another_reader_has_had() {
+fn a_place_without_its_checksum_is_refused_although_another_reader_has_had_the_new_events() {
     let read_all = |_: &Game, ann: Node| {
         assert_eq!(next(&mut ann.subscribe(Position(1))).unwrap(), "kept the island");
         ann
@@ -245,12 +274,24 @@ fn known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, read_all);
 }
 
-/// Only the host's folder knows that it was trusted.
 #[test]
-#[should_panic(expected = "it reads Ok(\"built on the island\")")]
-fn known_issue_a_place_without_its_checksum_resumes_in_other_events_at_a_later_guest() {
+fn a_place_without_its_checksum_is_refused_at_a_later_guest() {
     let join = |game: &Game, ann: Node| game.enter("bob", Some(&ann));
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, join);
+}
+
+/// A snapshot has no checksum, so the game that loads one sends the same request.
+#[test]
+#[should_panic(expected = "it reads Ok(\"built on the island\")")]
+fn known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded() {
+    let load = |_: &Game, ann: Node| {
+        let mut stream = ann.subscribe(Position(1));
+        next(&mut stream).unwrap();
+        ann.put_snapshot(stream.bookmark(), "kept").wait().unwrap();
+        ann.snapshot(Position(0)).wait().unwrap().unwrap();
+        ann
+    };
+    resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, load);
 }
 
 fn restart(game: &Game, ann: Node) -> Node {
