@@ -165,6 +165,51 @@ fn a_peer_that_returns_with_a_longer_history_says_so_and_stops() {
     assert_eq!((village.phase(0), village.story(0)), (Phase::Live, vec!["instead".into()]));
 }
 
+/// The recovered side may have accepted events, so no peer can take its recovery to have expired.
+#[test]
+#[should_panic(expected = "the majority is stopped")]
+fn known_issue_a_recovery_that_the_owner_has_thought_better_of_stops_the_majority() {
+    let mut village = Village::of(5);
+    village.isolate(&[0, 1]);
+    village.run(3.0);
+    recover(&mut village, 0);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.cut.clear();
+    village.run(60.0);
+    assert!(village.accepts(2, "on we go"));
+    village.start(1, 2);
+    village.run(10.0);
+    assert_ne!(village.phase(2), Phase::Diverged, "the majority is stopped");
+}
+
+#[test]
+#[should_panic(expected = "it needs a repair")]
+fn known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops() {
+    let mut village = Village::of(3);
+    village.isolate(&[0]);
+    village.run(3.0);
+    (1..3).for_each(|index| village.cut_power(index));
+    village.cut.clear();
+    recover(&mut village, 0);
+    village.start(1, 0);
+    village.run(20.0);
+    assert_eq!(village.story(1), village.story(0));
+    assert_ne!(village.phase(1), Phase::Diverged, "it needs a repair");
+}
+
+#[test]
+#[should_panic(expected = "nobody can join")]
+fn known_issue_nobody_joins_after_a_recovery_that_left_out_most_lasting_contacts() {
+    let mut village = Village::of(4).listing(&[1, 2, 3]);
+    (1..4).for_each(|index| village.swap_disk(index, Vec::new()));
+    recover(&mut village, 0);
+    village.houses[0].retains_from = village.pass_checkpoint(0).round + 1;
+    (1..4).for_each(|index| village.start(index, 0));
+    let newcomer = village.add(0);
+    village.run(60.0);
+    assert_eq!(village.phase(newcomer), Phase::Live, "nobody can join");
+}
+
 #[test]
 fn a_world_too_large_for_everyone_to_be_linked_recovers_too_and_can_do_so_again() {
     let mut village = Village::of(110);
