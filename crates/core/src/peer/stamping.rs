@@ -16,9 +16,12 @@ const MAX_BACKLOG_ROUNDS: u32 = 2;
 /// A publisher may have this much more in flight than a vote's waits explain. With none, one that is
 /// steadily busy slows down in a healthy world (journal 106).
 const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
+/// A clock that gains this much at once has missed some of the world's time. Delays explain less.
+const CLOCK_JUMP_ROUNDS: u32 = 4;
 
 impl Peer {
     pub(super) fn publish(&mut self) {
+        self.look_for_resume();
         let Some(replica) = &self.replica else { return };
         let may_publish = self.fence.may_publish(replica.ledger.head);
         let expiry = self.call_expiry(replica.ledger.head);
@@ -33,6 +36,24 @@ impl Peer {
         }
         if let Some(replica) = &self.replica {
             self.gossip.send_own(&mut self.net, (&replica.ledger, &self.exchange.hubs));
+        }
+    }
+
+    /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
+    /// the world's clock has, or it hears nobody. A pause or a cut looks the same.
+    fn look_for_resume(&mut self) {
+        let (Some(replica), net) = (&self.replica, &self.net) else { return };
+        let long = net.duration(timeouts::CALL_EXPIRY) / 2;
+        let is_old = |time| net.now.since(time) >= long;
+        // A clock that waits at the window's end jumps whenever the head does.
+        let is_held = replica.clock.read(net.now).0 >= replica.window.last();
+        let (offset, jump) = (replica.clock.offset(), net.round * CLOCK_JUMP_ROUNDS);
+        let (then, was) = self.times.last_look;
+        self.times.last_look = (net.now, (!is_held).then_some(offset));
+        let has_jumped = was.is_some_and(|was| offset - was >= jump.as_micros() as i64);
+        let is_alone = || net.links().all(|(_, link)| link.heard.is_none_or(is_old));
+        if is_old(then) || has_jumped || (is_old(self.times.progress) && is_alone()) {
+            self.publisher.doubt_calls();
         }
     }
 

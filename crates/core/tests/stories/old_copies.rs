@@ -163,6 +163,36 @@ fn a_machine_with_its_old_memory_that_is_shown_a_later_vote_of_its_own_waits_for
     assert_eq!(village.story(1), ["seen", "accepted", "on we go"]);
 }
 
+/// Peer 1 is copied with a call that waits. It has that accepted, and is then resumed from the copy.
+fn resume_with_an_open_call(clock_jumps: bool, is_cut_off: bool) {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    let [ticket, _] = [&mut village, &mut earlier].map(|it| it.publish(1, "accepted").unwrap());
+    let copied = village.now;
+    village.run(6.0);
+    assert!(village.houses[1].answers[&ticket].is_some());
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.houses[1].expired = Some(Vec::new());
+    village.houses[1].timer_lag =
+        if clock_jumps { Duration::ZERO } else { village.now.since(copied) };
+    if is_cut_off {
+        village.isolate(&[1]);
+    }
+    village.run(10.0);
+    village.cut.clear();
+    village.settle();
+    assert_eq!(village.story(1), ["accepted"]);
+    assert_eq!(village.houses[1].expired, Some(Vec::new()), "it refused a delivered event");
+}
+
+#[test]
+fn a_machine_with_its_old_memory_does_not_refuse_a_call_that_it_has_had_accepted() {
+    for clock_jumps in [true, false] {
+        [false, true]
+            .into_iter()
+            .for_each(|is_cut_off| resume_with_an_open_call(clock_jumps, is_cut_off));
+    }
+}
+
 #[test]
 fn four_of_five_go_on_after_all_were_killed_however_often() {
     let mut village = Village::of(5);

@@ -46,6 +46,8 @@ pub struct House {
     /// What its last run left in memory.
     pub watermark: Option<Watermark>,
     pub bytes_sent: usize,
+    /// How long its timer has stood still.
+    pub timer_lag: Duration,
 }
 
 /// Takes the time, the receiver and the datagram.
@@ -265,9 +267,14 @@ impl Village {
         }
     }
 
+    fn time_at(&self, index: usize) -> Time {
+        Time(self.now.0 - self.houses[index].timer_lag.as_micros() as u64)
+    }
+
     /// Calls a running peer.
     pub fn with<T>(&mut self, index: usize, call: impl FnOnce(&mut Peer, Time) -> T) -> T {
-        let result = call(self.houses[index].peer.as_mut().expect("it runs"), self.now);
+        let now = self.time_at(index);
+        let result = call(self.houses[index].peer.as_mut().expect("it runs"), now);
         self.drain(index);
         result
     }
@@ -327,7 +334,7 @@ impl Village {
             let houses = self.houses.iter().enumerate();
             let mut peers = houses.filter_map(|(index, house)| Some((index, house.peer.as_ref()?)));
             let is_settled = |(index, peer): (usize, &Peer)| {
-                let status = peer.status(self.now);
+                let status = peer.status(self.time_at(index));
                 let all_sit = status.members <= self.world.council.seats.into();
                 status.phase == Phase::Live
                     && (status.council.seated || !all_sit || self.followers.contains(&index))
@@ -372,12 +379,14 @@ impl Village {
             let through = LogIndex(house.appended);
             self.with(index, |peer, now| peer.handle_synced(now, through));
         }
-        if self.houses[index].peer.as_ref().is_some_and(|peer| peer.poll_timeout() <= self.now) {
+        let now = self.time_at(index);
+        if self.houses[index].peer.as_ref().is_some_and(|peer| peer.poll_timeout() <= now) {
             self.with(index, Peer::handle_timeout);
         }
     }
 
     fn drain(&mut self, index: usize) {
+        let now = self.time_at(index);
         let house = &mut self.houses[index];
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
@@ -409,7 +418,7 @@ impl Village {
                 }
                 Output::Read(ticket, read) => {
                     let records = house.read(read);
-                    house.peer.as_mut().expect("it runs").handle_read(self.now, ticket, records);
+                    house.peer.as_mut().expect("it runs").handle_read(now, ticket, records);
                 }
                 Output::Deliver(block) => house.events.extend_from_slice(block.events()),
                 Output::Gap(gap) => house.gaps.push(gap),
@@ -422,11 +431,7 @@ impl Village {
                 Output::Unknown(ticket) => _ = house.answers.insert(ticket, None),
                 Output::ReadSnapshot(ticket, _, range) => {
                     let bytes = house.snapshot.slice(range);
-                    house
-                        .peer
-                        .as_mut()
-                        .expect("it runs")
-                        .handle_snapshot_read(self.now, ticket, bytes);
+                    house.peer.as_mut().expect("it runs").handle_snapshot_read(now, ticket, bytes);
                 }
                 Output::Snapshot(found) => house.fetched.push(found),
                 Output::Left { off_roster } => {
