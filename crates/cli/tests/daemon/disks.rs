@@ -366,3 +366,30 @@ fn a_log_that_was_given_up_by_trusting_an_older_one_does_not_pass_for_that_one()
     world.shell("cp given-up/* a/log");
     assert!(world.run("log verify --data a", b"").is_err());
 }
+
+/// Kills a peer and takes its watermark, as a reboot does.
+#[cfg(target_os = "linux")]
+fn reboot(peer: Peer) {
+    let files = std::fs::read_dir(format!("/proc/{}/fd", peer.process.0.id())).unwrap();
+    let mut files = files.filter_map(|it| it.ok()?.path().read_link().ok());
+    let watermark = files.find(|it| it.to_string_lossy().starts_with("/dev/shm/murmuration-"));
+    drop(peer);
+    std::fs::remove_file(watermark.unwrap()).unwrap();
+}
+
+/// Nothing shows the first restore, so both runs have one lineage.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_longer_log_of_another_run_from_the_same_snapshot_is_known_for_a_copy() {
+    let world = World::new();
+    world.found("a").publish(b"kept").ok();
+    world.shell("cp -a a/log older && ln a/stamp stamp");
+    let host = world.start("a", "").live();
+    host.publish_all(&payloads(8, 16 * 1024));
+    reboot(host);
+    world.shell("mv a/log given-up && mv older a/log && mv stamp a/stamp");
+    assert_eq!(world.start("a", "").live().publish(b"accepted").ok()["position"], 2);
+    reboot(world.start("a", "").live());
+    world.shell("cp given-up/* a/log");
+    world.start("a", "").holds_as_a_copy();
+}
