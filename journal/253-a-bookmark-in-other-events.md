@@ -7,22 +7,30 @@
 **The fix.** A bookmark has a checksum: 32 bits of the chain's hash at its position. A stream compares it with the log before it gives anything, and so does `put_snapshot`. Items carry it in every language, and the clients reconnect with it.
 A hash of the last event's ID would have been weaker, since a restored host uses the same rounds and sequence numbers again.
 
-**A place with no checksum** was first held to be beyond help. But the peer knows where its log ended when it was trusted, and how far it has served readers since. A place past both cannot be from this log, and is refused.
-That survives restarts until a reader has been served past the old end. Server-Sent Events had no checksum until [entry 418](418-two-places-with-no-checksum.md).
+**A place with no checksum** was first held to be beyond help. Then the host refused one that was past where its log ended when it was trusted, until it had served a reader that far.
+That left two wrong answers: once another reader had had the new events, and at any guest, since only the host's folder knew of the trust.
 
-That rule at first took a showdown for a reader. A game that called for its open showdowns at the start thus lifted its own protection, and one that was opened at a receipt's position was refused.
-It also refused `murmuration tail` with no start, which now reads on from the old end and prints the last events.
-
-**What is open.** Once another reader has had the new events, such a place is the same request as that reader's. A peer that uses positions again must serve both or refuse both. Nor can it compare a position that it no longer retains.
-And a guest that joins afterwards serves such a place at once, since only the host's folder knows of the trust. So no rule at the host can cure this: the trust would have to be sealed, for every peer to refuse or skip those positions.
+Now the trust is sealed. A peer whose folder was ever trusted adds that position to its hello, and the ledger keeps the least, so it reaches newcomers in checkpoints too. Every peer refuses a later place with no checksum, for good.
+It also refuses a checksum that it cannot compare because its log begins just after it. One function judges every route: the library, the bindings, HTTP, `Last-Event-ID` and named cursors.
+A stream is not refused the place of a gap that it has itself handed out. A showdown is no reader, and `murmuration tail` with no start reads on from the old end.
 
 | Other cure | Why not |
 |---|---|
 | Trust begins a new named history | A bare position names none, so the same requests stay alike |
-| Trust skips far ahead, and reports a gap | It would work if no two restores skipped to the same positions. But positions are sealed state, and one seat's trust would tell every game in the world of lost events, even where a folder was only moved. Not built |
-| Refuse every later place with no checksum, for good | Such readers could never resume at that folder again, and nor could any at a gap, which has no checksum. Other peers would still serve them |
+| Trust skips far ahead, and reports a gap | It would tell every game of lost events, even where a folder was only moved, and a game with no snapshot could not go on |
+| Take any member's word | One liar could turn readers away for good. So the word counts only from a seat, in a council that bears no liar |
+| Let the refusal lapse | Nothing bounds how far the lost run got, or how long a game keeps its save |
 
-**The tests.** `a_bookmark_from_after_a_backup…`, `a_place_without_its_checksum_is_refused…`, `a_showdown_in_a_trusted_folder…`, `known_issue_a_place_without_its_checksum_resumes_in_other_events_that_another_reader_has_had` and `known_issue_a_place_without_its_checksum_resumes_in_other_events_at_a_later_guest` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
+**What is open.**
+
+- A snapshot has no checksum, so the position of the last one that a peer handed out is taken bare. A stale reader at that very position passes too. The cure is a checksum in snapshots, in every language. Not built.
+- A second restore can bring back a longer log of the first run, which knows nothing of the first restore. Readers of the run in between pass up to its end.
+- Where liars are borne, only the trusted folder refuses. A guest's event can also be sealed in the few rounds before the hello.
+
+**The tests.** `a_bookmark_from_after_a_backup…`, the three `a_place_without_its_checksum_is_refused…`, `after_a_trusted_start…`, `a_guest_that_skips_the_trusted_start…`, `a_showdown_in_a_trusted_folder…` and
+`known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
+A test that a trusted folder takes the bare positions that it has served asked for the very request that went wrong, and now asks for its refusal.
 
 **The cost.** One more field in `Bookmark`, in items, and in C's options and items, so C programs must be built again. One more read when a stream opens.
-After `--trust-folder`, a reader that takes a bare position from a receipt, a status or another peer can be sent back to the old end for nothing. The file `stream` has one more field.
+Once a seat was started with `--trust-folder`, even after a mere move, a reader that takes a bare position from a receipt, a status or a gap is sent back to the old end, at every peer and for good. A hello may be 12 bytes longer.
+The ledger's encoding is unchanged until such a start is sealed.

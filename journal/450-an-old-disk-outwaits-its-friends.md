@@ -15,3 +15,6 @@ At first that was kept in memory only, so one more restart with no friend in rea
 and the seat must hold for both or for neither. We chose to lose no events. Telling them apart would take every checkpoint to carry a last proof of each key that ever sat alone, which has no bound. That was not built.
 
 A world with `rollbacks` above 0 marks no lone seat's log, so there a restart still forgets the claim.
+
+The [abdications](510-an-old-council-goes-on-beside-its-friends.md) that came later do not tell them apart either. A true friend has none if the seat went down before it signed, or if the table has forgotten that council, and the backup cannot know whether either happened.
+Nor may a watermark end the wait, since it also vouches for a log whose key has meanwhile run on another machine.

@@ -12,4 +12,4 @@ The lab's liars skip this, so that they lie as much as before.
 **Cost.** A seat unpacks the signers of each certificate that it has not voted for. Two processes with one key now notice each other, and sit out again each time.
 
 **What is left.** Nothing shows it a later vote ([363](363-every-disk-that-had-an-event-goes-back.md)), or it votes before it is shown one. So it still counts as a liar in the bound.
-Until then it cannot tell a resume from a pause, so it may also refuse a call that was open in the copy, and that the later run had had accepted. Simulated. A retry with the same key made no second event.
+It could also refuse a call that the later run had had accepted, which is [640](640-a-resumed-machine-refused-an-accepted-call.md).

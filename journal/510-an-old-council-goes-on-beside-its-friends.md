@@ -36,4 +36,8 @@ A rebooted world of two to eight resumes a second later.
 - No seat that the fork needs has signed, as when all crashed just as the council ended.
 - The fork was restarted before it reached the round in the word. It then only holds, and tries to replay.
 
+**Why the first case can only stop both worlds or neither.** Let a seat end council C in one history, go back to a snapshot from C's time, and end C in another. Each history then has that seat's word that C ended, and each may since have evicted it.
+Let the seat now run on the second, and be called by the first: that is the fork. Or let it run on its first log again, and be called by the second: that is the true log, put back. Swap the names of the two histories, and these are the same disks and the same messages.
+Only the order in which the two were made differs, and no round, signature or timer records that. So a rule that stops the fork stops the true log too, at the word of anyone who kept the fork's. The events that were given out twice are lost either way.
+
 By the same symmetry, a true log is stopped if its key ended a council in a fork while the true world still has that council. So is a machine that is resumed with its memory from that council's time, fork or not.

@@ -320,3 +320,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
+- [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
+- [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks
