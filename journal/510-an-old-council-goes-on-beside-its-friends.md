@@ -32,7 +32,7 @@ A rebooted world of two to eight resumes a second later.
 **What is left.** Friends that cannot reach the seats for 2.5 s cannot warn them in time ([363](363-every-disk-that-had-an-event-goes-back.md)). They stop them later, except in these cases:
 
 - The fork has changed its seats by then (`known_issue_a_fork_that_has_changed_its_seats…`). It then holds just what a true log would that is put back and shown the fork's word, so to stop one is to stop the other.
-- The council had over eight seats, was ended by a recovery, or has been pushed out of the table, the large and old first. Or eight seats of smaller councils take up the calls.
+- The council had over eight seats (`known_issue_nine_seats_that_go_back…`), was ended by a recovery, or has been pushed out of the table, the large and old first. Or eight seats of smaller councils take up the calls.
 - No seat that the fork needs has signed, as when all crashed just as the council ended.
 - The fork was restarted before it reached the round in the word. It then only holds, and tries to replay.
 

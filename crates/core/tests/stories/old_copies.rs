@@ -756,6 +756,24 @@ fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() 
     assert!(!village.accepts(friend, "in its place"), "two worlds go on");
 }
 
+/// The world remembers no council of over eight, so nobody calls its seats.
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_nine_seats_that_go_back_go_on_beside_their_later_friends() {
+    let mut village = Village::on_strong_lines(9, 7, |_| {});
+    village.settle();
+    let backups = Vec::from_iter((0..9).map(|index| backup(&village, index)));
+    (0..13).for_each(|_| _ = village.add(0));
+    village.settle();
+    backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(25.0);
+    assert!(village.accepts(9, "accepted"));
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    village.accepts(0, "in its place");
+    assert!(village.story(0).first().is_none_or(|it| it == "accepted"), "two worlds go on");
+}
+
 /// The founder is one seat of ten, and all the newcomer's roots are honest.
 #[test]
 fn a_founder_that_turns_liar_does_not_stop_a_newcomer_that_replays_its_time_alone() {
