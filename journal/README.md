@@ -330,3 +330,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [707](707-what-cheaters-can-still-do.md) What cheaters can still do
 - [708](708-what-the-transport-does-not-defend.md) What the transport does not defend
 - [709](709-admitted-delays.md) Delays that earlier entries admitted
+- [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
+- [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
+- [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks

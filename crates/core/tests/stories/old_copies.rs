@@ -163,6 +163,36 @@ fn a_machine_with_its_old_memory_that_is_shown_a_later_vote_of_its_own_waits_for
     assert_eq!(village.story(1), ["seen", "accepted", "on we go"]);
 }
 
+/// Peer 1 is copied with a call that waits. It has that accepted, and is then resumed from the copy.
+fn resume_with_an_open_call(clock_jumps: bool, is_cut_off: bool) {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    let [ticket, _] = [&mut village, &mut earlier].map(|it| it.publish(1, "accepted").unwrap());
+    let copied = village.now;
+    village.run(6.0);
+    assert!(village.houses[1].answers[&ticket].is_some());
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.houses[1].expired = Some(Vec::new());
+    village.houses[1].timer_lag =
+        if clock_jumps { Duration::ZERO } else { village.now.since(copied) };
+    if is_cut_off {
+        village.isolate(&[1]);
+    }
+    village.run(10.0);
+    village.cut.clear();
+    village.settle();
+    assert_eq!(village.story(1), ["accepted"]);
+    assert_eq!(village.houses[1].expired, Some(Vec::new()), "it refused a delivered event");
+}
+
+#[test]
+fn a_machine_with_its_old_memory_does_not_refuse_a_call_that_it_has_had_accepted() {
+    for clock_jumps in [true, false] {
+        [false, true]
+            .into_iter()
+            .for_each(|is_cut_off| resume_with_an_open_call(clock_jumps, is_cut_off));
+    }
+}
+
 #[test]
 fn four_of_five_go_on_after_all_were_killed_however_often() {
     let mut village = Village::of(5);
@@ -724,6 +754,24 @@ fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() 
     village.cut.clear();
     village.run(60.0);
     assert!(!village.accepts(friend, "in its place"), "two worlds go on");
+}
+
+/// The world remembers no council of over eight, so nobody calls its seats.
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_nine_seats_that_go_back_go_on_beside_their_later_friends() {
+    let mut village = Village::on_strong_lines(9, 7, |_| {});
+    village.settle();
+    let backups = Vec::from_iter((0..9).map(|index| backup(&village, index)));
+    (0..13).for_each(|_| _ = village.add(0));
+    village.settle();
+    backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
+    village.run(25.0);
+    assert!(village.accepts(9, "accepted"));
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    village.accepts(0, "in its place");
+    assert!(village.story(0).first().is_none_or(|it| it == "accepted"), "two worlds go on");
 }
 
 /// The founder is one seat of ten, and all the newcomer's roots are honest.
