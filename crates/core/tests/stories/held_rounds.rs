@@ -128,3 +128,91 @@ fn known_issue_a_newcomer_skips_retained_rounds_that_no_mark_follows() {
     village.settle();
     assert!(village.story(newcomer).contains(&"retained".into()), "a retained event is missing");
 }
+
+/// One of three lasting contacts names only the first mark, and another's marks come late.
+fn newcomer_with_late_marks_and(liar: Option<usize>) -> (Village, usize) {
+    let mut village = Village::of(4).listing(&[0, 1, 2]);
+    run_to(&mut village, HOST, STRETCH - 200);
+    assert!(village.accepts(HOST, "retained"));
+    run_to(&mut village, HOST, 2 * STRETCH + 200);
+    let hole = Round(STRETCH + 1)..Round(2 * STRETCH + 1);
+    village.houses.iter_mut().for_each(|house| house.holes.push(hole.clone()));
+    let (world, until) = (village.world.id(), village.now + Duration::from_secs(6));
+    village.forger = Some(Box::new(move |_, _, frame| {
+        if let Frame::Message(Message::Mark(answer)) = frame
+            && let Some(liar) = liar.map(identity).filter(|it| it.id() == answer.question.witness)
+        {
+            answer.mark = Mark { round: Round(0), ..answer.mark };
+            answer.signature = liar.sign(&answer.statement(&world));
+        }
+    }));
+    let late = identity(2).id();
+    village.censor = Some(Box::new(move |now, _, datagram| {
+        let is_late =
+            |it| matches!(it, Frame::Message(Message::Mark(it)) if it.question.witness == late);
+        now < until && Frame::parse(datagram).flatten().any(is_late)
+    }));
+    let newcomer = village.add(HOST);
+    village.settle();
+    (village, newcomer)
+}
+
+#[test]
+fn one_late_witness_of_three_costs_no_event() {
+    let (village, newcomer) = newcomer_with_late_marks_and(None);
+    assert_eq!(village.story(newcomer), ["retained"]);
+}
+
+#[test]
+#[should_panic(expected = "a retained event is missing")]
+fn known_issue_one_lying_and_one_late_witness_of_three_make_a_newcomer_skip() {
+    let (village, newcomer) = newcomer_with_late_marks_and(Some(1));
+    let gaps = lost_gaps(&village, newcomer);
+    assert_eq!(village.story(newcomer), ["retained"], "a retained event is missing: {gaps:?}");
+}
+
+/// Only peer 2 of those that are left has the last event. The roll is called at a new peer, while its
+/// witness's marks are late or after that.
+fn roll_at_a_new_peer(is_early: bool) -> (Village, usize) {
+    let mut village = Village::of(7).listing(&[1]);
+    assert!(village.accepts(HOST, "first"));
+    village.run(1.0);
+    village.isolate(&[1, 3]);
+    village.run(0.5);
+    assert!(village.accepts(2, "accepted"));
+    [0, 4, 5, 6].into_iter().for_each(|index| village.cut_power(index));
+    village.cut.retain(|&(from, to)| (from == 2 || to == 2) && from < 7 && to < 7);
+    let until = village.now + Duration::from_secs(8);
+    village.censor = Some(Box::new(move |now, _, datagram| {
+        let is_mark = |it| matches!(it, Frame::Message(Message::Mark(_)));
+        now < until && Frame::parse(datagram).flatten().any(is_mark)
+    }));
+    village.cut_power(2);
+    let caller = village.add(1);
+    village.run(if is_early { 2.0 } else { 12.0 });
+    village.start(2, 1);
+    village.run(0.5);
+    village.with(caller, |peer, now| peer.call_roll(now)).unwrap();
+    let until = village.now + Duration::from_secs(30);
+    while village.with(caller, |peer, _| peer.roll().is_none()) && village.now < until {
+        village.run(0.001);
+    }
+    (village, caller)
+}
+
+fn assert_roll_is_whole((mut village, caller): (Village, usize)) {
+    let roll = village.with(caller, |peer, _| peer.roll().cloned()).expect("it ends");
+    let found = (roll.position, roll.survivors.len(), roll.missing.len());
+    assert_eq!(found, (Position(2), 3, 4), "running members were not asked");
+}
+
+#[test]
+fn a_roll_call_after_the_witnesses_have_answered_asks_every_member() {
+    assert_roll_is_whole(roll_at_a_new_peer(false));
+}
+
+#[test]
+#[should_panic(expected = "running members were not asked")]
+fn known_issue_a_roll_call_that_waited_for_witnesses_asks_only_the_first_roster() {
+    assert_roll_is_whole(roll_at_a_new_peer(true));
+}
