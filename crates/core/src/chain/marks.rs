@@ -11,10 +11,11 @@ use crate::types::{Hash, Round};
 /// Enough to reach back past the last checkpoint.
 const REMEMBERED: usize = (CHECKPOINT_ROUNDS / WINDOW) as usize + 8;
 
-/// The hash of a history up to the end of a term. At a checkpoint it is the checkpoint's own.
+/// The hash of a history up to the end of a term. At a checkpoint it is the checkpoint's own. One that is
+/// read from a log can be of any round, and is always that round's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// The term's last round.
+    /// The last round that it covers.
     pub round: Round,
     /// What the next round's chain builds on.
     pub hash: Hash,
@@ -33,21 +34,28 @@ impl Mark {
 
 /// The latest marks of a peer's own history, oldest first. A restart finds those since the last checkpoint.
 #[derive(Default)]
-pub(crate) struct Marks(VecDeque<Mark>);
+pub(crate) struct Marks {
+    latest: VecDeque<Mark>,
+    /// A test has had it forget those before this round, but for the founding's.
+    #[cfg(feature = "lab")]
+    pub forgotten: Round,
+}
 
 impl Marks {
     /// Call this after each round.
     pub fn note(&mut self, ledger: &Ledger) {
-        self.0.extend(Mark::of(ledger));
-        if self.0.len() > REMEMBERED {
-            self.0.pop_front();
+        self.latest.extend(Mark::of(ledger));
+        if self.latest.len() > REMEMBERED {
+            self.latest.pop_front();
         }
     }
 
     /// The last mark up to a round, of these and of the ledger's checkpoints. It needs no log.
     pub fn up_to(&self, ledger: &Ledger, round: Round) -> Option<Mark> {
         let checkpoints = ledger.checkpoints().map(|it| Mark { round: it.round, hash: it.hash });
-        let all = checkpoints.chain(self.0.iter().copied());
+        let all = checkpoints.chain(self.latest.iter().copied());
+        #[cfg(feature = "lab")]
+        let all = all.filter(|it| it.round == Round(0) || it.round >= self.forgotten);
         all.filter(|it| it.round <= round).max_by_key(|it| it.round)
     }
 }

@@ -65,6 +65,11 @@ impl<T> Poll<T> {
         false
     }
 
+    /// Whether it asks everyone that another does.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.asked.iter().all(|(peer, _)| self.place(peer.id).is_some())
+    }
+
     pub fn silent(&self) -> usize {
         self.asked.len() - self.answers().count()
     }

@@ -47,6 +47,11 @@ impl Block {
 }
 
 impl Peer {
+    /// Names no mark between the founding's and `next`, like a peer whose ledger has run out of room for them.
+    pub fn forget_marks(&mut self, next: Round) {
+        self.replica.iter_mut().for_each(|it| it.marks.forgotten = next);
+    }
+
     /// As [`Peer::new`], with a simulation's memo and its way to sign votes.
     pub fn simulated(
         config: Config,

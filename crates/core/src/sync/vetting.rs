@@ -5,6 +5,9 @@
 //! a copy of its ledger, and delivers them once a majority of *all* its witnesses has named the same
 //! [`Mark`] there or later. If a majority names another, it drops them, and tries one server at a time.
 //!
+//! Witnesses answer from memory. If it can fetch or hold no more, it has them look in their logs too. What most
+//! neither remember nor retain is never delivered, and becomes part of a `lost` gap.
+//!
 //! That ends when it has reached the council that a majority of them says is sitting.
 //!
 //! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
@@ -16,7 +19,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger};
+use crate::chain::block::chained;
+use crate::chain::ledger::Ledger;
 use crate::chain::marks::Mark;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::sum::Sum;
@@ -40,7 +44,7 @@ const ANSWER_LIFE: Duration = Duration::from_secs(10);
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(20));
 /// How long a server has the replay to itself, and a checkpoint has to be confirmed.
 const TURN: Duration = Duration::from_secs(5);
-/// Checkpoints are 4,096 rounds apart at most. Witnesses that know no mark in this many have forgotten them.
+/// Checkpoints are 4,096 rounds apart at most. Witnesses that remember no mark in this many have forgotten some.
 const MOST_ROUNDS: usize = 1 << 15;
 /// It holds this much, and this many rounds of the world's capacity: several times what lies between checkpoints.
 const MOST_BYTES: (u64, u64) = (32 << 20, 16 * WINDOW);
@@ -65,6 +69,10 @@ struct Run {
     /// The ledger after them.
     tip: Ledger,
     marks: VecDeque<Mark>,
+    /// The chain after each round, which is what a witness finds in its log.
+    chains: VecDeque<Hash>,
+    /// It could once grow no further, so witnesses are asked to look in their logs.
+    is_stuck: bool,
 }
 
 impl Run {
@@ -76,24 +84,36 @@ impl Run {
         self.marks.back().map(|it| it.round)
     }
 
-    fn is_too_large(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.bytes > MOST_BYTES.0 + MOST_BYTES.1 * self.tip.limits.capacity_per_round
+            || self.rounds.len() >= MOST_ROUNDS
     }
 
-    fn is_too_long(&self) -> bool {
-        self.rounds.len() >= MOST_ROUNDS
+    fn whole(&self) -> Topic {
+        (self.tip.head, Some(self.first()))
+    }
+
+    /// Whether a mark is of this history, if it is of a round that is held.
+    fn has(&self, mark: Mark) -> Option<bool> {
+        let place = usize::try_from(mark.round.0.checked_sub(self.first().0)?).ok()?;
+        Some(*self.chains.get(place)? == mark.hash || self.marks.contains(&mark))
     }
 }
+
+/// The `round` and the `from` of a [`MarkQuestion`].
+type Topic = (Round, Option<Round>);
 
 /// What one witness has said.
 struct Witness {
     id: PeerId,
     heard: Option<Time>,
-    /// The round that its last answer was about, and the mark that it named.
-    answer: Option<(Round, Mark)>,
+    /// The mark that it has named in answer to the latest question.
+    answer: Option<Mark>,
+    /// A whole run of which it neither remembers a mark nor retains the first round.
+    lacks: Option<Topic>,
     /// The first round after which only its sitting council has sealed any.
     settled: Option<Round>,
-    /// The last mark of the run that it has named too.
+    /// The last round of the run that it has confirmed.
     agrees: Round,
     /// It has named another, or has served a round that does not follow from the run.
     denies: bool,
@@ -102,18 +122,6 @@ struct Witness {
 impl Witness {
     fn is_fresh(&self, now: Time) -> bool {
         self.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE)
-    }
-
-    /// The round of the mark that it has named when asked about `round`, unless it is behind or denies the run.
-    fn nearest(&self, round: Option<Round>) -> Option<Round> {
-        let (asked, mark) = self.answer?;
-        (Some(asked) == round && self.settled.is_some() && !self.denies).then_some(mark.round)
-    }
-
-    /// Whether it remembers no mark after `head` and up to `round`, and has dropped a checkpoint's name before that.
-    fn has_forgotten(&self, head: Round, round: Option<Round>) -> bool {
-        let named = self.nearest(round).zip(round);
-        named.is_some_and(|(it, round)| it <= head && round.since(it) >= CHECKPOINT_ROUNDS)
     }
 }
 
@@ -128,8 +136,6 @@ pub(super) struct Vetting {
     run: Option<Run>,
     /// The witnesses have vouched for the history up to this round, so no other proof for it means anything.
     pub vouched: Round,
-    /// The run may be delivered up to this round with no witness's word.
-    waived: Round,
     /// A server has sent a round that does not follow from the run.
     pub is_contested: bool,
     /// Since a run was dropped: the one server to fetch from, if it is chosen, and until when.
@@ -142,8 +148,8 @@ pub(super) struct Vetting {
     progress: Option<(Round, Time)>,
     /// The nonces are made from this.
     secret: u64,
-    /// The round that it last asked about, and when it may ask about another.
-    asked: (Round, Time),
+    /// What it last asked, and when it may ask something else.
+    asked: (Topic, Time),
     backoff: Backoff,
 }
 
@@ -168,33 +174,33 @@ impl Vetting {
 
     /// Whether the first round that is held may be delivered.
     pub fn can_release(&self) -> bool {
-        self.run.as_ref().map(Run::first).is_some_and(|first| {
-            self.is_over || first <= self.waived || self.is_majority(|it| it.agrees >= first)
-        })
+        self.run
+            .as_ref()
+            .map(Run::first)
+            .is_some_and(|first| self.is_over || self.is_majority(|it| it.agrees >= first))
     }
 
     /// Whether rounds that are held may yet be delivered, so that a skip would lose them for nothing.
-    pub fn has_hope(&self, now: Time) -> bool {
-        let last = self.run.as_ref().and_then(Run::last_mark);
-        self.can_release()
-            || (last.is_some()
-                && !self.is_majority(|it| it.nearest(last).is_some())
-                && self.delay(now) != Some(Cause::LastingContactsDisagree))
+    /// Only a witness's own word that it cannot confirm them counts against, however late that comes.
+    pub fn has_hope(&self) -> bool {
+        let may_confirm = |run: &Run| self.is_majority(|it| it.lacks != Some(run.whole()));
+        self.can_release() || self.run.as_ref().is_some_and(may_confirm)
     }
 
     /// Whether it can hold another round.
     pub fn has_room(&self) -> bool {
-        self.run.as_ref().is_none_or(|run| !run.is_too_large() && !run.is_too_long())
+        self.run.as_ref().is_none_or(|run| !run.is_full())
     }
 
     /// Takes the round after the tip.
     pub fn hold(&mut self, own: &Ledger, held: Held, scheme: Scheme) {
         let run = self.run.get_or_insert_with(|| {
-            let (rounds, bytes, marks) = Default::default();
-            Run { rounds, bytes, tip: own.clone(), marks }
+            let (rounds, bytes, marks, chains, is_stuck) = Default::default();
+            Run { rounds, bytes, tip: own.clone(), marks, chains, is_stuck }
         });
         run.tip.apply(held.set.clone(), scheme);
         run.marks.extend(Mark::of(&run.tip));
+        run.chains.push_back(run.tip.chain);
         run.bytes += held.bytes();
         run.rounds.push_back(held);
     }
@@ -208,6 +214,7 @@ impl Vetting {
         let run = self.run.as_mut()?;
         let held = run.rounds.pop_front()?;
         run.bytes -= held.bytes();
+        run.chains.pop_front();
         run.marks.pop_front_if(|it| it.round <= first);
         self.run.take_if(|run| run.rounds.is_empty());
         self.solo = None;
@@ -215,7 +222,7 @@ impl Vetting {
     }
 
     fn forget_run(&mut self) {
-        (self.run, self.waived, self.is_contested) = (None, Round(0), false);
+        (self.run, self.is_contested) = (None, false);
         self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));
     }
 
@@ -261,11 +268,12 @@ impl Vetting {
     /// Whether the peer may step to a checkpoint that its council has proved, or none if that is open.
     pub fn confirms(&mut self, now: Time, own: &Ledger, id: CheckpointId) -> Option<bool> {
         self.proposed.take_if(|it| it.0 != id);
-        let mark = Mark { round: id.round, hash: id.hash };
+        // The round after it is empty, and is the first that a log has after a hole.
+        let next = chained(&id.hash, &ParcelSet::from(Vec::new()));
+        let marks = [(id.round, id.hash), (id.round + 1, next)];
         let (_, since) = *self.proposed.get_or_insert((id, now));
-        let allows = |it: &Witness| {
-            it.answer == Some((id.round, mark)) || it.has_forgotten(own.head, Some(id.round))
-        };
+        let allows =
+            |it: &Witness| it.answer.is_some_and(|it| marks.contains(&(it.round, it.hash)));
         if !self.is_wary(own) || self.is_majority(allows) {
             return Some(true);
         }
@@ -305,8 +313,8 @@ impl Vetting {
         }
         let ids = roots.vetters().iter().map(|it| it.id);
         if !ids.clone().eq(self.witnesses.iter().map(|it| it.id)) {
-            let (heard, answer, settled, agrees, denies) = Default::default();
-            let witness = |id| Witness { id, heard, answer, settled, agrees, denies };
+            let (heard, answer, lacks, settled, agrees, denies) = Default::default();
+            let witness = |id| Witness { id, heard, answer, lacks, settled, agrees, denies };
             (self.witnesses, self.progress) = (ids.map(witness).collect(), None);
         }
         let has_lasting = !roots.lasting_contacts.is_empty();
@@ -337,17 +345,10 @@ impl Vetting {
             self.is_over = true;
             return self.witnesses.iter().any(|it| it.denies);
         }
-        let Some(run) = &self.run else { return false };
-        let last = run.last_mark();
-        let has_no_mark = self.is_majority(|it| it.nearest(last).is_some());
-        let is_forgotten = self.is_majority(|it| it.has_forgotten(own.head, last));
-        if (has_no_mark && run.is_too_long())
-            || (is_forgotten && (is_refused || run.is_too_large()))
-        {
-            self.waived = run.tip.head;
-            return false;
+        if let Some(run) = &mut self.run {
+            run.is_stuck |= is_refused || run.is_full();
         }
-        is_refuted || (run.is_too_large() && (has_no_mark || last.is_none()))
+        is_refuted
     }
 
     fn nonce(&self, witness: PeerId) -> u64 {
@@ -363,17 +364,22 @@ impl Vetting {
             self.secret = net.rng.u64(..);
         }
         let began = *self.began.get_or_insert(net.now);
-        let last = self.run.as_ref().and_then(Run::last_mark);
-        let round = self.proposed.map(|it| it.0.round).or(last).unwrap_or(self.asked.0);
-        if round != self.asked.0 && net.now >= self.asked.1 {
-            (self.asked, self.backoff) = ((round, net.now + LEAST_PAUSE), Backoff::default());
+        let of_run = self.run.as_ref().and_then(|run| match run.is_stuck {
+            true => Some(run.whole()),
+            false => Some((run.last_mark()?, None)),
+        });
+        let of_step = self.proposed.map(|(id, _)| (id.round + 1, Some(id.round + 1)));
+        let topic = of_step.or(of_run).unwrap_or(self.asked.0);
+        if topic != self.asked.0 && net.now >= self.asked.1 {
+            (self.asked, self.backoff) = ((topic, net.now + LEAST_PAUSE), Backoff::default());
         }
         if !self.backoff.is_due(net.now) {
             return;
         }
         for (witness, &contact) in self.witnesses.iter().zip(roots.vetters()) {
             let (asker, nonce) = (way.me.id, self.nonce(witness.id));
-            let question = MarkQuestion { asker, witness: witness.id, nonce, round: self.asked.0 };
+            let (round, from) = self.asked.0;
+            let question = MarkQuestion { asker, witness: witness.id, nonce, round, from };
             let message = Message::AskMark(Box::new(question));
             net.ask(way.route(witness.id).unwrap_or(contact), message.clone());
             if net.now.since(witness.heard.unwrap_or(began)) > CARRY_AFTER
@@ -395,13 +401,15 @@ impl Vetting {
             return;
         }
         (witness.heard, witness.settled) = (Some(now), witness.settled.max(settled));
-        if question.round == self.asked.0 {
-            witness.answer = Some((question.round, mark));
+        let topic = (question.round, question.from);
+        if topic == self.asked.0 {
+            witness.answer = Some(mark);
         }
-        let mut own = self.run.iter().flat_map(|run| &run.marks);
-        match own.find(|it| it.round == mark.round) {
-            Some(own) if *own == mark => witness.agrees = witness.agrees.max(mark.round),
-            Some(_) => witness.denies = true,
+        let Some(run) = &self.run else { return };
+        match run.has(mark) {
+            Some(true) => witness.agrees = witness.agrees.max(mark.round),
+            Some(false) => witness.denies = true,
+            None if topic == run.whole() && settled.is_some() => witness.lacks = Some(topic),
             None => {}
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use murmuration_core::wire::{Frame, Mark, Message};
 use murmuration_core::{Position, Round};
 
-use crate::steps::{HOST, STRETCH, assert_gets_on, lost_gaps, run_to, status};
+use crate::steps::{HOST, STRETCH, assert_gets_on, forget_checkpoints, lost_gaps, run_to, status};
 use crate::village::{Village, identity};
 
 /// Two seats, one event, and then a quiet stretch that both logs have dropped.
@@ -46,26 +46,11 @@ fn a_newcomer_whose_marks_are_late_does_not_skip_the_rounds_that_it_holds() {
     assert_has_it_all(&mut village, newcomer);
 }
 
-/// Has the host answer as if its ledger had dropped the names of the checkpoints between the first and
-/// `next`, as that of a world with over 1,024 does.
-fn forget_checkpoints(village: &mut Village, next: Round) {
-    let world = village.world.id();
-    village.forger = Some(Box::new(move |from, _, frame| {
-        if let Frame::Message(Message::Mark(answer)) = frame
-            && from == HOST
-            && answer.question.round < next
-        {
-            answer.mark = Mark { round: Round(0), ..answer.mark };
-            answer.signature = identity(HOST).sign(&answer.statement(&world));
-        }
-    }));
-}
-
 #[test]
 fn a_newcomer_gets_the_events_before_a_hole_whose_checkpoints_its_witness_has_forgotten() {
     let mut village = world_with_a_hole();
     assert!(village.accepts(HOST, "after the hole"));
-    forget_checkpoints(&mut village, Round(2 * STRETCH + 1));
+    forget_checkpoints(&mut village, &[HOST], Round(2 * STRETCH + 1));
     let newcomer = village.add(HOST);
     assert_has_it_all(&mut village, newcomer);
 }
@@ -83,7 +68,7 @@ fn a_newcomer_gets_through_a_busy_time_whose_checkpoints_its_witness_has_forgott
     village.add(HOST);
     village.settle();
     let last = (0..45).map(|_| village.pass_checkpoint(HOST)).last().unwrap();
-    forget_checkpoints(&mut village, last.round);
+    forget_checkpoints(&mut village, &[HOST], last.round);
     village.start(newcomer, HOST);
     assert_gets_on(&mut village, newcomer, HOST, 90.0);
     assert_eq!(village.houses[newcomer].events, village.houses[HOST].events);
@@ -112,10 +97,9 @@ fn a_roll_call_does_not_end_without_the_rounds_that_wait_for_witnesses() {
     assert_eq!(roll.expect("it ends").position, Position(1));
 }
 
-/// No mark can confirm the last rounds of logs that break off in the middle of a term of a past council.
+/// The logs break off in the middle of a term of a past council.
 #[test]
-#[should_panic(expected = "a retained event is missing")]
-fn known_issue_a_newcomer_skips_retained_rounds_that_no_mark_follows() {
+fn a_newcomer_gets_the_retained_rounds_that_no_mark_follows() {
     let mut village = Village::of(2).listing(&[HOST]);
     let mark = status(&mut village, HOST).round.0.next_multiple_of(32);
     run_to(&mut village, HOST, mark);
@@ -164,8 +148,7 @@ fn one_late_witness_of_three_costs_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "a retained event is missing")]
-fn known_issue_one_lying_and_one_late_witness_of_three_make_a_newcomer_skip() {
+fn one_lying_and_one_late_witness_of_three_cost_no_event() {
     let (village, newcomer) = newcomer_with_late_marks_and(Some(1));
     let gaps = lost_gaps(&village, newcomer);
     assert_eq!(village.story(newcomer), ["retained"], "a retained event is missing: {gaps:?}");
@@ -212,7 +195,6 @@ fn a_roll_call_after_the_witnesses_have_answered_asks_every_member() {
 }
 
 #[test]
-#[should_panic(expected = "running members were not asked")]
-fn known_issue_a_roll_call_that_waited_for_witnesses_asks_only_the_first_roster() {
+fn a_roll_call_that_waited_for_witnesses_asks_the_members_that_the_replay_brought() {
     assert_roll_is_whole(roll_at_a_new_peer(true));
 }

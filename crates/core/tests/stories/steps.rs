@@ -67,3 +67,9 @@ pub fn pass_checkpoint(village: &mut Village, index: usize) -> CheckpointId {
     village.run(1.0);
     status(village, index).checkpoint.unwrap()
 }
+
+/// Has witnesses answer as if their ledgers had dropped the names of the checkpoints between the first and
+/// `next`, as that of a world with over 1,024 does.
+pub fn forget_checkpoints(village: &mut Village, witnesses: &[usize], next: Round) {
+    witnesses.iter().for_each(|&index| village.with(index, |peer, _| peer.forget_marks(next)));
+}
