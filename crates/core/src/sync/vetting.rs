@@ -12,8 +12,9 @@
 //!
 //! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
 //!
-//! A newcomer that relies on lasting contacts waits for them as long as it takes. Any other peer has been
-//! promised a way in without them: if its witnesses are silent or never agree, it goes on with proofs alone.
+//! The witnesses are the lasting contacts. A peer that has none asks its contacts, and so does one with a ticket
+//! if the lasting contacts fail it. It waits for them as long as it takes, unless that could stop the world:
+//! see [`Standing`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,9 +29,9 @@ use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::fetch::Source;
-use crate::sync::trust::Roots;
+use crate::sync::trust::{Origin, Roots};
 use crate::types::codec::{pack, prefix};
-use crate::types::{Cause, CheckpointId, Hash, HistoryId, PeerId, Round, Scheme, Time};
+use crate::types::{Cause, CheckpointId, Contact, Hash, HistoryId, PeerId, Round, Scheme, Time};
 use crate::wire::{MarkAnswer, MarkQuestion, Message};
 
 /// It asks about a new mark at most this often.
@@ -106,6 +107,8 @@ type Topic = (Round, Option<Round>);
 /// What one witness has said.
 struct Witness {
     id: PeerId,
+    is_lasting: bool,
+    is_contact: bool,
     heard: Option<Time>,
     /// The mark that it has named in answer to the latest question.
     answer: Option<Mark>,
@@ -125,14 +128,29 @@ impl Witness {
     }
 }
 
+/// What the world may need of a peer. One that may be needed goes on with proofs alone once it has lost
+/// patience, since its witnesses may be gone for good, or be waiting for it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Standing {
+    /// It has a vote key.
+    pub can_vote: bool,
+    /// It is a lasting contact itself.
+    pub is_lasting: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Vetting {
+    pub standing: Standing,
     is_over: bool,
     /// The peer is a member that has been restarted, and that has no seat.
     pub is_returning: bool,
     /// Whether it waits for its witnesses however long they take.
     is_strict: bool,
     witnesses: Vec<Witness>,
+    /// Whether its contacts count, and not its lasting contacts.
+    heeds_contacts: bool,
+    /// Whether it has once lost patience with silent witnesses, and with those that confirm nothing.
+    was_late: (bool, bool),
     run: Option<Run>,
     /// The witnesses have vouched for the history up to this round, so no other proof for it means anything.
     pub vouched: Round,
@@ -165,11 +183,22 @@ impl Vetting {
     }
 
     pub fn is_witness(&self, peer: PeerId) -> bool {
-        self.witnesses.iter().any(|it| it.id == peer)
+        self.panel(self.heeds_contacts).any(|it| it.id == peer)
+    }
+
+    /// Its contacts, or else its lasting contacts.
+    fn panel(&self, of_contacts: bool) -> impl Iterator<Item = &Witness> + Clone {
+        self.witnesses
+            .iter()
+            .filter(move |it| if of_contacts { it.is_contact } else { it.is_lasting })
+    }
+
+    fn is_majority_of(&self, contacts: bool, counts: impl Fn(&Witness) -> bool) -> bool {
+        2 * self.panel(contacts).filter(|it| counts(it)).count() > self.panel(contacts).count()
     }
 
     fn is_majority(&self, counts: impl Fn(&Witness) -> bool) -> bool {
-        2 * self.witnesses.iter().filter(|it| counts(it)).count() > self.witnesses.len()
+        self.is_majority_of(self.heeds_contacts, counts)
     }
 
     /// Whether the first round that is held may be delivered.
@@ -224,6 +253,12 @@ impl Vetting {
     fn forget_run(&mut self) {
         (self.run, self.is_contested) = (None, false);
         self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));
+    }
+
+    /// Drops what it holds, and asks no more.
+    pub fn end(&mut self) {
+        self.is_over = true;
+        self.drop_run();
     }
 
     /// Drops what it holds. Nothing shows which of its servers lied, so the next try has only one.
@@ -296,7 +331,46 @@ impl Vetting {
 
     /// Why it cannot go on, if that is so.
     pub fn obstacle(&self, now: Time) -> Option<Cause> {
-        self.delay(now).filter(|_| self.is_strict && !self.is_over)
+        let cause = self.delay(now).filter(|_| self.is_strict && !self.is_over)?;
+        Some(match cause {
+            Cause::LastingContactsSilent if self.heeds_contacts => Cause::ContactsSilent,
+            _ if self.heeds_contacts => Cause::ContactsDisagree,
+            _ => cause,
+        })
+    }
+
+    /// Whether it waits for its witnesses however long they take.
+    fn must_wait(
+        &self,
+        (roots, origin): (&Roots, Option<Origin>),
+        me: PeerId,
+        own: &Ledger,
+        is_new: bool,
+    ) -> bool {
+        let has_lost_its_log = is_new && origin.is_some_and(|it| it.noted.is_some());
+        let is_voter = own.roster.find(me).is_some_and(|it| it.1.vote_key.is_some());
+        let may_sit = self.standing.can_vote && (is_voter || has_lost_its_log);
+        match roots.lasting_contacts[..] {
+            [_, ..] if is_new && roots.checkpoint.is_none() => true,
+            // A host lists itself with no promise to stay, and its word is no check on the first council.
+            [only] if !is_new && origin.is_some_and(|it| it.founder == Some(only.id)) => false,
+            _ => !may_sit && (is_new || !self.standing.is_lasting),
+        }
+    }
+
+    /// Turns to the contacts that came with a checkpoint while they can answer, and the lasting contacts fail it.
+    fn choose_panel(&mut self, now: Time) {
+        if self.panel(false).next().is_none() {
+            return;
+        }
+        let can_answer =
+            |contacts| self.is_majority_of(contacts, |it| it.is_fresh(now) && it.settled.is_some());
+        let (lasting, contacts) = (can_answer(false), can_answer(true));
+        let waited = self.progress.map_or(Duration::ZERO, |it| now.since(it.1));
+        self.was_late.0 |= !lasting && waited > PATIENCE.0;
+        self.was_late.1 =
+            lasting && (self.was_late.1 || (waited > PATIENCE.1 && !self.heeds_contacts));
+        self.heeds_contacts = contacts && ((self.was_late.0 && !lasting) || self.was_late.1);
     }
 
     /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
@@ -304,22 +378,38 @@ impl Vetting {
     pub fn review(
         &mut self,
         now: Time,
-        roots: &Roots,
-        own: Option<&Ledger>,
+        (roots, origin): (&Roots, Option<Origin>),
+        (me, own): (PeerId, Option<&Ledger>),
         (is_new, is_refused): (bool, bool),
     ) -> bool {
         if self.is_over {
             return false;
         }
-        let ids = roots.vetters().iter().map(|it| it.id);
-        if !ids.clone().eq(self.witnesses.iter().map(|it| it.id)) {
-            let (heard, answer, lacks, settled, agrees, denies) = Default::default();
-            let witness = |id| Witness { id, heard, answer, lacks, settled, agrees, denies };
-            (self.witnesses, self.progress) = (ids.map(witness).collect(), None);
-        }
         let has_lasting = !roots.lasting_contacts.is_empty();
-        self.is_strict = is_new && has_lasting && roots.checkpoint.is_none();
-        if !(is_new || (self.is_returning && has_lasting)) || self.witnesses.is_empty() {
+        let asks_contacts = !has_lasting || roots.checkpoint.is_some();
+        let is_in = |list: &[Contact], id| list.iter().any(|it| it.id == id);
+        let listed = roots.vetters().map(|Contact { id, .. }| {
+            (id, is_in(&roots.lasting_contacts, id), asks_contacts && is_in(&roots.contacts, id))
+        });
+        if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.is_lasting, it.is_contact)))
+        {
+            let (heard, answer, lacks, settled, agrees, denies) = Default::default();
+            let witness = |(id, is_lasting, is_contact)| Witness {
+                id,
+                is_lasting,
+                is_contact,
+                heard,
+                answer,
+                lacks,
+                settled,
+                agrees,
+                denies,
+            };
+            (self.witnesses, self.progress) = (listed.map(witness).collect(), None);
+            (self.heeds_contacts, self.was_late) = Default::default();
+        }
+        self.heeds_contacts |= !has_lasting;
+        if !(is_new || (self.is_returning && has_lasting)) {
             self.is_over = true;
             return self.run.is_some();
         }
@@ -327,21 +417,24 @@ impl Vetting {
             self.progress = None;
             return false;
         };
+        self.is_strict = self.must_wait((roots, origin), me, own, is_new);
         self.follow(own);
         self.progress = self.progress.filter(|it| it.0 == own.head).or(Some((own.head, now)));
-        let fresh = self.witnesses.iter().filter(|it| it.is_fresh(now));
-        let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
-        settled.sort_unstable();
-        let reached = settled.get(self.witnesses.len() / 2).filter(|&&it| it <= own.head);
         if self.can_release() {
             return false;
         }
+        self.choose_panel(now);
+        let panel = self.panel(self.heeds_contacts);
+        let fresh = panel.clone().filter(|it| it.is_fresh(now));
+        let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
+        settled.sort_unstable();
+        let reached = settled.get(panel.count() / 2).filter(|&&it| it <= own.head);
         let is_refuted = self.is_majority(|it| it.denies);
         if let Some(&round) = reached {
             (self.vouched, self.is_over) = (self.vouched.max(round), true);
             return is_refuted;
         }
-        if !self.is_strict && self.delay(now).is_some() {
+        if !self.is_strict && (self.witnesses.is_empty() || self.delay(now).is_some()) {
             self.is_over = true;
             return self.witnesses.iter().any(|it| it.denies);
         }
@@ -376,7 +469,7 @@ impl Vetting {
         if !self.backoff.is_due(net.now) {
             return;
         }
-        for (witness, &contact) in self.witnesses.iter().zip(roots.vetters()) {
+        for (witness, contact) in self.witnesses.iter().zip(roots.vetters()) {
             let (asker, nonce) = (way.me.id, self.nonce(witness.id));
             let (round, from) = self.asked.0;
             let question = MarkQuestion { asker, witness: witness.id, nonce, round, from };

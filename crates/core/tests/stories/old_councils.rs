@@ -5,7 +5,8 @@ use std::time::Duration;
 use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
-use crate::village::Village;
+use crate::steps::{assert_gets_on, forget_checkpoints, lost_gaps, recover, status};
+use crate::village::{Village, identity};
 
 const LIAR: usize = 0;
 /// A follower that went away while the founder was the only seat.
@@ -90,12 +91,22 @@ fn a_lying_founder_that_alone_retains_the_first_rounds_does_not_mislead_a_newcom
 /// Both histories have two checkpoints, and the liar's leads to them with no event.
 #[test]
 fn a_lying_founder_cannot_pass_off_the_true_events_as_a_quiet_stretch() {
+    pass_off_as_quiet(Round(0));
+}
+
+#[test]
+fn nor_can_it_if_the_witnesses_have_forgotten_the_checkpoints_of_that_time() {
+    pass_off_as_quiet(Round(2 * 4096 + 1));
+}
+
+fn pass_off_as_quiet(forgotten: Round) {
     let (mut village, old) = grown_world(&HONEST);
     village.isolate(&[LIAR]);
     village.swap_disk(LIAR, old);
     village.start(LIAR, LIAR);
     village.with(LIAR, |peer, _| peer.assume_first_run());
     village.run(850.0);
+    forget_checkpoints(&mut village, &HONEST, forgotten);
     // At first nobody serves the first rounds, so the step is the faster way.
     censor(&mut village, |frame| {
         let Frame::Message(Message::Fetch(object, ..)) = frame else { return false };
@@ -130,8 +141,7 @@ fn a_lying_founder_does_not_mislead_a_guest_that_was_away_since_it_was_the_only_
 }
 
 #[test]
-#[should_panic(expected = "a made-up history")]
-fn known_issue_a_lying_founder_misleads_a_returning_guest_whose_lasting_contacts_are_silent() {
+fn a_lying_founder_does_not_mislead_a_returning_guest_whose_lasting_contacts_are_silent() {
     let mut village = turn_liar(grown_world(&HONEST), |_| false);
     village.isolate(&HONEST);
     village.start(GUEST, LIAR);
@@ -168,4 +178,127 @@ fn contacts_that_disagreed_and_then_went_are_reported_as_silent() {
     assert_eq!(cause(&mut village), Cause::ContactsDisagree);
     village.cut_power(2);
     assert_eq!(cause(&mut village), Cause::ContactsSilent);
+}
+
+/// The founder is no contact of the newcomer's, and is its nearest server once the marks are lost.
+fn newcomer_whose_witnesses_are_late(lasting_contacts: &[usize], has_ticket: bool) {
+    let mut village = turn_liar(grown_world(lasting_contacts), is_about_marks);
+    let first = status(&mut village, 2).checkpoint.unwrap();
+    village.trusts.extend(has_ticket.then_some((village.houses.len(), first)));
+    village.more_contacts = vec![3, LIAR];
+    let newcomer = village.add(2);
+    village.run(30.0);
+    let silent = [Cause::ContactsSilent, Cause::LastingContactsSilent];
+    assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+    assert_eq!(status(&mut village, newcomer).cause, silent[lasting_contacts.len().min(1)]);
+    censor(&mut village, |_| false);
+    assert_finds_the_true_history(&mut village, newcomer);
+}
+
+#[test]
+fn a_newcomer_with_no_lasting_contacts_waits_for_its_contacts_however_late_they_are() {
+    newcomer_whose_witnesses_are_late(&[], false);
+}
+
+#[test]
+fn a_newcomer_with_a_ticket_waits_for_its_witnesses_however_late_they_are() {
+    newcomer_whose_witnesses_are_late(&HONEST, true);
+}
+
+/// The founder is one of the ticket's three contacts.
+#[test]
+fn the_contacts_of_a_ticket_stand_in_for_lasting_contacts_that_are_gone() {
+    for is_returning in [false, true] {
+        let mut village = turn_liar(grown_world(&[9]), |_| false);
+        let index = if is_returning { GUEST } else { village.houses.len() };
+        let first = status(&mut village, 2).checkpoint.unwrap();
+        village.trusts.insert(index, first);
+        village.more_contacts = vec![3, LIAR];
+        if is_returning {
+            village.start(GUEST, 2)
+        } else {
+            _ = village.add(2)
+        }
+        assert_finds_the_true_history(&mut village, index);
+    }
+}
+
+/// What nobody can confirm is not delivered.
+#[test]
+fn a_newcomer_reports_a_gap_where_its_witnesses_have_neither_marks_nor_logs() {
+    let (mut village, old) = grown_world(&HONEST);
+    village.outlive_retention(2);
+    village.houses[LIAR].retains_from = Default::default();
+    let mut village = turn_liar((village, old), |_| false);
+    let next = status(&mut village, 2).checkpoint.unwrap().round;
+    forget_checkpoints(&mut village, &HONEST, next);
+    let newcomer = village.add(LIAR);
+    assert_gets_on(&mut village, newcomer, 2, 40.0);
+    assert!(village.houses[2].events.ends_with(&village.houses[newcomer].events));
+    assert_eq!(lost_gaps(&village, newcomer).len(), 1);
+}
+
+/// Each is the other's only witness, and knows that it is behind.
+#[test]
+fn lasting_contacts_that_come_back_together_do_not_wait_for_each_other() {
+    let mut village = Village::with_settings(3, |it| it.followers.extend([1, 2])).listing(&[1, 2]);
+    (1..3).for_each(|index| village.cut_power(index));
+    village.run(10.0);
+    (1..3).for_each(|index| village.start(index, index));
+    village.settle();
+}
+
+/// Its log ends when it is on the roster, and has no seat yet.
+#[test]
+fn a_voter_that_the_world_needs_does_not_wait_for_lasting_contacts_that_are_gone() {
+    let mut village = Village::of(1);
+    let voter = village.add(0);
+    while status(&mut village, voter).members < 2 {
+        village.run(0.001);
+    }
+    village.run(0.02);
+    let old = village.houses[voter].disk.clone();
+    village.settle();
+    village.swap_disk(voter, old);
+    village.run(8.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    village.lasting_contacts = vec![9];
+    village.start(voter, 0);
+    village.settle();
+}
+
+#[test]
+fn a_guest_comes_back_with_no_new_ticket_after_a_host_that_listed_itself_has_gone() {
+    let mut village = Village::with_settings(3, |it| _ = it.followers.insert(GUEST)).listing(&[0]);
+    let founding = village.houses[0].disk[0].founding().unwrap();
+    village.cut_power(GUEST);
+    village.with(0, |peer, now| peer.leave(now));
+    village.run(10.0);
+    village.start(GUEST, 0);
+    village.with(GUEST, |peer, _| peer.expect_founding(founding, Some(identity(0).id())));
+    village.settle();
+}
+
+#[test]
+fn a_peer_at_which_the_owner_recovers_the_world_no_longer_waits_for_its_lasting_contacts() {
+    let mut village = Village::of(2).listing(&[0]);
+    village.with(1, |peer, now| peer.leave(now));
+    village.run(10.0);
+    village.cut_power(0);
+    village.start(1, 0);
+    village.run(10.0);
+    recover(&mut village, 1);
+    assert!(village.accepts(1, "on we go"));
+}
+
+/// It cannot tell the others from lasting contacts that are gone, or that wait for it.
+#[test]
+#[should_panic(expected = "a made-up history")]
+fn known_issue_a_lying_founder_misleads_a_returning_lasting_contact_while_the_others_are_silent() {
+    let mut village = turn_liar(grown_world(&[GUEST, 2, 3]), |_| false);
+    village.isolate(&HONEST);
+    village.start(GUEST, LIAR);
+    village.run(10.0);
+    village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
+    assert_finds_the_true_history(&mut village, GUEST);
 }
