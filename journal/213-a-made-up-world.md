@@ -20,6 +20,10 @@ replays from the founding. If nobody retains that either, it waits with the caus
 a world with it, and nothing in it tells those worlds apart. The last two are open, and `known_issue_a_founder_that_is_a_newcomers_only_contact…` and
 `known_issue_any_lone_contact_can_mislead…` show them.
 
+**No design cures those.** A newcomer checks what it hears against its file. The founder has every secret behind the founding's name and the founder's key, so it can run a second world with members of its own making, by the honest program.
+A newcomer that hears only that world gets just what it would get in a true world whose founder is its only contact, which is how every world gets its second member. It cannot join the one and refuse the other.
+With a file from before the founding, any holder is such a founder, and its world is as true to the file as the first. The same goes for contacts of which most lie, while the rest are silent. Only another root helps: a ticket, lasting contacts, or the later file.
+
 **Tests.** [`stories/founding.rs`](../crates/core/tests/stories/founding.rs), of which `a_lone_contact_cannot_pass_off_a_made_up_history_under_the_true_foundings_name` fails if the name is checked and the contact is
 still believed. `a_newcomers_only_contact_cannot_give_it_a_history_under_another_name` is the old case, whose history now has another name. On real peers, `past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note`.
 

@@ -1,6 +1,6 @@
 # 550. A founder that turned liar misled or stopped newcomers
 
-**Fixed for a newcomer that relies on lasting contacts, and for some other peers while their witnesses answer.**
+**Fixed for a newcomer that relies on lasting contacts, and for some other peers while their witnesses answer.** [622](622-a-timeout-that-turned-into-belief.md) and [623](623-witnesses-that-read-their-logs.md) have since replaced the table's last column and most of what was left.
 
 **How it showed.** In simulation, in a world of ten seats with three honest lasting contacts, where only the founder lies:
 
@@ -43,7 +43,7 @@ On the overloaded lines of `regressions/crowded-server`, seeds 0 to 1499, 51 joi
 
 **What is left.** Whoever has a quorum of a past council's keys can still mislead or stop these:
 
-- A peer of the table's last two rows, if its witnesses are silent for that long, or if the liar keeps it from rounds that they could confirm. `known_issue_a_lying_founder_misleads_a_returning_guest…` shows it.
+- A peer of the table's last two rows, if its witnesses are silent for that long, or if the liar keeps it from rounds that they could confirm.
 - A member that has a seat in its own ledger, has no lasting contacts, or was only paused or cut off.
 - A peer whose witnesses lie, or are behind without knowing it, so that most take that council to be sitting. [A lone contact that is the founder](213-a-made-up-world.md) is one case.
 - Any peer, in the rounds of a council of over 64 seats, or in a stretch of which most witnesses [have forgotten a checkpoint](601-witnesses-that-have-forgotten.md). A ledger names 1,024.

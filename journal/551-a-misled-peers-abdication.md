@@ -18,4 +18,8 @@ The word works for as long as the council sits, which in a world with one named 
 | Bind the word to the log that signed it | The same for a seat that lost its log |
 | Bind the word to the council's vote keys, and sign only after checking a proof of theirs, from the third term after a checkpoint on | A seat that skips past the council's end would never sign. This gives up least. It needs a new statement and a note of each skip in the log, and does not help in the test, whose liars hold a quorum of the true keys |
 
+**No design cures the test's case,** in which the liars hold a quorum of the council's vote keys. Take a history in which the council ends and the seat signs that, and one in which it sits on, both with sound proofs.
+If the first is true, the second is a fork from backups, and the seat must stop in it. If the second is true, the liars made up the first, and it should not. The seat's log and every message can be the same in both, since the liars can add any evidence that the council could.
+Against liars without those keys the third cure would work, at the price of a new format of the log. It has not been built.
+
 **Tests.** `a_guest_that_was_once_misled…` and `known_issue_a_seat_that_was_once_misled…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs).

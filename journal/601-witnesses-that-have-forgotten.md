@@ -1,6 +1,6 @@
 # 601. Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 
-A bug of the fix of [550](550-a-founder-that-turns-liar.md). **Fixed.**
+A bug of the fix of [550](550-a-founder-that-turns-liar.md). **Fixed.** [623](623-witnesses-that-read-their-logs.md) has replaced this fix, and ended its cost.
 
 **How it showed.** In simulation, with no liar, in a build whose ledger names 8 checkpoints in place of 1,024. A real ledger is full after five days at most.
 

@@ -320,3 +320,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [620](620-a-skip-before-the-last-witness.md) A newcomer skipped held rounds before its last witness had answered
+- [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
+- [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
+- [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost

@@ -12,9 +12,8 @@
 //!
 //! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
 //!
-//! The witnesses are the lasting contacts. A peer that has none asks its contacts, and so does one with a ticket
-//! if the lasting contacts fail it. It waits for them as long as it takes, unless that could stop the world:
-//! see [`Standing`].
+//! The witnesses are its first [`Panel`], or a later one if that fails it. It waits for them as long as it
+//! takes, unless that could stop the world: see [`Standing`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -104,11 +103,38 @@ impl Run {
 /// The `round` and the `from` of a [`MarkQuestion`].
 type Topic = (Round, Option<Round>);
 
+/// Witnesses of which a majority is believed, the most trusted first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Panel {
+    #[default]
+    Lasting,
+    /// The contacts, if there are no lasting ones or the player gave a checkpoint too.
+    Contacts,
+    /// The first contact that came with a checkpoint. In a ticket that is the issuer, who chose the checkpoint.
+    Issuer,
+}
+
+impl Panel {
+    const ALL: [Self; 3] = [Self::Lasting, Self::Contacts, Self::Issuer];
+
+    fn has(self, roots: &Roots, peer: PeerId) -> bool {
+        let (is_peer, has_ticket) = (|it: &Contact| it.id == peer, roots.checkpoint.is_some());
+        match self {
+            Self::Lasting => roots.lasting_contacts.iter().any(is_peer),
+            Self::Contacts => {
+                (has_ticket || roots.lasting_contacts.is_empty())
+                    && roots.contacts.iter().any(is_peer)
+            }
+            Self::Issuer => has_ticket && roots.contacts.first().is_some_and(is_peer),
+        }
+    }
+}
+
 /// What one witness has said.
 struct Witness {
     id: PeerId,
-    is_lasting: bool,
-    is_contact: bool,
+    /// Whether it is in each [`Panel`].
+    panels: [bool; 3],
     heard: Option<Time>,
     /// The mark that it has named in answer to the latest question.
     answer: Option<Mark>,
@@ -147,10 +173,12 @@ pub(super) struct Vetting {
     /// Whether it waits for its witnesses however long they take.
     is_strict: bool,
     witnesses: Vec<Witness>,
-    /// Whether its contacts count, and not its lasting contacts.
-    heeds_contacts: bool,
-    /// Whether it has once lost patience with silent witnesses, and with those that confirm nothing.
-    was_late: (bool, bool),
+    /// The witnesses that count.
+    panel: Panel,
+    /// The first panel has once been silent for too long.
+    was_late: bool,
+    /// The last panel that has confirmed nothing for too long, and when that was.
+    passed: Option<(Panel, Time)>,
     run: Option<Run>,
     /// The witnesses have vouched for the history up to this round, so no other proof for it means anything.
     pub vouched: Round,
@@ -183,22 +211,19 @@ impl Vetting {
     }
 
     pub fn is_witness(&self, peer: PeerId) -> bool {
-        self.panel(self.heeds_contacts).any(|it| it.id == peer)
+        self.members(self.panel).any(|it| it.id == peer)
     }
 
-    /// Its contacts, or else its lasting contacts.
-    fn panel(&self, of_contacts: bool) -> impl Iterator<Item = &Witness> + Clone {
-        self.witnesses
-            .iter()
-            .filter(move |it| if of_contacts { it.is_contact } else { it.is_lasting })
+    fn members(&self, panel: Panel) -> impl Iterator<Item = &Witness> + Clone {
+        self.witnesses.iter().filter(move |it| it.panels[panel as usize])
     }
 
-    fn is_majority_of(&self, contacts: bool, counts: impl Fn(&Witness) -> bool) -> bool {
-        2 * self.panel(contacts).filter(|it| counts(it)).count() > self.panel(contacts).count()
+    fn is_majority_of(&self, panel: Panel, counts: impl Fn(&Witness) -> bool) -> bool {
+        2 * self.members(panel).filter(|it| counts(it)).count() > self.members(panel).count()
     }
 
     fn is_majority(&self, counts: impl Fn(&Witness) -> bool) -> bool {
-        self.is_majority_of(self.heeds_contacts, counts)
+        self.is_majority_of(self.panel, counts)
     }
 
     /// Whether the first round that is held may be delivered.
@@ -333,8 +358,8 @@ impl Vetting {
     pub fn obstacle(&self, now: Time) -> Option<Cause> {
         let cause = self.delay(now).filter(|_| self.is_strict && !self.is_over)?;
         Some(match cause {
-            Cause::LastingContactsSilent if self.heeds_contacts => Cause::ContactsSilent,
-            _ if self.heeds_contacts => Cause::ContactsDisagree,
+            Cause::LastingContactsSilent if self.panel != Panel::Lasting => Cause::ContactsSilent,
+            _ if self.panel != Panel::Lasting => Cause::ContactsDisagree,
             _ => cause,
         })
     }
@@ -358,19 +383,23 @@ impl Vetting {
         }
     }
 
-    /// Turns to the contacts that came with a checkpoint while they can answer, and the lasting contacts fail it.
+    /// Turns to a later panel while that can answer, and the earlier ones are silent or confirm nothing.
     fn choose_panel(&mut self, now: Time) {
-        if self.panel(false).next().is_none() {
-            return;
+        let Some((_, since)) = self.progress else { return };
+        let first = Panel::ALL.into_iter().find(|&it| self.members(it).next().is_some());
+        let first = first.unwrap_or(Panel::Contacts);
+        let is_ready = |it: &Witness| it.is_fresh(now) && it.settled.is_some();
+        let ready = Panel::ALL.map(|it| self.is_majority_of(it, is_ready).then_some(it));
+        self.was_late |= ready[first as usize].is_none() && now.since(since) > PATIENCE.0;
+        if ready[self.panel as usize].is_some()
+            && now.since(self.passed.map_or(since, |it| it.1.max(since))) > PATIENCE.1
+        {
+            self.passed = Some((self.panel, now));
         }
-        let can_answer =
-            |contacts| self.is_majority_of(contacts, |it| it.is_fresh(now) && it.settled.is_some());
-        let (lasting, contacts) = (can_answer(false), can_answer(true));
-        let waited = self.progress.map_or(Duration::ZERO, |it| now.since(it.1));
-        self.was_late.0 |= !lasting && waited > PATIENCE.0;
-        self.was_late.1 =
-            lasting && (self.was_late.1 || (waited > PATIENCE.1 && !self.heeds_contacts));
-        self.heeds_contacts = contacts && ((self.was_late.0 && !lasting) || self.was_late.1);
+        let mut ready =
+            ready.into_iter().flatten().filter(|_| self.was_late || self.passed.is_some());
+        let next = ready.clone().find(|&it| Some(it) > self.passed.map(|it| it.0));
+        self.panel = next.or(ready.next()).unwrap_or(first);
     }
 
     /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
@@ -386,18 +415,13 @@ impl Vetting {
             return false;
         }
         let has_lasting = !roots.lasting_contacts.is_empty();
-        let asks_contacts = !has_lasting || roots.checkpoint.is_some();
-        let is_in = |list: &[Contact], id| list.iter().any(|it| it.id == id);
-        let listed = roots.vetters().map(|Contact { id, .. }| {
-            (id, is_in(&roots.lasting_contacts, id), asks_contacts && is_in(&roots.contacts, id))
-        });
-        if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.is_lasting, it.is_contact)))
-        {
+        let listed =
+            roots.vetters().map(|it| (it.id, Panel::ALL.map(|panel| panel.has(roots, it.id))));
+        if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.panels))) {
             let (heard, answer, lacks, settled, agrees, denies) = Default::default();
-            let witness = |(id, is_lasting, is_contact)| Witness {
+            let witness = |(id, panels)| Witness {
                 id,
-                is_lasting,
-                is_contact,
+                panels,
                 heard,
                 answer,
                 lacks,
@@ -406,9 +430,8 @@ impl Vetting {
                 denies,
             };
             (self.witnesses, self.progress) = (listed.map(witness).collect(), None);
-            (self.heeds_contacts, self.was_late) = Default::default();
+            (self.was_late, self.passed) = Default::default();
         }
-        self.heeds_contacts |= !has_lasting;
         if !(is_new || (self.is_returning && has_lasting)) {
             self.is_over = true;
             return self.run.is_some();
@@ -424,7 +447,7 @@ impl Vetting {
             return false;
         }
         self.choose_panel(now);
-        let panel = self.panel(self.heeds_contacts);
+        let panel = self.members(self.panel);
         let fresh = panel.clone().filter(|it| it.is_fresh(now));
         let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
         settled.sort_unstable();

@@ -302,3 +302,40 @@ fn known_issue_a_lying_founder_misleads_a_returning_lasting_contact_while_the_ot
     village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
     assert_finds_the_true_history(&mut village, GUEST);
 }
+
+/// Most of the ticket's contacts are gone, or are guests that confirm nothing.
+#[test]
+fn the_issuer_of_a_ticket_is_witness_enough() {
+    for is_gone in [true, false] {
+        let mut village = Village::of(5);
+        assert!(village.accepts(2, "true"));
+        village.more_contacts = if is_gone { vec![8, 9] } else { vec![3, 4] };
+        let (world, first) = (village.world.id(), status(&mut village, 2).checkpoint.unwrap());
+        village.forger = Some(Box::new(move |from, _, frame| {
+            if let Frame::Message(Message::Mark(answer)) = frame
+                && from > 2
+            {
+                answer.mark.round = Round(0);
+                answer.signature = identity(from).sign(&answer.statement(&world));
+            }
+        }));
+        village.trusts.insert(5, first);
+        let newcomer = village.add(2);
+        assert_gets_on(&mut village, newcomer, 2, 30.0);
+        assert_eq!(village.story(newcomer), ["true"]);
+    }
+}
+
+/// It could as well have put a false checkpoint in the ticket.
+#[test]
+#[should_panic(expected = "a made-up history")]
+fn known_issue_a_lying_founder_that_issued_the_ticket_misleads_while_lasting_contacts_are_silent() {
+    let mut village = turn_liar(grown_world(&HONEST), |_| false);
+    let (newcomer, first) = (village.houses.len(), status(&mut village, 2).checkpoint.unwrap());
+    village.trusts.insert(newcomer, first);
+    village.add(LIAR);
+    village.isolate(&HONEST);
+    village.run(10.0);
+    village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+    assert_finds_the_true_history(&mut village, newcomer);
+}
