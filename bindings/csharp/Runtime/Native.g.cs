@@ -604,19 +604,19 @@ namespace Murmuration
         /// </summary>
         NoRoot,
         /// <summary>
-        ///  it needs a checkpoint to start from, or its replay confirmed, and most of the world's lasting contacts do not agree; wait, or give it a fresh ticket, which has a checkpoint to trust
+        ///  it needs a checkpoint to start from, or its replay confirmed, and most of the world's lasting contacts do not agree; wait, or give it a checkpoint to trust and a running contact, as a fresh ticket does
         /// </summary>
         LastingContactsDisagree,
         /// <summary>
-        ///  it needs a checkpoint to start from, or its replay confirmed, and too few of the world's lasting contacts have answered; wait, get a newer world file, or give it a fresh ticket, which has a checkpoint to trust
+        ///  it needs a checkpoint to start from, or its replay confirmed, and too few of the world's lasting contacts have answered; wait, get a newer world file, or give it a checkpoint to trust and a running contact, as a fresh ticket does
         /// </summary>
         LastingContactsSilent,
         /// <summary>
-        ///  its contacts do not agree on the world's history; give it a fresh ticket, or other contacts
+        ///  its contacts do not agree on the world's history; give it a checkpoint to trust and a running contact, or other contacts
         /// </summary>
         ContactsDisagree,
         /// <summary>
-        ///  it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a fresh ticket
+        ///  it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust and first a running contact, as a fresh ticket does
         /// </summary>
         ContactsSilent,
         /// <summary>

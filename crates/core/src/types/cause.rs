@@ -49,13 +49,13 @@ pub enum Cause {
     CheckpointNotServed,
     /// peers say that the world is ahead, but none serves the rounds that it missed, and its world file lists no lasting contacts; give it a checkpoint to trust
     NoRoot,
-    /// it needs a checkpoint to start from, or its replay confirmed, and most of the world's lasting contacts do not agree; wait, or give it a fresh ticket, which has a checkpoint to trust
+    /// it needs a checkpoint to start from, or its replay confirmed, and most of the world's lasting contacts do not agree; wait, or give it a checkpoint to trust and a running contact, as a fresh ticket does
     LastingContactsDisagree,
-    /// it needs a checkpoint to start from, or its replay confirmed, and too few of the world's lasting contacts have answered; wait, get a newer world file, or give it a fresh ticket, which has a checkpoint to trust
+    /// it needs a checkpoint to start from, or its replay confirmed, and too few of the world's lasting contacts have answered; wait, get a newer world file, or give it a checkpoint to trust and a running contact, as a fresh ticket does
     LastingContactsSilent,
-    /// its contacts do not agree on the world's history; give it a fresh ticket, or other contacts
+    /// its contacts do not agree on the world's history; give it a checkpoint to trust and a running contact, or other contacts
     ContactsDisagree,
-    /// it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a fresh ticket
+    /// it needs the word of more than half of its contacts, and too few have answered; give it only contacts that are running and have joined, or a checkpoint to trust and first a running contact, as a fresh ticket does
     ContactsSilent,
     /// it has seen proof of another history than its own, so more seats lied or went back to old disks than the world bears; a restart does not help; keep its data directory as evidence, and join again with a new one; or, if the world is to go on from this history, start it once with its folder trusted
     ConflictingProofs,

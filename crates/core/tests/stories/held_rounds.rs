@@ -56,8 +56,7 @@ fn a_newcomer_gets_the_events_before_a_hole_whose_checkpoints_its_witness_has_fo
 }
 
 /// It was stopped just after it had got its checkpoint, and there is more to replay than it can hold.
-#[test]
-fn a_newcomer_gets_through_a_busy_time_whose_checkpoints_its_witness_has_forgotten() {
+fn newcomer_after_a_forgotten_busy_time(witness_retains_it: bool) -> (Village, usize) {
     let small = |it: &mut Village| it.world.capacity_bytes_per_s = 200_000;
     let mut village = Village::with_settings(1, small).listing(&[HOST]);
     let newcomer = village.add(HOST);
@@ -69,9 +68,25 @@ fn a_newcomer_gets_through_a_busy_time_whose_checkpoints_its_witness_has_forgott
     village.settle();
     let last = (0..45).map(|_| village.pass_checkpoint(HOST)).last().unwrap();
     forget_checkpoints(&mut village, &[HOST], last.round);
+    if !witness_retains_it {
+        village.houses[HOST].retains_from = last.round + 1;
+    }
     village.start(newcomer, HOST);
-    assert_gets_on(&mut village, newcomer, HOST, 90.0);
+    assert_gets_on(&mut village, newcomer, HOST, if witness_retains_it { 90.0 } else { 200.0 });
+    (village, newcomer)
+}
+
+#[test]
+fn a_newcomer_gets_through_a_busy_time_whose_checkpoints_its_witness_has_forgotten() {
+    let (village, newcomer) = newcomer_after_a_forgotten_busy_time(true);
     assert_eq!(village.houses[newcomer].events, village.houses[HOST].events);
+}
+
+#[test]
+fn a_newcomer_skips_a_busy_time_that_its_witness_neither_remembers_nor_retains() {
+    let (village, newcomer) = newcomer_after_a_forgotten_busy_time(false);
+    assert!(village.houses[HOST].events.ends_with(&village.houses[newcomer].events));
+    assert_eq!(lost_gaps(&village, newcomer).len(), 1);
 }
 
 /// The world has lost its quorum, and the owner starts a new peer to recover it. A recovery keeps only what
