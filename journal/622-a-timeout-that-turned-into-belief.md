@@ -7,7 +7,7 @@ What [550](550-a-founder-that-turns-liar.md) left. **Fixed for newcomers and ret
 **Cause.** After 3 s of silence, or 20 s with nothing confirmed, such a peer went on with proofs alone.
 
 **Fix.** [`vetting.rs`](../crates/core/src/sync/vetting.rs). It waits, and its status asks for a fresh ticket. So that a ticket works when the lasting contacts do not, a peer that was given a checkpoint has three panels of witnesses:
-the lasting contacts, its contacts, and the first contact alone, which in a ticket is the issuer. The timeouts now only choose among those, and it always needs a majority of one. A peer at which the owner recovers the world asks no more, since its council is the one that sits.
+the lasting contacts, its contacts, and the first contact alone, which in a ticket is the issuer. The timeouts now only choose among those, and it always needs a majority of one.
 
 **Who still goes on with proofs alone.** For each of these, waiting would stop an honest world, or a guest's every restart, for good. Each has a story that needs the exception.
 

@@ -280,12 +280,6 @@ impl Vetting {
         self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));
     }
 
-    /// Drops what it holds, and asks no more.
-    pub fn end(&mut self) {
-        self.is_over = true;
-        self.drop_run();
-    }
-
     /// Drops what it holds. Nothing shows which of its servers lied, so the next try has only one.
     pub fn drop_run(&mut self) {
         self.forget_run();

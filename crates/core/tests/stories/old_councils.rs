@@ -244,7 +244,10 @@ fn lasting_contacts_that_come_back_together_do_not_wait_for_each_other() {
     let mut village = Village::with_settings(3, |it| it.followers.extend([1, 2])).listing(&[1, 2]);
     (1..3).for_each(|index| village.cut_power(index));
     village.run(10.0);
+    censor(&mut village, is_about_marks);
     (1..3).for_each(|index| village.start(index, index));
+    village.run(2.0);
+    village.censor = None;
     village.settle();
 }
 
@@ -287,6 +290,7 @@ fn a_peer_at_which_the_owner_recovers_the_world_no_longer_waits_for_its_lasting_
     village.cut_power(0);
     village.start(1, 0);
     village.run(10.0);
+    assert_eq!(status(&mut village, 1).cause, Cause::LastingContactsSilent);
     recover(&mut village, 1);
     assert!(village.accepts(1, "on we go"));
 }
