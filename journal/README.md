@@ -333,3 +333,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
 - [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
 - [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks
+- [620](620-a-skip-before-the-last-witness.md) A newcomer skipped held rounds before its last witness had answered
+- [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
+- [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
+- [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
