@@ -11,5 +11,17 @@ The first two alone did not cure it.
 
 **The cost.** A peer may step over empty rounds that a follower could have served.
 
-**Still open.** The same strangers put off a skip that loses events for as long as they keep coming (`known_issue_strangers_that_claim_to_have_history_put_off_a_skip`). No cure was tried.
-A time limit would lose events that a slow friend still has.
+## A skip that loses events
+
+**How it showed.** The same strangers put off such a skip for as long as they kept coming, since a try ended only when every source had failed.
+
+**The fix.** 20 s after a trusted server has said that it lacks the next round, the peer asks all its sources for that at once, so their number no longer matters. If none has delivered it 60 s later, the peer turns to its witnesses,
+who must still say that they lack it. It waits 8 minutes if half of the trusted servers have not said so, which is longer than a slow server had before.
+Whoever delivers a round stands in for the trusted servers that lack the next.
+
+A time limit alone would lose the events of a friend that never got its turn. Our first version did that too, because it left out the peers that the contact had named while there were links enough.
+To admit no new strangers during a try was rejected on paper: a fixed crowd that sends a chunk now and then would make it last for hours.
+
+**Tests.** `strangers_that_claim_to_have_history_cannot_put_off_a_skip` and `strangers_cannot_make_a_member_skip_events_that_an_unknown_friend_has` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
+
+**The cost.** One request to each source, some hundreds at most. A download therefore holds only the chunks that have come. A friend that needs over 60 s for one round is given up, with a `lost` gap.

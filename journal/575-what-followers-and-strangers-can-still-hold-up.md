@@ -1,13 +1,31 @@
-# 575. What followers and strangers can still hold up
+# 575. What followers and strangers could still hold up
 
-**Open.** Both cost time alone, and both are simulated. No cure was tried.
+Both cost time alone, and both were seen in simulation.
 
-**A restarted follower among a gang.** [436](436-followers-hellos-and-a-restarted-voter.md) spares voters only. A guest made up some 250 followers that said two-faced hellos, and an honest follower that restarted was `catching_up` for over 30 s.
-It went on once evictions had left fewer than 128 of them, and these sent no heartbeats. Nothing tells its hello from theirs before the second versions have been fetched.
+## A restarted follower among a gang
 
-**A member whose voters have all gone.** [437](437-strangers-that-claim-to-have-history.md) and [481](481-strangers-that-stall-a-replay.md) prefer the voters of the peer's own roster. Whoever has joined since is a stranger to it, even its contact.
-Among a hundred new keys a second that claimed to have history, it was not live after 90 s. Without them it took 5.5 s, and a newcomer among them took 3.5 s, since that goes by its contacts.
-A member could do the same while it hears none of its voters.
+**How it showed.** [436](436-followers-hellos-and-a-restarted-voter.md) spared voters only. A guest made up some 250 followers that said two-faced hellos, and an honest follower that restarted was `catching_up` for over 30 s.
 
-**Tests.** `known_issue_a_crowd_of_followers_hellos_keeps_a_restarted_follower_from_publishing` in [`stories/ghosts.rs`](../crates/core/tests/stories/ghosts.rs), and
-`known_issue_strangers_stall_the_replay_of_a_member_whose_voters_have_all_gone` in [`stories/crowds.rs`](../crates/core/tests/stories/crowds.rs).
+**The cause.** Seats left out all followers' hellos while there were over 128. Nothing tells an honest one from the gang's before the second versions have been fetched.
+
+**The fix.** Followers take turns. In each round the hellos of at most 64 slots are kept, which follow from the round and the size of the roster, so no gang can add to them. A full pool still takes those.
+A follower whose hello was left out aims the next at its turn.
+
+**Test.** `a_crowd_of_followers_hellos_does_not_keep_a_restarted_follower_from_publishing` in [`stories/ghosts.rs`](../crates/core/tests/stories/ghosts.rs).
+
+**The cost.** Seats may have to fetch the versions of 64 more hellos in a contested round. The wait grows with the roster: a turn comes every 8 rounds among 500 members, and every 256 among 16,000. Only the first size was tried to the end.
+
+## A member whose voters have all gone
+
+**How it showed.** Among a hundred new keys a second that claimed to have history, such a member was not live after 90 s. Without them it took 5.5 s.
+
+**The cause.** [437](437-strangers-that-claim-to-have-history.md) and [481](481-strangers-that-stall-a-replay.md) prefer the voters of the peer's own roster. Whoever had joined since was a stranger, even its contact.
+
+**The fix.** Contacts and lasting contacts are always trusted servers, and set the aim of a replay when no voter does. Of the trusted, the one that has stalled the fewest pieces in a row is asked.
+
+To trust contacts only while no voter is heard would not do, since one former voter that lies is heard. With such a liar in the test, the member also stayed about 100 rounds behind: each new round was a piece of its own,
+strangers stalled them all, and the contact was asked for one at a time. A trusted server is now asked for a whole piece of the usual size.
+
+**Test.** `strangers_cannot_stall_the_replay_of_a_member_whose_voters_have_all_gone` in [`stories/crowds.rs`](../crates/core/tests/stories/crowds.rs).
+
+**The cost.** A contact sends more copies. A member that has neither a voter nor a contact left still cannot tell whom to ask.

@@ -311,7 +311,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [572](572-a-miscounted-request.md) A look-up said never, and a call behind a miscounted request was then delivered
 - [573](573-what-another-world-left-in-a-folder.md) A cursor and a way back of another world
 - [574](574-a-cursor-that-would-not-go-back.md) A refused cursor would not go back, and `tail` took no checksum
-- [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers can still hold up
+- [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers could still hold up
 - [590](590-watermarks-of-runs-that-cast-no-vote.md) The watermark of a run that cast no vote
 - [591](591-a-trusted-log-kept-its-lineage.md) A trusted log kept the lineage of the run that it gave up
 - [592](592-a-date-that-never-moved.md) A connection's date that never moved, and a key that looked like a request

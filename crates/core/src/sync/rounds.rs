@@ -155,6 +155,7 @@ impl Rounds {
         // Every server gets a share, since quiet rounds say nothing about those that follow.
         let share = through.since(after).div_ceil(fetcher.width() as u64).max(WINDOW);
         let most = (PIECE_BYTES / self.round_bytes).min(share).clamp(1, MAX_SETS.into()) as usize;
+        fetcher.piece_rounds = most as u16;
         let mut round = after + 1;
         while round <= through && (round == after + 1 || self.held_bytes < AHEAD_BYTES) {
             let rounds = (round.0..=through.0).take(most).map(Round);

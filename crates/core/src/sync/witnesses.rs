@@ -1,6 +1,6 @@
 //! The search for a checkpoint to believe: putting the questions of [`trust`](super::trust) to witnesses.
 //!
-//! Up to three inquiries run side by side, so that none that is stuck holds up another:
+//! Up to four inquiries run side by side, so that none that is stuck holds up another:
 //!
 //! - The *main* one follows the peer's roots.
 //! - A *second* asks the same witnesses from the start. Its checkpoint is taken only if it is no later than
@@ -8,6 +8,8 @@
 //!   that are retained, and when a recovery has given up the one that was believed.
 //! - A member also asks the other *seats* of the last council that it knows. Each must first show that it
 //!   still has its vote key, so this assumes no more of that council than a replay does.
+//! - If too few of them are left and no lasting contacts are listed, it asks its *contacts*, as a newcomer
+//!   would. More of those seats than can be liars must second them.
 //!
 //! A newcomer whose lone contact is not seconded replays from the founding, if its world file names that.
 
@@ -29,7 +31,8 @@ use crate::wire::{Message, Object, Question};
 
 /// A peer says that it lacks a root once its witnesses have had this long to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Lasting contacts may retain more than the seats do, so they have this long to answer first.
+/// Lasting contacts may retain more than the seats do, and most seats more than a few, so they have this long
+/// to answer first.
 const LASTING_FIRST: Duration = Duration::from_secs(20);
 /// A replay of a long history is slow, so the founder has this long to second a lone contact. A guess.
 const FOUNDER_FIRST: Duration = Duration::from_secs(5);
@@ -78,6 +81,10 @@ pub(super) struct Search {
 
 struct Seats {
     inquiry: Inquiry,
+    /// How many of them hold an honest one.
+    enough: usize,
+    /// The inquiry among the peer's contacts, which so many seats must second.
+    contacts: Option<Inquiry>,
     /// Each with its vote key, until it has shown that it has that.
     members: Vec<(Contact, Option<VoteKey>)>,
 }
@@ -93,14 +100,34 @@ impl Seats {
         let members = (!council.is_large()).then(|| others.map(member))?;
         let members = members.collect::<Option<Vec<_>>>()?;
         let inquiry = Inquiry::among(members.iter().map(|it| it.0.id), Some(own.head));
-        (members.len() >= (2 * council.thresholds().liars).max(1))
-            .then_some(Self { inquiry, members })
+        let liars = council.thresholds().liars;
+        (members.len() >= (2 * liars).max(1)).then_some(Self {
+            inquiry,
+            enough: liars + 1,
+            contacts: None,
+            members,
+        })
+    }
+
+    fn inquiries(&self) -> impl Iterator<Item = &Inquiry> + Clone {
+        [&self.inquiry].into_iter().chain(&self.contacts)
+    }
+
+    /// Begins to ask the peer's contacts, unless one machine could then be all that it believes.
+    fn turn_to(&mut self, contacts: &[Contact], head: Option<Round>) {
+        if contacts.len() > 1 {
+            let among = || Inquiry::among(contacts.iter().map(|it| it.id), head);
+            let inquiry = self.contacts.get_or_insert_with(|| among().seconded_by(self.enough));
+            let shown = self.members.iter().filter(|(_, unshown)| unshown.is_none());
+            shown.for_each(|(seat, _)| inquiry.add_seconder(seat.id));
+        }
     }
 
     fn on_message(&mut self, from: PeerId, message: &Message) {
         if self.members.iter().any(|(seat, unshown)| seat.id == from && unshown.is_none()) {
             self.inquiry.on_message(from, message);
         }
+        self.contacts.iter_mut().for_each(|it| it.on_message(from, message));
     }
 }
 
@@ -173,7 +200,8 @@ impl Search {
                 false => id.position < other.position,
             })
         });
-        [main, second, self.seats.as_ref().and_then(|it| choice(&it.inquiry))].into_iter().flatten()
+        let seats = self.seats.iter().flat_map(Seats::inquiries).map(choice);
+        [main, second].into_iter().chain(seats).flatten()
     }
 
     /// The checkpoint that loses the fewest events. If none could be fetched, each has its turn.
@@ -197,8 +225,9 @@ impl Search {
         let spares = self.first.iter_mut().chain(&mut self.noted);
         spares.for_each(|(spare, is_gone)| *is_gone |= *spare == id);
         let (second, seats) = (self.second.as_mut(), self.seats.as_mut());
-        let others = second.map(|it| &mut it.0).into_iter().chain(seats.map(|it| &mut it.inquiry));
-        for inquiry in others.chain([&mut self.main]) {
+        let seats =
+            seats.into_iter().flat_map(|it| it.contacts.iter_mut().chain([&mut it.inquiry]));
+        for inquiry in second.map(|it| &mut it.0).into_iter().chain(seats).chain([&mut self.main]) {
             inquiry.is_unavailable |= inquiry.believed == Some(id);
         }
     }
@@ -208,7 +237,7 @@ impl Search {
         if self.main.believed == Some(id) {
             self.begin_main(roots);
         }
-        self.seats.take_if(|it| it.inquiry.believed == Some(id));
+        self.seats.take_if(|it| it.inquiries().any(|it| it.believed == Some(id)));
         self.on_unserved(id);
     }
 
@@ -248,9 +277,15 @@ impl Search {
             let ids = witnesses.iter().map(|it| it.id);
             self.second.get_or_insert_with(|| (Inquiry::among(ids, self.head), now));
         }
-        let is_due = witnesses.is_empty() || (is_stuck && now.since(self.began) > LASTING_FIRST);
+        let is_overdue = is_stuck && now.since(self.began) > LASTING_FIRST;
+        let is_due = witnesses.is_empty() || is_overdue;
         if let Some(own) = own.filter(|_| self.seats.is_none() && is_due) {
             self.seats = Seats::of(own, me);
+        }
+        if let Some(seats) =
+            self.seats.as_mut().filter(|_| is_overdue && roots.lasting_contacts.is_empty())
+        {
+            seats.turn_to(&roots.contacts, self.head);
         }
     }
 
@@ -300,13 +335,19 @@ impl Search {
                 questions.extend(witness.map(|&it| (it, question, Some(inquiry.least()))));
             }
         }
-        if let Some(Seats { inquiry, members }) = &self.seats {
+        if let Some(Seats { inquiry, contacts, members, .. }) = &self.seats {
             for (to, question) in inquiry.questions() {
                 let Some((seat, unshown)) = members.iter().find(|it| it.0.id == to) else {
                     continue;
                 };
                 let show = unshown.as_ref().map(|_| Message::AskSeat(self.seat_nonce(to)));
                 questions.push((*seat, show.unwrap_or(question), None));
+            }
+            // A seat that is a contact too may have moved to where its player says.
+            let all = roots.contacts.iter().chain(members.iter().map(|it| &it.0));
+            for (to, question) in contacts.iter().flat_map(Inquiry::questions) {
+                questions
+                    .extend(all.clone().find(|it| it.id == to).map(|&it| (it, question, None)));
             }
         }
         for (witness, message, least) in questions {

@@ -158,7 +158,7 @@ fn strangers_cannot_stall_one_piece_after_another_where_there_is_one_voter() {
 }
 
 /// The guest's contact is the only voter by now, and joined while the guest was away.
-fn catches_up_from_a_new_voter(strangers: u32) -> bool {
+fn catches_up_from_a_new_voter(strangers: u32, old_host_lies: bool) -> bool {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     village.cut_power(1);
     let host = village.add(0);
@@ -176,6 +176,7 @@ fn catches_up_from_a_new_voter(strangers: u32) -> bool {
         }
         let key = |number: u32| PeerId(blake3::hash(&number.to_be_bytes()).into());
         crowd.keys = (10 * step..10 * step + strangers).map(key).collect();
+        crowd.keys.extend(old_host_lies.then(|| identity(0).id()));
         let head = crowd.village.with(host, |peer, now| peer.status(now).round);
         crowd.step(1..2, |it| it.head = head);
         crowd.village.phase(1) == Phase::Live
@@ -183,8 +184,35 @@ fn catches_up_from_a_new_voter(strangers: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it asks only strangers")]
-fn known_issue_strangers_stall_the_replay_of_a_member_whose_voters_have_all_gone() {
-    assert!(catches_up_from_a_new_voter(0));
-    assert!(catches_up_from_a_new_voter(50), "it asks only strangers");
+fn strangers_cannot_stall_the_replay_of_a_member_whose_voters_have_all_gone() {
+    assert!(catches_up_from_a_new_voter(0, false));
+    assert!(catches_up_from_a_new_voter(50, false), "it asks only strangers");
+    assert!(catches_up_from_a_new_voter(50, true), "it asks only strangers and the old host");
+}
+
+/// The host's probes are lost, so it takes its line for 1 Mbit/s. There are more strangers than it has places for.
+#[test]
+fn greeting_a_crowd_of_strangers_does_not_keep_the_only_seat_from_serving_its_guest() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    village.cut_power(1);
+    assert!(village.accepts(0, "a trade"));
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Probe(..))))
+    }));
+    village.kill(0);
+    village.start(0, 0);
+    village.run(3.0);
+    let (mut datagram, flags) = (Vec::new(), Flags { needs_you: true, ..Flags::default() });
+    Frame::Heartbeat(Heartbeat { flags, ..Heartbeat::default() }).write(&mut datagram);
+    for step in 0..1500_u32 {
+        for number in 30 * step..30 * (step + 1) {
+            let key = PeerId(blake3::hash(&(number % 300).to_be_bytes()).into());
+            village.with(0, |peer, now| peer.handle_datagram(now, key, &datagram));
+        }
+        if step == 200 {
+            village.start(1, 0);
+        }
+        village.run(0.01);
+    }
+    assert_eq!((village.story(1), village.phase(1)), (vec!["a trade".into()], Phase::Live));
 }

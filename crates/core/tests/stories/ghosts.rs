@@ -168,10 +168,8 @@ fn catches_up_among_made_up_followers(sponsor: usize) {
     panic!("for a minute it has asked only made-up followers");
 }
 
-/// It lasts until fewer than 128 of the gang are left on the roster.
 #[test]
-#[should_panic(expected = "its hello is left out")]
-fn known_issue_a_crowd_of_followers_hellos_keeps_a_restarted_follower_from_publishing() {
+fn a_crowd_of_followers_hellos_does_not_keep_a_restarted_follower_from_publishing() {
     let mut village = world(4, 2);
     let puppets = make_up(&mut village, GUEST, 400);
     village.run(4.0);

@@ -262,13 +262,26 @@ fn strangers_cannot_keep_a_member_from_stepping_over_a_hole() {
 
 /// Any of them might be a friend that still has the events which a skip would lose.
 #[test]
-#[should_panic(expected = "it still waits for strangers")]
-fn known_issue_strangers_that_claim_to_have_history_put_off_a_skip() {
+fn strangers_that_claim_to_have_history_cannot_put_off_a_skip() {
     let mut village = bob_quits_at(100);
     village.lasting_contacts = vec![HOST];
     village.houses[HOST].retains_from = pass_checkpoint(&mut village, HOST).round + 1;
     return_among_strangers(&mut village);
     assert!(village.phase(BOB) == Phase::Live, "it still waits for strangers");
+}
+
+/// The friend joined after Bob had left, so to him it is one of the strangers.
+#[test]
+fn strangers_cannot_make_a_member_skip_events_that_an_unknown_friend_has() {
+    let mut village = bob_quits_at(100);
+    village.lasting_contacts = vec![HOST];
+    village.run(10.0);
+    let friend = village.add(HOST);
+    village.settle();
+    assert!(village.accepts(friend, "do not miss this"));
+    village.houses[HOST].retains_from = pass_checkpoint(&mut village, HOST).round + 1;
+    return_among_strangers(&mut village);
+    assert_eq!((lost_gaps(&village, BOB), village.phase(BOB)), (vec![], Phase::Live));
 }
 
 // Tickets and witnesses.

@@ -161,6 +161,37 @@ fn a_member_with_no_root_waits_and_takes_one_while_it_runs() {
 }
 
 #[test]
+fn a_member_returns_on_the_word_of_most_of_its_contacts_and_the_one_seat_that_is_left() {
+    let mut village = with_a_member_that_has_no_root();
+    village.run(30.0);
+    village.more_contacts = vec![1, 2];
+    village.renew_roots(3, 0);
+    village.run(25.0);
+    village.assert_skipped_once(3, 0);
+}
+
+/// In the first case a seat lies, and is only half of the contacts. In the second all contacts lie, and have no seat.
+#[test]
+fn neither_a_seat_nor_its_contacts_alone_can_lead_a_member_into_a_false_world() {
+    let log = made_up_log();
+    for (liars, other_contact) in [(&[LIAR][..], 2), (&[LIAR, 1], 1)] {
+        let mut village = Village::of(5);
+        assert!(village.accepts(4, "true"));
+        village.cut_power(4);
+        if liars.contains(&other_contact) {
+            liars.iter().for_each(|&index| village.with(index, Peer::leave));
+            village.run(30.0);
+        }
+        (2..4).for_each(|index| village.cut_power(index));
+        liars.iter().for_each(|&index| turn_liar(&mut village, index, &log));
+        village.more_contacts = vec![other_contact];
+        village.start(4, LIAR);
+        village.run(90.0);
+        assert_eq!((village.story(4), village.phase(4)), (vec!["true".into()], Phase::Holding));
+    }
+}
+
+#[test]
 fn a_member_with_no_root_goes_on_asking_for_the_rounds() {
     let mut village = with_a_member_that_has_no_root();
     village.run(60.0);

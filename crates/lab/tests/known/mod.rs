@@ -78,7 +78,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         "slowest_join_ms",
     ),
-    ("a world of 274 in homes does not recover", Seed(5_091_021), "Stuck"),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
