@@ -320,3 +320,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink

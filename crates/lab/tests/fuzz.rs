@@ -37,28 +37,28 @@ fn try_all(seeds: impl Iterator<Item = u64> + Send) -> usize {
 
 /// The same, for the worse of two tries: with lasting contacts, and with none, as in a new world's file.
 fn try_listed_and_not(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
-    try_drawn(unlisted, seeds.clone()).min(try_all(seeds))
+    try_drawn(listed, seeds.clone()).min(try_all(seeds))
 }
 
 /// The same. A world that holds for want of a quorum is also tried where a grown quorum must go on.
 fn try_both_quorums(seeds: impl Iterator<Item = u64> + Send + Clone) -> usize {
-    try_drawn(unlisted, seeds.clone()).min(try_listed_with_both_quorums(seeds))
+    try_all(seeds.clone()).min(try_listed_with_both_quorums(seeds))
 }
 
 fn try_listed_with_both_quorums(seeds: impl Iterator<Item = u64> + Send) -> usize {
-    let listed = outcomes(scenario, seeds);
+    let listed = outcomes(listed, seeds);
     let held = listed.iter().filter(|it| it.1 == Outcome::Excused(Excuse::NoQuorum));
     try_drawn(bearing_one_rollback, held.map(|it| it.0));
     count_recovered(&listed)
 }
 
-fn unlisted(seed: u64) -> Scenario {
-    Scenario { lasting_contacts: 0, ..scenario(seed) }
+fn listed(seed: u64) -> Scenario {
+    Scenario { lasting_contacts: 3, ..scenario(seed) }
 }
 
 /// By default a council may wait for more than a grown quorum after reboots. With this setting it may not.
 fn bearing_one_rollback(seed: u64) -> Scenario {
-    let mut scenario = scenario(seed);
+    let mut scenario = listed(seed);
     scenario.world.council.rollbacks = Some(1);
     scenario
 }
@@ -67,7 +67,7 @@ fn try_drawn(draw: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send)
     count_recovered(&outcomes(draw, seeds))
 }
 
-/// Asserts that none has failed or got stuck.
+/// Asserts that none has failed or got stuck. A newcomer that is left out has a test of its own.
 fn outcomes(
     draw: fn(u64) -> Scenario,
     seeds: impl Iterator<Item = u64> + Send,
@@ -113,18 +113,13 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
     assert!(recovered >= 80, "only {recovered} recovered: the rest were excused");
 }
 
-/// The same worlds as a new world's file has them. The fuzzer's restart of a newcomer is no cure.
+/// The same worlds as a new world's file has them.
 #[test]
-#[should_panic(expected = "a newcomer had to be restarted")]
+#[should_panic(expected = "newcomers were left out")]
 fn known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help() {
-    for seed in (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100) {
-        let outcome = trial(&unlisted(seed), &Trace::default());
-        assert!(!matches!(outcome, Outcome::Failed(..)), "{seed}: {outcome:?}");
-        assert!(
-            outcome != Outcome::Excused(Excuse::StaleContacts),
-            "a newcomer had to be restarted"
-        );
-    }
+    let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
+    let outcomes = outcomes(scenario, seeds);
+    assert!(outcomes.iter().all(|it| it.1 != Outcome::LeftOut), "newcomers were left out");
 }
 
 #[test]
@@ -144,7 +139,7 @@ fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
     let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
     // With none listed, a member still has its last council to believe, and a newcomer has nobody.
     for (fault, needs_none) in [(absence, true), (arrival, false)] {
-        let listed = Scenario::parse(&format!("{text}{fault}")).unwrap();
+        let listed = Scenario::parse(&format!("lasting_contacts = 3\n{text}{fault}")).unwrap();
         assert_eq!(trial(&listed, &Trace::default()), Outcome::Recovered);
         let unlisted = Scenario { lasting_contacts: 0, ..listed };
         assert_eq!(trial(&unlisted, &Trace::default()) == Outcome::Recovered, needs_none);
@@ -203,14 +198,14 @@ fn seeds_that_found_bugs_pass() {
     try_listed_and_not(SPLITS.into_iter());
     assert_eq!(trial(&scenario(NOW_HOLDS), &Trace::default()), Outcome::Excused(Excuse::NoQuorum));
     let recovered =
-        try_listed_and_not(ONCE_STUCK.iter().copied()) + try_all(ONCE_APART.into_iter());
+        try_listed_and_not(ONCE_STUCK.iter().copied()) + try_drawn(listed, ONCE_APART.into_iter());
     assert_eq!(recovered, ONCE_STUCK.len() + ONCE_APART.len(), "some were excused");
 }
 
 #[test]
 fn a_lone_seat_that_finds_its_disk_old_goes_on_only_if_the_owner_has_chosen_to_bear_that() {
     for seed in ONCE_STUCK_ALONE {
-        for lasting_contacts in [0, scenario(seed).lasting_contacts] {
+        for lasting_contacts in [0, 3] {
             let outcome = |it| trial(&Scenario { lasting_contacts, ..it }, &Trace::default());
             assert_eq!(outcome(bearing_one_rollback(seed)), Outcome::Recovered, "{seed}");
             let safe = [Outcome::Recovered, Outcome::Excused(Excuse::NoQuorum)];

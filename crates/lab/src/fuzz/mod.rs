@@ -51,6 +51,9 @@ pub struct FuzzArgs {
     /// Try this file in place of random scenarios. Each seed chooses whom its faults strike.
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// Have each world list this many lasting contacts, chosen among the peers that will keep their disks.
+    #[arg(long, value_name = "N")]
+    lasting_contacts: Option<u32>,
     /// Pass over the seeds whose worlds are larger.
     #[arg(long, value_name = "N", default_value_t = 300)]
     max_peers: u32,
@@ -81,9 +84,15 @@ impl FuzzArgs {
             is_aimed,
             "a fault chooses its peers by watching the run: use `suite --seeds`"
         );
-        let draw = |seed| file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
+        let draw = |seed| {
+            let drawn = file.clone().map_or_else(|| scenario(seed), |it| Scenario { seed, ..it });
+            let lasting_contacts = self.lasting_contacts.unwrap_or(drawn.lasting_contacts);
+            Scenario { lasting_contacts, ..drawn }
+        };
         let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
-        let command = format!("murmuration-lab fuzz{}", option.unwrap_or_default());
+        let listed = self.lasting_contacts.map(|count| format!(" --lasting-contacts {count}"));
+        let options = String::from_iter(option.into_iter().chain(listed));
+        let command = format!("murmuration-lab fuzz{options}");
         if let Some(seed) = self.seed {
             eprintln!("{}", toml::to_string(&draw(seed))?);
         }
@@ -112,6 +121,7 @@ impl FuzzArgs {
             let why = match &outcome {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
+                Outcome::LeftOut if !self.safety_only => "a newcomer was left out".into(),
                 _ if lateness != Lateness::default() && !self.safety_only => {
                     late.fetch_add(1, Ordering::Relaxed);
                     format!("it recovered, but healthy peers waited over 40 rounds: {lateness:?}")
@@ -162,10 +172,11 @@ fn print_tally(outcomes: &[Outcome]) {
     println!("{:7} recovered", count(&|it| *it == Outcome::Recovered));
     println!("{:7} broke a promise", count(&|it| matches!(it, Outcome::Failed(..))));
     println!("{:7} got stuck with a quorum running", count(&|it| matches!(it, Outcome::Stuck(_))));
+    let left_out = count(&|it| *it == Outcome::LeftOut);
+    println!("{left_out:7} went on without a newcomer that had lost half of its contacts");
     for (excuse, words) in [
         (Excuse::NoQuorum, "held safely, with too few seats that run and remember"),
         (Excuse::Stranded, "went on without a peer that knew no live address"),
-        (Excuse::StaleContacts, "recovered once a newcomer's stale contacts were dropped"),
         (Excuse::Liars, "broke a promise, with more liars than a council bears"),
         (Excuse::Rollbacks, "broke a promise, with more rolled-back disks than a council bears"),
         (Excuse::Amnesia, "broke a promise, with a whole quorum of old disks, lost ones and liars"),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use murmuration_core::{Peer, Phase};
+use murmuration_core::{Cause, Peer, Phase};
 
 use super::cover::{Cover, breaches};
 use super::terms::{Excuse, Terms};
@@ -10,7 +10,7 @@ use crate::cheat::Gang;
 use crate::check::{Breach, judge};
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::{Scenario, Scope};
-use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
+use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
@@ -29,6 +29,8 @@ pub enum Outcome {
     Recovered,
     /// Something went wrong, but the faults had gone beyond the terms of the promises.
     Excused(Excuse),
+    /// The world recovered without a newcomer of whose contacts at most half run. That is a known issue.
+    LeftOut,
     /// The world did not recover although it could have.
     Stuck(String),
     /// These promises were broken, for example so.
@@ -54,8 +56,6 @@ struct Trial<'a> {
     streaks: BTreeMap<PeerIx, u32>,
     /// The peers for which that has come to [`PROBES`].
     published: BTreeSet<PeerIx>,
-    /// The newcomers that were restarted without their stale contacts.
-    advised: BTreeSet<PeerIx>,
     next_probe: u32,
 }
 
@@ -85,7 +85,6 @@ pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
         cover: Cover::default(),
         streaks: BTreeMap::new(),
         published: BTreeSet::new(),
-        advised: BTreeSet::new(),
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
@@ -98,9 +97,7 @@ pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
         return (outcome, Lateness::default());
     }
     let outcome = match (breaches.first_key_value(), recovered, trial.cover.excuse()) {
-        (None, Some(0), _) if !trial.advised.is_empty() => Outcome::Excused(Excuse::StaleContacts),
-        (None, Some(0), _) => Outcome::Recovered,
-        (None, Some(_), _) => Outcome::Excused(Excuse::Stranded),
+        (None, Some(outcome), _) => outcome,
         (None, None, _) if !trial.terms.enough_remain(&trial.simulation) => {
             Outcome::Excused(Excuse::NoQuorum)
         }
@@ -148,30 +145,20 @@ impl Trial<'_> {
         }
     }
 
-    /// Restarts a newcomer with only those of its contacts that run, if its status tells its player to
-    /// and the faults bear that out. Each gets this once.
-    fn drop_stale_contacts(&mut self) {
-        for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
-            if status.reason.contains("give it only contacts that are running")
-                && let Some(contacts) = self.terms.too_few_contacts(peer, &self.simulation)
-                && self.advised.insert(peer)
-            {
-                let (disk, new_address) = (Disk::Same, false);
-                self.simulation.act(&Action::Start { peer, disk, new_address, contacts });
-            }
-        }
-    }
-
     /// Waits for every honest running peer to be live, to have published, and to be level. If they
-    /// come to be, returns how many were left out as stranded. Those get the whole calm to be found.
-    fn recover(&mut self) -> Option<usize> {
-        let mut stranded = None;
+    /// come to be, says whether any that cannot get in were passed over. Those get the whole calm to try.
+    fn recover(&mut self) -> Option<Outcome> {
+        let mut outcome = None;
         for _ in 0..CALM_US / LOOK_EVERY_US {
-            self.drop_stale_contacts();
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
             let honest = statuses.len();
             statuses.retain(|(peer, _)| !self.terms.is_stranded(*peer, &self.simulation));
+            let found = statuses.len();
+            statuses.retain(|(peer, status)| {
+                status.cause != Cause::ContactsSilent
+                    || !self.terms.has_too_few_contacts(*peer, &self.simulation)
+            });
             let head = statuses.iter().map(|(_, status)| status.position).max();
             if !statuses.is_empty()
                 && statuses.iter().all(|(peer, status)| {
@@ -180,9 +167,13 @@ impl Trial<'_> {
                         && Some(status.position) == head
                 })
             {
-                stranded = Some(honest - statuses.len());
+                outcome = Some(match statuses.len() {
+                    all if all == honest => Outcome::Recovered,
+                    all if all == found => Outcome::Excused(Excuse::Stranded),
+                    _ => Outcome::LeftOut,
+                });
             }
-            if stranded == Some(0) {
+            if outcome == Some(Outcome::Recovered) {
                 break;
             }
             for _ in 0..PROBES {
@@ -196,6 +187,6 @@ impl Trial<'_> {
             }
             self.run_for(LOOK_EVERY_US / 2);
         }
-        stranded
+        outcome
     }
 }

@@ -356,7 +356,7 @@ impl Default for Scenario {
             calm_s: 8.0,
             grow_s: None,
             must_carry_on: false,
-            lasting_contacts: 3,
+            lasting_contacts: 0,
             world: WorldSettings::default(),
             load: Load::default(),
             network: Network::default(),

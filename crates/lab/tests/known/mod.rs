@@ -124,6 +124,7 @@ pub fn of_trial(scenario: &Scenario) -> Vec<String> {
     match trial(scenario, &Trace::default()) {
         Outcome::Recovered => Vec::new(),
         Outcome::Excused(excuse) => vec![format!("excused for {excuse:?}")],
+        Outcome::LeftOut => vec!["LeftOut".into()],
         Outcome::Stuck(_) => vec!["Stuck".into()],
         Outcome::Failed(breaches, _) => breaches.iter().map(|it| format!("{it:?}")).collect(),
     }
