@@ -29,7 +29,7 @@ pub enum Outcome {
     Recovered,
     /// Something went wrong, but the faults had gone beyond the terms of the promises.
     Excused(Excuse),
-    /// The world recovered without a newcomer of whose contacts at most half run. That is a known issue.
+    /// The world recovered without a newcomer of whose contacts at most half run and have joined. That is a known issue.
     LeftOut,
     /// The world did not recover although it could have.
     Stuck(String),

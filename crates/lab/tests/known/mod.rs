@@ -13,7 +13,7 @@ use self::Case::*;
 /// How to reproduce a bug. Files are in `scenarios`.
 #[derive(Debug)]
 enum Case {
-    /// `murmuration-lab fuzz --seed K`. The sweeps of random seeds pass over it while it is open.
+    /// `murmuration-lab fuzz --seed K --lasting-contacts 3`. The sweeps of random seeds pass over it while it is open.
     Seed(u64),
     /// `murmuration-lab fuzz --scenario FILE --seed K`
     Trial(&'static str, u64),
@@ -100,7 +100,7 @@ impl Case {
     /// Every way in which it fails.
     fn failures(&self) -> Vec<String> {
         match *self {
-            Seed(seed) => of_trial(&scenario(seed)),
+            Seed(seed) => of_trial(&Scenario { lasting_contacts: 3, ..scenario(seed) }),
             Trial(name, seed) => of_trial(&Scenario { seed, ..file(name) }),
             Trials(name, seeds) => {
                 let failures = (0..seeds).into_par_iter().map(|seed| Trial(name, seed).failures());
