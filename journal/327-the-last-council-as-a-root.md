@@ -15,7 +15,7 @@ and they must be at least 2f, so one is honest if that council keeps its bound. 
 
 **A second fix.** On real peers a member still held when one of its three seats was left, although it was given all three present members as contacts. In a world with no lasting contacts, after 20 s, it now believes
 a majority of all its contacts, if it has at least two and f + 1 of those seats name the same checkpoint. Within the council's bound the seats alone make that true. Beyond it, the member is as safe as a newcomer with those contacts,
-where before it took most of the seats to mislead it. So neither of the first two options above is enough by itself.
+where before it took most of the seats to mislead it. So neither of the first two options above is enough by itself. The ordeal's `new_faces` then passed, in one run.
 
 **Still open:** with one contact or with silent lasting contacts, a member stays out if half of those seats are off or have left. So it does if the council has over 64 seats.
 With f or fewer seats left no fix is possible from what it holds: all that it hears could come from liars, and a made-up world looks just like the true one.
