@@ -24,7 +24,9 @@ A follower whose hello was left out aims the next at its turn.
 **The fix.** Contacts and lasting contacts are always trusted servers, and set the aim of a replay when no voter does. Of the trusted, the one that has stalled the fewest pieces in a row is asked.
 
 To trust contacts only while no voter is heard would not do, since one former voter that lies is heard. With such a liar in the test, the member also stayed about 100 rounds behind: each new round was a piece of its own,
-strangers stalled them all, and the contact was asked for one at a time. A trusted server is now asked for a whole piece of the usual size.
+strangers stalled them all, and the contact was asked for one at a time. Once another server has stalled, a trusted one is now asked for a whole piece of the usual size.
+At first it always was. That changed the timing of runs with no liar, and `mixed-lines` at 30 peers then failed on seed 1, though not on five others: a burst of parcels split one round's first vote, which stopped the world for 1.4 s.
+The replay had ended by then, so that may come back with any other timing.
 
 **Test.** `strangers_cannot_stall_the_replay_of_a_member_whose_voters_have_all_gone` in [`stories/crowds.rs`](../crates/core/tests/stories/crowds.rs).
 
