@@ -311,7 +311,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [572](572-a-miscounted-request.md) A look-up said never, and a call behind a miscounted request was then delivered
 - [573](573-what-another-world-left-in-a-folder.md) A cursor and a way back of another world
 - [574](574-a-cursor-that-would-not-go-back.md) A refused cursor would not go back, and `tail` took no checksum
-- [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers can still hold up
+- [575](575-what-followers-and-strangers-can-still-hold-up.md) What followers and strangers could still hold up
 - [590](590-watermarks-of-runs-that-cast-no-vote.md) The watermark of a run that cast no vote
 - [591](591-a-trusted-log-kept-its-lineage.md) A trusted log kept the lineage of the run that it gave up
 - [592](592-a-date-that-never-moved.md) A connection's date that never moved, and a key that looked like a request
@@ -337,3 +337,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
 - [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
 - [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
+- [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink

@@ -13,7 +13,7 @@ use self::Case::*;
 /// How to reproduce a bug. Files are in `scenarios`.
 #[derive(Debug)]
 enum Case {
-    /// `murmuration-lab fuzz --seed K`. The sweeps of random seeds pass over it while it is open.
+    /// `murmuration-lab fuzz --seed K --lasting-contacts 3`. The sweeps of random seeds pass over it while it is open.
     Seed(u64),
     /// `murmuration-lab fuzz --scenario FILE --seed K`
     Trial(&'static str, u64),
@@ -78,7 +78,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         "slowest_join_ms",
     ),
-    ("a world of 274 in homes does not recover", Seed(5_091_021), "Stuck"),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
@@ -101,7 +100,7 @@ impl Case {
     /// Every way in which it fails.
     fn failures(&self) -> Vec<String> {
         match *self {
-            Seed(seed) => of_trial(&scenario(seed)),
+            Seed(seed) => of_trial(&Scenario { lasting_contacts: 3, ..scenario(seed) }),
             Trial(name, seed) => of_trial(&Scenario { seed, ..file(name) }),
             Trials(name, seeds) => {
                 let failures = (0..seeds).into_par_iter().map(|seed| Trial(name, seed).failures());
@@ -125,6 +124,7 @@ pub fn of_trial(scenario: &Scenario) -> Vec<String> {
     match trial(scenario, &Trace::default()) {
         Outcome::Recovered => Vec::new(),
         Outcome::Excused(excuse) => vec![format!("excused for {excuse:?}")],
+        Outcome::LeftOut => vec!["LeftOut".into()],
         Outcome::Stuck(_) => vec!["Stuck".into()],
         Outcome::Failed(breaches, _) => breaches.iter().map(|it| format!("{it:?}")).collect(),
     }
