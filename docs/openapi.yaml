@@ -983,7 +983,8 @@ components:
         publishing, awaiting_seat, suspended, keys_unknown, throttled, outnumbered, stalled, resuming,
         folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
         checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
-        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact]
+        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact,
+        delayed]
 
     Status:
       type: object

@@ -18,6 +18,8 @@ On three seeds each, with 75, 110 and 150 ms added to every line:
 
 **Cost.** In such a world a call that finds no room is refused after 3 s, not 1 s.
 
-**Still open.** Calls take 1.3 s at the median, where 40 rounds are 0.8 s. The stable age alone is that long there, so only longer rounds cure it. The status does not say so.
+**Still open.** Calls take 1.3 s at the median, where 40 rounds are 0.8 s. The stable age alone is that long there, so only longer rounds cure it.
+No design can keep 40 rounds on every path: an event must reach a quorum and word of that must come back, so a round trip of 40 rounds is too long for any. Ours needs a seal of about four round trips.
+The status now says so, with the cause `delayed` (`a_live_peer_says_that_it_is_delayed_where_paths_are_too_long_for_the_rounds`).
 
 **Tests.** `calls_are_accepted_where_a_seal_takes_longer_than_the_window` and `known_issue_calls_hang_where_a_round_trip_takes_over_ten_rounds`, in the lab's `deadline.rs`.

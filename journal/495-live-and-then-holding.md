@@ -1,7 +1,5 @@
 # 495. A peer says `live` when a fault ends, and then holds
 
-**Open.**
-
 **How it showed.** Real, among 80 peers with rounds of 200 ms ([finding 11](../audit/findings.md)): 37 said `live` when a storm ended, 4 s into a stall. Sealing resumed 4 s later, and most then refused calls as `holding` for 6 s.
 
 **Cause.** A peer says `live` for the first 30 rounds of a stall that has no visible cause, which there was 6 s. And a stall outlasts its cause: seats repeat their votes up to 2 s apart, for each step, and a large council tries a crew for 30 rounds.
@@ -11,4 +9,10 @@ A peer that has held then goes on holding until the rounds that were open are se
 
 **Tried, and failed.** Repeating votes every 0.4 s in small councils, in place of 2 s. Of 759 simulated worlds of up to eight peers, 6 had hung calls with it and without, 232 calls against 225.
 
-**Test.** `known_issue_a_peer_that_is_live_when_a_stall_is_mended_may_yet_hold`, in the stories' `calls.rs`.
+**Fix.** While a peer is live and its uplink has room, the pause between repeats of the next round's votes does not grow. So a stall that short ends a few round trips after its cause.
+And since a fault can always end too late for that, the status no longer says `publishing` in a stall: after 15 rounds with no seal, or while the next round is 30 rounds old, its cause is `delayed`.
+The run of 80 real peers was not repeated.
+
+**Cost.** More repeats of one round's votes in the first 30 rounds of a stall, and they reach other collectors sooner. One more cause, in every binding. A game that follows the states may see it just before `holding`.
+
+**Tests.** `a_peer_that_is_live_when_a_stall_is_mended_does_not_go_on_to_hold` and `a_live_peer_says_that_it_is_delayed_during_a_stall`, in the stories' `calls.rs`.

@@ -1,6 +1,6 @@
 # 541. The world stops for 6 s when the hubs and their standbys go at once
 
-**Open.** No cure was tried.
+**Partly fixed.** The world no longer stops for 40 rounds, but some calls still hang.
 
 **How it shows.** `hubs-lost` and `hubs-lie` once struck the standbys too, and were eased when they failed ([112](112-hubs-and-drafts.md)). The strict forms are back, in `scenarios/known`.
 These runs are simulated. None had a miss or a wrong answer, and every world went on by itself.
@@ -13,6 +13,13 @@ These runs are simulated. None had a miss or a wrong answer, and every world wen
 
 `hubs-and-standbys-lie` takes over seven minutes of a core at 500 peers, and was not run to its end.
 
-**Cause.** By our reading, seats wait for the hubs and then for the standbys before they try a third crew. It was not traced.
+**Cause.** Seats gave the hubs 10 rounds and the standbys 30 before they tried a third crew, and by then repeated their votes only every 2 s.
 
-**Test.** `known_issue_the_world_stops_for_over_40_rounds_when_the_hubs_and_their_standbys_are_lost`, in the lab's `deadline.rs`.
+**Fix.** Once the standbys have brought nothing for 7 rounds, seats vote at the next crew as well. They stay with the standbys, which may only be slow to connect. The pause between repeats no longer grows so soon ([495](495-live-and-then-holding.md)).
+On seeds 1 to 6 of `two-crews-lost` the longest stop is now 2.7 s, and 8, 0, 31, 0, 55 and 15 calls hang.
+
+**Cost.** In a stall of 1.7 to 4 s each vote goes to two more seats. If a crew then answers, that lasts for as long as the hubs do not.
+
+**Still open.** A call that went to the dead hubs is stamped again only once its round is sealed, and two seals can take over 40 rounds.
+
+**Tests.** `the_world_goes_on_within_40_rounds_when_the_hubs_and_their_standbys_are_lost` and `known_issue_calls_hang_when_the_hubs_and_their_standbys_are_lost`, in the lab's `deadline.rs`.

@@ -275,7 +275,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
 - [495](495-live-and-then-holding.md) A peer says `live` when a fault ends, and then holds
 - [541](541-hubs-and-standbys-at-once.md) The world stops for 6 s when the hubs and their standbys go at once
-- [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hang and accepted events come late
+- [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hung and accepted events came late
 
 ### Found while checking the fixes
 
@@ -320,3 +320,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks

@@ -639,6 +639,10 @@ namespace Murmuration
         ///  it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
         /// </summary>
         LoneContact,
+        /// <summary>
+        ///  publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
+        /// </summary>
+        Delayed,
     }
 
     /// <summary>

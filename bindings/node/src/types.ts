@@ -121,6 +121,7 @@ export type Cause =
   | "contacts_disagree"
   | "contacts_silent"
   | "lone_contact"
+  | "delayed"
   | "conflicting_proofs"
   | "given_up"
   | "stopped";

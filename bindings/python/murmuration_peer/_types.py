@@ -153,6 +153,7 @@ Cause = Literal[
     "contacts_disagree",
     "contacts_silent",
     "lone_contact",
+    "delayed",
     "conflicting_proofs",
     "given_up",
     "stopped",

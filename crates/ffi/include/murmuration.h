@@ -326,6 +326,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_DISK_STALLED,
   // it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
   MURMURATION_CAUSE_LONE_CONTACT,
+  // publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
+  MURMURATION_CAUSE_DELAYED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

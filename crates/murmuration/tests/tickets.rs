@@ -148,7 +148,9 @@ fn a_game_is_told_of_each_change_of_state_and_a_refusal_says_when_to_retry() {
     let mut states = ann.states();
     assert_eq!(states.try_next(), Some((Phase::Live, Cause::Publishing)));
     answer(bob.stop());
-    assert_eq!(until(|| states.try_next()), (Phase::Holding, Cause::Outnumbered));
+    // The stall may show before the silence does.
+    let next = until(|| states.try_next().filter(|it| *it != (Phase::Live, Cause::Delayed)));
+    assert_eq!(next, (Phase::Holding, Cause::Outnumbered));
     let refusal = answer(ann.publish("move")).unwrap_err();
     assert_eq!(refusal.code(), ErrorCode::Holding);
     assert_eq!(refusal.retry_after(), Some(Duration::from_secs(1)));

@@ -23,6 +23,11 @@ impl Peer {
         let may_publish = self.fence.may_publish(replica.ledger.head);
         let expiry = self.call_expiry(replica.ledger.head);
         self.publisher.expire(&mut self.net, expiry);
+        // A peer that is short of time signs seldom and seals slowly, so a backlog would use up the deadline.
+        if self.net.cpu_lag.is_felt() && self.publisher.has_backlog() {
+            let age = self.net.duration(timeouts::BACKLOG_EXPIRY);
+            self.publisher.refuse_older(&mut self.net, age);
+        }
         if let Some(lost) = self.gossip.ingress.overdue(&self.net) {
             self.publisher.repeat_from(&mut self.net, lost, expiry);
         }
@@ -38,7 +43,7 @@ impl Peer {
 
     /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
     /// seal, which is over before the neighbours' heartbeats can tell of it. No call can meet the deadline.
-    fn seals_outlast_the_window(&self) -> bool {
+    pub(super) fn seals_outlast_the_window(&self) -> bool {
         let seal = self.times.timing.stable_age + self.times.timing.patience;
         seal > self.net.round * params::DEADLINE_ROUNDS && !self.net.cpu_lag.is_felt()
     }

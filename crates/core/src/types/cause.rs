@@ -67,4 +67,6 @@ pub enum Cause {
     DiskStalled,
     /// it has one contact, whose word neither the world's founder nor proofs from the founding bear out; give it a second contact, a ticket, or a checkpoint to trust
     LoneContact,
+    /// publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
+    Delayed,
 }

@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use murmuration_core::wire::{Frame, Header, Message};
-use murmuration_core::{Phase, Round};
+use murmuration_core::{Cause, Phase, Round};
 
 use crate::village::Village;
 
@@ -45,10 +46,29 @@ fn a_call_is_stamped_again_after_one_stall_and_refused_after_the_next() {
     assert_eq!(village.story(0), ["lucky"]);
 }
 
-/// Seats repeat their votes ever more rarely, so a stall outlasts its cause.
+/// Such a peer signs only once in several turns, so most of the batch has to wait.
 #[test]
-#[should_panic(expected = "it holds after the fault has ended")]
-fn known_issue_a_peer_that_is_live_when_a_stall_is_mended_may_yet_hold() {
+fn a_batch_at_peers_that_are_short_of_processor_time_is_answered_within_40_rounds() {
+    let mut village = Village::of(4);
+    village.houses[0].expired = Some(Vec::new());
+    village.houses.iter_mut().for_each(|house| house.turn_ms = Some(200));
+    village.run(3.0);
+    let taken = (0..1000).map_while(|_| village.publish(0, vec![7; 1000]).ok()).count();
+    village.run(4.0);
+    let house = &village.houses[0];
+    let (accepted, refused) = (house.answers.len(), house.expired.as_ref().unwrap().len());
+    assert!(accepted > 0 && house.answers.values().all(Option::is_some));
+    assert_eq!(accepted + refused, taken, "calls hang");
+    village.run(5.0);
+    assert_eq!(village.houses[1].events.len(), accepted);
+}
+
+fn cause(village: &mut Village) -> Cause {
+    village.with(0, |peer, now| peer.state(now).1)
+}
+
+/// Five seats whose votes have been lost for 2.5 s, and now are not.
+fn just_mended() -> Village {
     let mut village = Village::of(5);
     village.forger = Some(Box::new(|_, _, frame| {
         if let Frame::Message(Message::Vote { .. } | Message::Sum(_)) = frame {
@@ -58,9 +78,35 @@ fn known_issue_a_peer_that_is_live_when_a_stall_is_mended_may_yet_hold() {
     village.publish(0, "caught").unwrap();
     village.run(2.5);
     village.forger = None;
+    village
+}
+
+#[test]
+fn a_peer_that_is_live_when_a_stall_is_mended_does_not_go_on_to_hold() {
+    let mut village = just_mended();
     assert_eq!(village.phase(0), Phase::Live);
     for _ in 0..50 {
         village.run(0.1);
         assert_eq!(village.phase(0), Phase::Live, "it holds after the fault has ended");
     }
+}
+
+#[test]
+fn a_live_peer_says_that_it_is_delayed_during_a_stall() {
+    let mut village = just_mended();
+    assert_eq!(cause(&mut village), Cause::Delayed);
+    village.run(3.0);
+    for _ in 0..50 {
+        village.run(0.1);
+        assert_eq!(cause(&mut village), Cause::Publishing);
+    }
+}
+
+#[test]
+fn a_live_peer_says_that_it_is_delayed_where_paths_are_too_long_for_the_rounds() {
+    let mut village = Village::with_settings(4, |it| it.world.round_ms = 20);
+    assert_eq!(cause(&mut village), Cause::Publishing);
+    village.far.extend((0..4).map(|index| (index, Duration::from_millis(110))));
+    village.run(15.0);
+    assert_eq!(cause(&mut village), Cause::Delayed);
 }

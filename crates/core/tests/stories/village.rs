@@ -26,6 +26,8 @@ pub struct House {
     sync_at: Option<Time>,
     /// Its syncs hang.
     pub is_frozen: bool,
+    /// If it is short of processor time, its timers and syncs are served only once in so many milliseconds.
+    pub turn_ms: Option<u64>,
     /// Blocks before this round are not served, as if retention had dropped them.
     pub retains_from: Round,
     /// Nor are those of these rounds, as if retention had dropped them for having no events.
@@ -367,6 +369,9 @@ impl Village {
 
     fn wake(&mut self, index: usize) {
         let house = &mut self.houses[index];
+        if house.turn_ms.is_some_and(|turn| !(self.now.0 / 1000).is_multiple_of(turn)) {
+            return;
+        }
         if house.sync_at.take_if(|at| *at <= self.now && !house.is_frozen).is_some() {
             house.disk.append(&mut house.unsynced);
             let through = LogIndex(house.appended);

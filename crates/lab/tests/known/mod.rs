@@ -76,7 +76,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
         Sims("regressions/crowded-server", 100),
-        "slowest_join_ms",
+        FIXED,
     ),
     ("a world of 274 in homes does not recover", Seed(5_091_021), "Stuck"),
 ];
@@ -148,10 +148,8 @@ fn open_bugs_fail_as_listed_and_fixed_ones_pass() {
     assert!(surprises.is_empty(), "{surprises:#?}");
 }
 
-/// About one seed in 400 shows it, so a change to the core may move it to another.
 #[test]
-#[should_panic(expected = "NoProgress")]
-fn known_issue_a_member_still_replays_long_after_an_overload() {
+fn no_member_still_replays_long_after_an_overload() {
     let found = of_sim(&Scenario { seed: 253, ..file("regressions/crowded-server") });
     assert!(found.is_empty(), "{found:?}");
 }

@@ -126,7 +126,9 @@ impl Driven {
     fn sends(&self) -> Vec<Cast> {
         let mut seat = self.seat.clone();
         let mut casts = seat.new_votes(NOW, Duration::ZERO);
-        casts.extend(seat.resend(NOW, Duration::ZERO).into_iter().flat_map(|(casts, _)| casts));
+        casts.extend(
+            seat.resend(NOW, Duration::ZERO, false).into_iter().flat_map(|(casts, _)| casts),
+        );
         casts.sort_unstable();
         casts.dedup();
         casts
