@@ -9,7 +9,9 @@ A peer that has held then goes on holding until the rounds that were open are se
 
 **Tried, and failed.** Repeating votes every 0.4 s in small councils, in place of 2 s. Of 759 simulated worlds of up to eight peers, 6 had hung calls with it and without, 232 calls against 225.
 
-**Fix.** While a peer is live and its uplink has room, the pause between repeats of the next round's votes does not grow. So a stall that short ends a few round trips after its cause.
+Repeating them sooner at a peer that was only behind filled its downlink: 2 of 35 seeds of `short-pause` then had misses.
+
+**Fix.** While a peer is live, is level with its neighbours and has room on its line, the pause between repeats of the next round's votes does not grow. So a stall that short ends a few round trips after its cause.
 And since a fault can always end too late for that, the status no longer says `publishing` in a stall: after 15 rounds with no seal, or while the next round is 30 rounds old, its cause is `delayed`.
 The run of 80 real peers was not repeated.
 
