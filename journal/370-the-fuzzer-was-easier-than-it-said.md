@@ -15,6 +15,8 @@ Two had late deliveries, both with rounds of 20 ms, whose deadline is 0.8 s. The
 | Rounds of 20 ms on slow lines | 5720039 | Queues alone take much of the deadline. There two peers on 1.6 Mbit/s got all their traffic 157 ms late, lost much of it, and replayed slowly |
 | Round trips of up to 560 ms, with 4 to 5% loss | 5600185, 5860132 | Not traced further |
 
+With the fixes of [495](495-live-and-then-holding.md) and [542](542-more-load-than-the-uplinks-carry.md), five of these seven seeds are still late: all but 891942 and 5860132.
+
 The sweeps in the tests do not fail on that, and `known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way` shows it.
 
 Seed 2000101, with no lasting contacts, was once called stuck: two of a newcomer's three contacts were liars that had forked themselves and stopped. The fuzzer took those to be running.

@@ -25,6 +25,7 @@ It now refuses a backlog of over eight parcels after 1 s. A light publisher wait
 
 The two rows do not compare, and the trial still fails. In the two slow batches that we traced, the last stamp came 1.5 to 2.1 s after the call, the delivery 1.7 s after that, and the answer 1.2 s later still.
 A request for the status took a second there. The time that a request spends in the daemon before and after the core is not counted toward its expiry.
+The story that tests this has a turn every 230 ms. At five of seven longer turns, up to 450 ms, it fails with the fix too.
 
 **Still open.** A call that has been stamped can be neither accepted nor refused before its peer learns of the seal. That takes over 40 rounds if the world stalls, if all peers are short of processor time, or if the peer's own
 requests wait a second in its modem, which leaves it some 30 rounds behind. That also made some deliveries late on 3 of seeds 1 to 5, before these fixes and after. Such a peer took the queue in its uplink for one in its downlink,

@@ -51,7 +51,7 @@ fn a_call_is_stamped_again_after_one_stall_and_refused_after_the_next() {
 fn a_batch_at_peers_that_are_short_of_processor_time_is_answered_within_40_rounds() {
     let mut village = Village::of(4);
     village.houses[0].expired = Some(Vec::new());
-    village.houses.iter_mut().for_each(|house| house.turn_ms = Some(200));
+    village.houses.iter_mut().for_each(|house| house.turn_ms = Some(230));
     village.run(3.0);
     let taken = (0..1000).map_while(|_| village.publish(0, vec![7; 1000]).ok()).count();
     village.run(4.0);
