@@ -275,7 +275,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [395](395-history-past-the-upload-limit.md) History was served past the upload limit
 - [495](495-live-and-then-holding.md) A peer says `live` when a fault ends, and then holds
 - [541](541-hubs-and-standbys-at-once.md) The world stops for 6 s when the hubs and their standbys go at once
-- [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hang and accepted events come late
+- [542](542-more-load-than-the-uplinks-carry.md) On overloaded uplinks, calls hung and accepted events came late
 
 ### Found while checking the fixes
 
@@ -338,3 +338,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
 - [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
 - [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink
+- [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
