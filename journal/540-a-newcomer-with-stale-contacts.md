@@ -6,6 +6,8 @@
 Simulated: of the 100 small worlds in homes that the tests run, 14 end so when they list none. None gave a wrong answer.
 With none listed, at 30 peers on seed 1, 36 of 37 shipped scenarios fail or pass as they do with three. In `home-routers`, whose contacts are mostly stale, a newcomer gets no event.
 
+If the newcomer is a seat that has lost its log, the world may hold for want of it, as in seed 5200044. The fuzzer calls that stuck.
+
 **Why the tests did not show it.** Those worlds ran only with three lasting contacts, which are chosen with hindsight. Elsewhere the fuzzer restarted such a newcomer with the contacts that ran, and excused the seed.
 Both are undone: a scenario lists none unless it says so, and the fuzzer fails such a seed. `home-routers` and three scenarios about lasting contacts now ask for them.
 
