@@ -90,7 +90,9 @@ impl Peer {
         let ingress = &self.gossip.ingress;
         let lead = sending + ingress.lead() + replica.clock.uncertainty(net.now);
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
-        let far_lead = lead + self.times.timing.farthest.min(net.round * MAX_LEAD_ROUNDS);
+        let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
+        let far_lead =
+            lead + self.times.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);
         let is_far = net.now < self.times.far_until
             && !ingress.is_in_use()
             && replica.clock.read(net.now + far_lead).0 <= self.times.open_elsewhere;
