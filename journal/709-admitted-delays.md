@@ -12,6 +12,6 @@ None of these gives a wrong answer. All runs are simulated.
 
 ## Calls hang at a peer that is live but behind
 
-**Open, and not cured by [381](381-a-swamped-downlink.md).** `known/short-pause` has 63 to 389 hung calls on about one seed in fifty: 4 of 181 at `d3b0cf7`, and 2 of the same 181 after [701](701-a-replay-that-checked-no-signature.md) and 702 had moved the seeds.
+**Cured in [660](660-calls-hang-after-a-pause.md).** `known/short-pause` had 63 to 389 hung calls on about one seed in fifty: 4 of 181 at `d3b0cf7`, and 2 of the same 181 after [701](701-a-replay-that-checked-no-signature.md) and 702 had moved the seeds.
 In a trace the peer that had paused said `live` for ten seconds while it was 17 to 36 rounds behind, and took calls.
-`such_a_peer_is_level_in_time_on_every_seed` runs eleven seeds, so about one change of the core in five makes it fail.
+`such_a_peer_is_level_in_time_on_every_seed` runs eleven seeds, so about one change of the core in five made it fail.

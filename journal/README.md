@@ -337,5 +337,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
 - [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
 - [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
-- [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink
+- [660](660-calls-hang-after-a-pause.md) Calls hung after a pause on a narrow downlink
 - [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks

@@ -51,6 +51,7 @@ mod snapshots;
 mod sources;
 mod steps;
 mod surrounded;
+mod trailing;
 mod versions;
 mod village;
 mod waiting;
