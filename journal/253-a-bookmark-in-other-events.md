@@ -21,16 +21,16 @@ A stream is not refused the place of a gap that it has itself handed out. A show
 | Take any member's word | One liar could turn readers away for good. So the word counts only from a seat, in a council that bears no liar |
 | Let the refusal lapse | Nothing bounds how far the lost run got, or how long a game keeps its save |
 
-**What is open.**
+[745](745-a-second-restore.md) has since widened that to every position, and to councils that bear liars.
 
-- A snapshot has no checksum, so the position of the last one that a peer handed out is taken bare. A stale reader at that very position passes too. The cure is a checksum in snapshots, in every language. Not built.
-- A second restore can bring back a longer log of the first run, which knows nothing of the first restore. Readers of the run in between pass up to its end.
-- Where liars are borne, only the trusted folder refuses. A guest's event can also be sealed in the few rounds before the hello.
+**What is open.** A snapshot has no checksum, so the position of the last one that a peer handed out is taken bare. A stale reader at that very position passes too: the two send the same request.
+The cure is a checksum in snapshots, in every language, and a refusal of every game that still resumes at a snapshot's bare position. Not built.
+To exempt only the first stream, or only a place that names no history, would refuse a client that connects again, and still pass some stale readers.
 
 **The tests.** `a_bookmark_from_after_a_backup…`, the three `a_place_without_its_checksum_is_refused…`, `after_a_trusted_start…`, `a_guest_that_skips_the_trusted_start…`, `a_showdown_in_a_trusted_folder…` and
 `known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
 A test that a trusted folder takes the bare positions that it has served asked for the very request that went wrong, and now asks for its refusal.
 
 **The cost.** One more field in `Bookmark`, in items, and in C's options and items, so C programs must be built again. One more read when a stream opens.
-Once a seat was started with `--trust-folder`, even after a mere move, a reader that takes a bare position from a receipt, a status or a gap is sent back to the old end, at every peer and for good. A hello may be 12 bytes longer.
+Once a seat was started with `--trust-folder`, even after a mere move, a reader that takes a bare position from a receipt, a status or a gap is refused, at every peer and for good. That includes a client that connects again straight after a `lost` gap or a snapshot.
 The ledger's encoding is unchanged until such a start is sealed.

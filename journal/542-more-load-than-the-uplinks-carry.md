@@ -23,7 +23,7 @@ processor time, and that line is as narrow. So lying neighbours cannot push it b
 **Tried, and failed.** Dropping the floor alone left 940 to 2,210 misses a run. Refusing calls as well while the next round was 15 rounds old did no better.
 
 **Cost.** A small world on slow lines accepts less at its limit, as the table shows. By the formula, 8 seats on 5 Mbit/s lose an eighth of their capacity, and 48 lose five sixths.
-Seats behind NAT that vote through a few hubs are charged as if they did not.
+Seats behind NAT that vote through a few hubs are charged as if they did not. Some worlds now refuse a load that they could carry ([748](748-a-load-that-is-refused-needlessly.md)).
 
 **Still open.** Where the votes leave almost nothing, the first moments of a burst are too much ([680](680-votes-that-fill-the-lines.md)). The three hung calls above were not traced.
 

@@ -14,3 +14,4 @@ The longer log that had been given up was then poured over it, and `log verify` 
 **An old log that goes on unnoticed** begins no lineage either, as after a snapshot and a reboot, or with `--rollbacks` above 0. The other run's longer log could be poured over it, and the host went on from that.
 Now the stamp also has the last event's position and checksum, and a log that has another event there is a copy. The test is `a_longer_log_of_another_run_from_the_same_snapshot…`. It costs one read at each start.
 A lineage for every start would also show segments that are poured over older history alone, but a power cut between the new segment and the stamp would then make a sound folder a copy.
+[746](746-two-runs-of-one-lineage.md) shows those in another way.

@@ -330,6 +330,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [707](707-what-cheaters-can-still-do.md) What cheaters can still do
 - [708](708-what-the-transport-does-not-defend.md) What the transport does not defend
 - [709](709-admitted-delays.md) Delays that earlier entries admitted
+- [745](745-a-second-restore.md) A reader resumed among other events after a second restore, or where liars are borne
+- [746](746-two-runs-of-one-lineage.md) Segments of two runs with one lineage made one log
+- [747](747-false-and-costly-late-gaps.md) A late event was reported twice or falsely, and strangers had thousands checked at once
+- [748](748-a-load-that-is-refused-needlessly.md) A small world on slow lines refuses a load that it can carry
 - [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
 - [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
 - [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks

@@ -35,7 +35,9 @@ async def follow(peer: Peer) -> int:
 async def save(peer: Peer, event: Event, total: int) -> None:
     state = b"%d" % total
     try:
-        await asyncio.to_thread(peer.put_snapshot, event.position, state, event.history)
+        await asyncio.to_thread(
+            peer.put_snapshot, event.position, state, event.history, event.checksum
+        )
     except Refused as refusal:
         if refusal.code != "desync":  # the stream tells of that too
             raise

@@ -86,7 +86,7 @@ impl Args {
         output: Output,
     ) -> anyhow::Result<()> {
         let mut stream = client.events(progress.after).await;
-        // Once a folder was trusted, later positions are refused without their checksums. So they are read up to.
+        // Once a folder was trusted, positions are refused without their checksums. So they are read up to.
         if let Err(ClientError::Api { problem, .. }) = &stream
             && let Some(stands) = problem.stands.filter(|_| progress.recent.is_some())
         {

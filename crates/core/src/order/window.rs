@@ -17,6 +17,8 @@ use crate::vote::Digest;
 
 /// How many sealed rounds stay in memory for links that are a little behind.
 pub(crate) const RECENT_ROUNDS: usize = 48;
+/// How many of the late parcels of older rounds are remembered.
+const MAX_REPORTED: usize = 1024;
 
 pub(crate) struct Window {
     me: PeerId,
@@ -25,6 +27,8 @@ pub(crate) struct Window {
     open: VecDeque<OpenRound>,
     /// Rounds up to `head`, newest first.
     recent: VecDeque<Recent>,
+    /// The late parcels of the rounds before those, newest first.
+    reported: VecDeque<(Round, ParcelId)>,
     pool_bytes: usize,
 }
 
@@ -42,6 +46,7 @@ impl Window {
             head: ledger.head,
             open: VecDeque::new(),
             recent: VecDeque::new(),
+            reported: VecDeque::new(),
             pool_bytes,
         };
         for ahead in 1..=WINDOW {
@@ -90,6 +95,11 @@ impl Window {
         self.recent.get_mut(distance(round, self.head)?)
     }
 
+    /// Whether a parcel was reported as late while its round was recent.
+    pub fn was_reported(&self, round: Round, name: ParcelId) -> bool {
+        self.reported.contains(&(round, name))
+    }
+
     /// Moves on past `block`, which `ledger` has applied and which was in `term`. Returns how many
     /// events this peer had for the round that were left out.
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
@@ -102,7 +112,11 @@ impl Window {
         late.extend(done.turned_away.into_iter().filter(|it| is_new(it.0)));
         let names = late.iter().map(|it| it.0).collect();
         self.recent.push_front(Recent { block: block.clone(), term, late: names });
-        self.recent.truncate(RECENT_ROUNDS);
+        for Recent { block, late, .. } in self.recent.drain(self.recent.len().min(RECENT_ROUNDS)..)
+        {
+            late.into_iter().for_each(|name| self.reported.push_front((block.round(), name)));
+            self.reported.truncate(MAX_REPORTED);
+        }
         self.head = ledger.head;
         self.open_round(net, ledger, ledger.head + WINDOW);
         late.iter().map(|it| it.1).sum()

@@ -100,14 +100,19 @@ impl Peer {
         self.log.then(&mut self.net.outputs, Output::Read(ticket, Read::Blocks { from, count: 1 }));
     }
 
-    /// Takes what the log has under a ticket, if that is this module's.
-    pub(super) fn judge_stragglers(&mut self, ticket: Ticket, records: &[Record]) {
-        let Stragglers { waiting, reading, judged, .. } = &mut self.stragglers;
-        let (Some((_, round)), Some(replica)) =
-            (reading.take_if(|it| it.0 == ticket), &self.replica)
+    /// Takes what the log has under a ticket, if that is this module's, or `None` if it could not be read. Only
+    /// the sender whose turn it is has its parcels checked, so that many keys cannot add up their work.
+    pub(super) fn judge_stragglers(&mut self, ticket: Ticket, records: Option<&[Record]>) {
+        let Stragglers { waiting, reading, judged, last_sender } = &mut self.stragglers;
+        let (Some((_, round)), Some(from), Some(replica)) =
+            (reading.take_if(|it| it.0 == ticket), *last_sender, &self.replica)
         else {
             return;
         };
+        let own = waiting.entry(from).or_default();
+        let parcels = Vec::from_iter(own.extract_if(.., |it| it.0.round == round));
+        waiting.retain(|_, parcels| !parcels.is_empty());
+        let Some(records) = records else { return };
         let block = records.iter().find_map(|record| match record {
             Record::Block(block) if block.round() == round => Some(block),
             _ => None,
@@ -117,32 +122,28 @@ impl Peer {
             block.and_then(|it| it.proof.as_ref()).map(|it| ledger.scope_at(it.statement.anchor));
         let is_sealed =
             |name: ParcelId| block.is_some_and(|it| it.set.named(name).next().is_some());
-        for (&from, parcels) in &mut *waiting {
-            for (Header { name, .. }, bytes) in parcels.extract_if(.., |it| it.0.round == round) {
-                let hash = blake3::hash(&bytes).into();
-                if judged.contains(&hash) {
-                    continue;
-                }
-                // A publisher that has since gone from the roster is known only if it is the sender.
-                let author =
-                    ledger.roster.active(name.slot, round).map_or(from, |it| it.contact.id);
-                let is_first_hand = ledger.roster.find(from).is_some_and(|it| it.0 == name.slot);
-                // With no block there is no anchor to check a signature by, but the link vouches for its sender.
-                let late = match scope {
-                    _ if is_sealed(name) => Some(0),
-                    Some(scope) => {
-                        self.shared.verify(&scope, author, &bytes).map(|it| it.event_count())
-                    }
-                    None => Parcel::parse(from, bytes)
-                        .ok()
-                        .filter(|_| is_first_hand)
-                        .map(|it| it.event_count()),
-                };
-                judged.extend(late.map(|_| hash));
-                judged.drain(..judged.len().saturating_sub(MAX_JUDGED));
-                self.late += late.unwrap_or(0);
+        for (Header { name, .. }, bytes) in parcels {
+            let hash = blake3::hash(&bytes).into();
+            if judged.contains(&hash) || replica.window.was_reported(round, name) {
+                continue;
             }
+            // A publisher that has since gone from the roster is known only if it is the sender.
+            let author = ledger.roster.active(name.slot, round).map_or(from, |it| it.contact.id);
+            let is_first_hand = ledger.roster.find(from).is_some_and(|it| it.0 == name.slot);
+            // With no block there is no anchor to check a signature by, but the link vouches for its sender.
+            let late = match scope {
+                _ if is_sealed(name) => Some(0),
+                Some(scope) => {
+                    self.shared.verify(&scope, author, &bytes).map(|it| it.event_count())
+                }
+                None => Parcel::parse(from, bytes)
+                    .ok()
+                    .filter(|_| is_first_hand)
+                    .map(|it| it.event_count()),
+            };
+            judged.extend(late.map(|_| hash));
+            judged.drain(..judged.len().saturating_sub(MAX_JUDGED));
+            self.late += late.unwrap_or(0);
         }
-        waiting.retain(|_, parcels| !parcels.is_empty());
     }
 }

@@ -3,8 +3,8 @@
 use super::Peer;
 use crate::chain::sum::Sum;
 use crate::council::watermark::{Finding, Watermark};
+use crate::types::Round;
 use crate::types::codec::{pack, prefix};
-use crate::types::{Position, Round};
 use crate::vote::Memory;
 
 impl Peer {
@@ -25,16 +25,15 @@ impl Peer {
         }
     }
 
-    /// Takes where the log ended when its player vouched for it. Call this at that start and at every later
-    /// one, before anything else. If the log was a backup, the world now gives later positions to other events.
-    pub fn note_trust(&mut self, end: Position) {
-        self.fence.trusted_at = Some(end);
+    /// Says that its player has vouched for the log. Call this at that start and at every later one, before
+    /// anything else. If the log was a backup, any position may have had another event in some other run.
+    pub fn note_trust(&mut self) {
+        self.fence.was_trusted = true;
     }
 
-    /// The last position that no trusted log, of this peer or of a seat, can have had used twice.
-    pub fn reused_after(&self) -> Option<Position> {
-        let sealed = self.replica.as_ref().and_then(|it| it.ledger.reused_after());
-        sealed.into_iter().chain(self.fence.trusted_at).min()
+    /// Whether a trusted log, of this peer or of the seats, may have had a position used twice.
+    pub fn may_reuse_positions(&self) -> bool {
+        self.fence.was_trusted || self.replica.iter().any(|it| it.ledger.may_reuse_positions())
     }
 
     /// What its votes in a round say of its memory.

@@ -1,9 +1,9 @@
 //! Events that come too late, by however much.
 
 use murmuration_core::Gap;
-use murmuration_core::wire::{Frame, Message, Parcel};
+use murmuration_core::wire::{Frame, Header, Item, Message, Parcel, ParcelId, Slot};
 
-use crate::forgery::{hand_over, tell};
+use crate::forgery::{hand_over, round_under_way, tell};
 use crate::steps::{BOB, HOST};
 use crate::village::{Village, identity};
 
@@ -51,6 +51,57 @@ fn an_event_is_reported_once_however_late_it_comes() {
         }
         assert!(village.story(HOST).is_empty());
     }
+}
+
+#[test]
+fn an_event_is_not_reported_again_once_its_round_has_left_memory() {
+    for seconds in [0.0, 2.0] {
+        let mut village = Village::of(3);
+        let parcel = intercept(&mut village, BOB, "late");
+        village.kill(BOB);
+        village.start(BOB, HOST);
+        village.run(1.0 + seconds);
+        for _ in 0..2 {
+            tell(&mut village, CAT, HOST, &Frame::Ball(0, &parcel));
+            village.run(10.0);
+            assert_eq!(late_events(&village, HOST), 1, "after {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_copy_of_a_delivered_event_is_not_reported_because_a_read_has_failed() {
+    let mut village = Village::of(3);
+    let parcel = intercept(&mut village, BOB, "in time");
+    [HOST, CAT].into_iter().for_each(|to| tell(&mut village, BOB, to, &Frame::Ball(0, &parcel)));
+    village.run(20.0);
+    village.houses[HOST].fails_reads = true;
+    tell(&mut village, BOB, HOST, &Frame::Ball(0, &parcel));
+    village.run(1.5);
+    assert_eq!((village.story(HOST), late_events(&village, HOST)), (vec!["in time".into()], 0));
+}
+
+/// Keys cost nothing, and each parcel that counts has had its signature checked.
+#[test]
+fn strangers_cannot_have_thousands_of_late_parcels_checked_at_once() {
+    let mut village = Village::of(3);
+    let round = round_under_way(&mut village, HOST);
+    village.run(20.0);
+    let mut items = Vec::new();
+    Item::Event(b"made up", None).write(&mut items);
+    for stranger in (10..74).map(identity) {
+        for index in 0..64 {
+            let name = ParcelId { slot: Slot(99), index };
+            let header = Header { round, name, sequence: 0, fraction: 0 };
+            let parcel = Parcel::sign(&village.world.id(), &stranger, header, &items);
+            let mut datagram = Vec::new();
+            Frame::Message(Message::Submit((0, 1), parcel.bytes)).write(&mut datagram);
+            village.with(HOST, |peer, now| peer.handle_datagram(now, stranger.id(), &datagram));
+        }
+    }
+    village.run(1.5);
+    let checked = late_events(&village, HOST);
+    assert!(checked <= 16 * 64, "{checked} signatures in 15 rounds");
 }
 
 #[test]

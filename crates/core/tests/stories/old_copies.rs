@@ -73,6 +73,19 @@ fn known_issue_five_old_disks_of_ten_outvote_the_seat_that_remembers() {
 }
 
 #[test]
+fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
+    let mut village = Village::of(10);
+    // The same seat counts once.
+    for (seat, is_known) in [(1, false), (1, false), (2, true)] {
+        village.kill(seat);
+        village.start(seat, 0);
+        village.with(seat, |peer, _| peer.note_trust());
+        village.settle();
+        assert_eq!(village.with(0, |peer, _| peer.may_reuse_positions()), is_known);
+    }
+}
+
+#[test]
 fn nine_of_ten_go_on_after_a_power_cut_and_fewer_say_that_they_may_need_more() {
     let mut village = Village::of(10);
     (0..10).for_each(|index| village.cut_power(index));

@@ -26,6 +26,7 @@ pub struct House {
     sync_at: Option<Time>,
     /// Its syncs hang.
     pub is_frozen: bool,
+    pub fails_reads: bool,
     /// If it is short of processor time, its timers and syncs are served only once in so many milliseconds.
     pub turn_ms: Option<u64>,
     /// Blocks before this round are not served, as if retention had dropped them.
@@ -420,6 +421,9 @@ impl Village {
                     house.unsynced.push(record);
                     house.appended += 1;
                     house.sync_at.get_or_insert(self.now + SYNC);
+                }
+                Output::Read(ticket, _) if house.fails_reads => {
+                    house.peer.as_mut().expect("it runs").handle_failed_read(ticket)
                 }
                 Output::Read(ticket, read) => {
                     let records = house.read(read);

@@ -22,21 +22,22 @@ pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
     };
     let mut bytes = vec![0; segment.bytes as usize];
     disk.read(segment.number, 0, &mut bytes)?;
-    let mut kept = HEADER_BYTES;
+    let (mut kept, mut has_record) = (HEADER_BYTES, false);
     while let Some(body) =
         (Place { salt: segment.header.salt, offset: kept as u64 }).body(&bytes[kept..])
         && !Label::split(body).is_some_and(|(label, _)| is_past(label))
     {
         kept += FRAME_BYTES + body.len();
+        has_record |= !body.is_empty();
     }
     let mut files = disk.segments()?;
     files.sort_unstable();
     // A segment with no record left goes too, since only a checkpoint may follow a hole.
-    let first_gone = segment.number + u64::from(kept > HEADER_BYTES);
+    let first_gone = segment.number + u64::from(has_record);
     for (number, _) in files.into_iter().rev().take_while(|&(number, _)| number >= first_gone) {
         disk.remove(number)?;
     }
-    if kept > HEADER_BYTES {
+    if has_record {
         disk.truncate(segment.number, kept as u64)?;
     }
     Ok(())

@@ -22,6 +22,9 @@
 //! torn write from damage: a bad frame is damage if a later frame says that it had been synced. A
 //! frame with no body is a *mark*, written after each sync for this purpose alone.
 //!
+//! A mark that comes straight after the header is a *link*. In place of `synced` it has the body checksum of the
+//! log's last block with an event, or zero, and so shows earlier segments that are of another run. Older logs have none.
+//!
 //! A frame's own checksum starts from the segment's random salt and the frame's offset, so neither
 //! a payload nor a stale disk block can pass for a frame.
 
@@ -266,6 +269,11 @@ fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
         out.extend(label.as_flattened());
         record.encode(out);
     }
+}
+
+/// The body checksum of the frame that `bytes` start with.
+pub fn body_checksum(bytes: &[u8]) -> u32 {
+    word(bytes, 4)
 }
 
 /// Where a frame lies.

@@ -90,14 +90,17 @@ impl Scan {
         }
         // Retention leaves holes, but only before a checkpoint, and none that would have held an event or begun a lineage.
         let segments = scan.segments.make_contiguous();
+        let mut link = None;
         for (index, segment) in segments.iter().enumerate() {
             let later = &segments[index + 1..];
             let next = later.first().map(|it| it.number).or(scan.last);
             if next > Some(segment.number + 1) && !retention::may_leave_hole(segment, later) {
                 return Err(damage(segment.number + 1, 0, "the segment is missing"));
             }
-            if let Some(next) = later.first().filter(|it| it.number == segment.number + 1)
-                && !next.header.may_follow(segment.header)
+            let Some(next) = later.first() else { break };
+            link = segment.spans.last().map_or(segment.link, |span| span.head.link).or(link);
+            if (next.number == segment.number + 1 && !next.header.may_follow(segment.header))
+                || link.zip(next.link).is_some_and(|(own, named)| own != named)
             {
                 return Err(damage(segment.number, 0, "it is of another run than the next"));
             }

@@ -209,12 +209,12 @@ fn trusted_host(game: &Game) -> Node {
 }
 
 #[test]
-fn after_a_trusted_start_later_positions_need_their_checksums_for_good() {
+fn after_a_trusted_start_positions_need_their_checksums_for_good() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
-    let told = Err(GivenUp { stands: Position(1), needs_repair: false });
+    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
     assert_eq!(next(&mut ann.subscribe(Position(2))), told);
-    let mut stream = ann.subscribe(Position(1));
+    let mut stream = after_the_first(&ann);
     assert_eq!(next(&mut stream).unwrap(), "moved");
     assert_eq!(next(&mut ann.subscribe(Position(2))), told);
     ann.stop().wait();
@@ -234,7 +234,7 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     let bob = game.run(options);
     bob.live().wait().unwrap();
     publish(&bob, &["later"]);
-    let told = Err(GivenUp { stands: Position(1), needs_repair: false });
+    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
     assert_eq!(next(&mut bob.subscribe(start.position)), told);
     // Its log has no checksum for the position at which it begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
@@ -268,7 +268,7 @@ fn a_showdown_in_a_trusted_folder_is_neither_refused_nor_counted_as_a_reader() {
 #[test]
 fn a_place_without_its_checksum_is_refused_although_another_reader_has_had_the_new_events() {
     let read_all = |_: &Game, ann: Node| {
-        assert_eq!(next(&mut ann.subscribe(Position(1))).unwrap(), "kept the island");
+        assert_eq!(next(&mut after_the_first(&ann)).unwrap(), "kept the island");
         ann
     };
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, read_all);
@@ -285,13 +285,38 @@ fn a_place_without_its_checksum_is_refused_at_a_later_guest() {
 #[should_panic(expected = "it reads Ok(\"built on the island\")")]
 fn known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded() {
     let load = |_: &Game, ann: Node| {
-        let mut stream = ann.subscribe(Position(1));
+        let mut stream = after_the_first(&ann);
         next(&mut stream).unwrap();
         ann.put_snapshot(stream.bookmark(), "kept").wait().unwrap();
         ann.snapshot(Position(0)).wait().unwrap().unwrap();
         ann
     };
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, load);
+}
+
+/// The longer backup knows nothing of the run that went on from the shorter.
+#[test]
+fn a_place_without_its_checksum_is_refused_when_a_second_restore_brings_back_the_first_run() {
+    let go_back = |game: &Game, ann: Node| {
+        let mut stream = after_the_first(&ann);
+        assert_eq!(next(&mut stream).unwrap(), "kept the island");
+        ann.stop().wait();
+        let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+        options.trust_folder = true;
+        let first = game.run(options);
+        publish(&first, &["spent the money"]);
+        let resumed = next(&mut first.subscribe(stream.position()));
+        assert!(resumed.is_err(), "after \"kept the island\" it reads {resumed:?}");
+        first.stop().wait();
+        game.start("backup", None)
+    };
+    resume_in_a_restored_backup(|bookmark| bookmark, go_back);
+}
+
+fn after_the_first(node: &Node) -> Subscription {
+    let mut stream = node.subscribe(Position(0));
+    assert_eq!(next(&mut stream).unwrap(), "before");
+    stream
 }
 
 fn restart(game: &Game, ann: Node) -> Node {

@@ -211,6 +211,28 @@ fn segments_of_another_run_do_not_come_back_across_a_hole() {
     assert_eq!(second.stream()[0], lost(3));
 }
 
+/// An old log that goes on unnoticed begins no lineage.
+#[test]
+fn segments_of_another_run_of_one_lineage_are_set_aside() {
+    // The other run ends early, at a checkpoint, or before a hole. It has as many events, or fewer.
+    for (first_quiet, second_quiet, events) in [(0, 30, 1), (7, 30, 1), (7, 1000, 1), (0, 30, 2)] {
+        let (mut first, mut second) = (Growing::new(), Growing::new());
+        first.grow(2, 1);
+        second.disk = first.disk.altered(|_, _, _| {});
+        (second.log, second.round) = (second.disk.open().unwrap().0, 3);
+        first.log.commit(&[block_of(3, 2, 1, b"sold")]).unwrap();
+        first.round = 3;
+        first.grow(first_quiet, 0);
+        second.log.commit(&[block_of(3, 2, events, b"kept")]).unwrap();
+        second.grow(second_quiet, 0);
+        second.grow(1, 1);
+        lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
+        let is_other = |it: &Delivery| matches!(it, Delivery::Event(it) if it.payload == "sold");
+        assert!(!second.stream().iter().any(is_other), "{first_quiet}, {second_quiet}, {events}");
+        assert_eq!(second.stream()[0], lost(2 + events));
+    }
+}
+
 #[test]
 fn the_retention_leaves_no_hole_where_a_lineage_begins() {
     for before in [0, 8, 9, 10, 25] {
