@@ -34,4 +34,4 @@ An issuer that lies could as well put a false checkpoint in its ticket, so nothi
 The limits of 550 for witnesses that are behind without knowing it, for councils of over 64 seats, and for a second proof within 48 rounds also stand.
 
 **Cost.** A newcomer needs its contacts until it has caught up, where it needed them only to start. A ticket needs its issuer or most of its contacts, where any one did. A guest with no vote that restarts while most lasting contacts are down holds until they are back or it has a ticket.
-Two tests that passed now need a fresh root, check that it works, and are expected to fail: `known_issue_a_newcomer_whose_only_contact_dies_after_answering…`, and on real peers `known_issue_a_guests_ticket_lets_a_friend_in…`.
+Two tests that had passed then needed a fresh root. [730](730-a-ticket-that-outlives-its-issuer.md) has restored them, with a mark in the ticket after all. [731](731-a-first-contact-taken-for-an-issuer.md), [732](732-a-guest-that-waited-for-its-host.md) and [733](733-a-restart-before-the-join.md) are three more bugs of this fix.

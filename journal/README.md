@@ -337,5 +337,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
 - [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
 - [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
+- [730](730-a-ticket-that-outlives-its-issuer.md) A newcomer waited for witnesses that had gone for good
+- [731](731-a-first-contact-taken-for-an-issuer.md) A peer that had lost its log took its first contact for a ticket's issuer
+- [732](732-a-guest-that-waited-for-its-host.md) A guest waited for ever for a host that had quit
+- [733](733-a-restart-before-the-join.md) A newcomer that was restarted before it had joined had no witnesses
 - [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink
 - [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks

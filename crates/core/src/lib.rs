@@ -194,6 +194,7 @@ pub use chain::block::Block;
 pub use chain::change::Recovery;
 pub use chain::gate::{Barred, Gate};
 pub use chain::histories::{Histories, Lineage};
+pub use chain::marks::Mark;
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
 pub use chain::recovery::{OwnerCommand, Rejected};

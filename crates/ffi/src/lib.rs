@@ -313,7 +313,7 @@ pub unsafe extern "C" fn murmuration_set_roots(
         let contacts = |all: &str| all.split_whitespace().map(|it| parse(it, "join")).collect();
         let join = optional_text(join, "join")?.map(contacts).transpose()?;
         let trust = optional_text(trust, "trust")?.map(|it| parse(it, "trust")).transpose()?;
-        let roots = murmuration::NewRoots { join, trust, lasting_contacts: None };
+        let roots = murmuration::NewRoots { join, trust, ..Default::default() };
         required(peer, "peer")?.as_ref().node.set_roots(roots);
         Ok(Code::Ok)
     })

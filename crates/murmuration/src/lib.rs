@@ -69,7 +69,7 @@ pub use bytes::Bytes;
 pub use murmuration_core::{
     Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
     Date, Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
-    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Offer, OwnerCommand, ParseError, PeerId, Phase,
+    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
     Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
     Timestamp, Validity, World,
 };

@@ -51,6 +51,8 @@ pub struct Options {
     /// after an absence longer than anyone's log. Take it from the [`Status`](crate::Status) of a peer
     /// that you trust.
     pub trust: Option<CheckpointId>,
+    /// The [mark](crate::Ticket::mark) of the ticket that this checkpoint is from.
+    pub mark: Option<crate::Mark>,
     /// Publish and deliver, but never sit on the council: for a weak line or machine. Such a peer
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
@@ -89,6 +91,7 @@ impl Options {
             found: false,
             join: Vec::new(),
             trust: None,
+            mark: None,
             follow_only: false,
             upload_limit: None,
             trust_folder: false,

@@ -1,11 +1,14 @@
 //! What a peer needs to find its world again if its log is lost: a checkpoint of its own history, and some members.
 //!
 //! The log has both, so a copy is kept beside it. The copy may be stale or missing, as an old ticket may.
+//!
+//! A peer also keeps what it was started with until it has joined, since it needs those witnesses after a restart.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use murmuration_core::Record;
 use tokio::time::Instant;
 
 use crate::node::{State, world_name};
@@ -14,14 +17,41 @@ use crate::{CheckpointId, NamedContact, Options, Phase};
 
 /// A line for the world and its founding, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
+/// The checkpoint, the mark and the contacts that the player gave at the last start with no log.
+const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(60);
 
-/// Gives a peer that has no log what an earlier run kept, unless its player has said where to start.
+/// Gives a peer that has not joined yet the roots of its earlier runs, where its player has given none.
+/// Returns the checkpoint that it noted before it lost its log, if it has.
+pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<CheckpointId> {
+    let path = options.data_dir.join(GIVEN_FILE);
+    if log.iter().all(|it| matches!(it, Record::Note(_))) {
+        let given = (options.trust, options.mark, &options.join);
+        let given = postcard::to_stdvec(&given).expect("plain data always encodes");
+        let noted = take(options);
+        if !options.join.is_empty()
+            && let Err(error) = write_whole(&path, &given, true)
+        {
+            tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
+        }
+        return noted;
+    }
+    if log.iter().any(Record::shows_membership) {
+        return None;
+    }
+    let given = postcard::from_bytes(&std::fs::read(path).ok()?).ok()?;
+    if options.join.is_empty() && options.trust.is_none() {
+        (options.trust, options.mark, options.join) = given;
+    }
+    take(options)
+}
+
+/// Gives a peer that has lost its log what an earlier run kept, unless its player has said where to start.
 /// Returns the checkpoint in either case.
-pub(crate) fn take(options: &mut Options) -> Option<CheckpointId> {
+fn take(options: &mut Options) -> Option<CheckpointId> {
     let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
     let mut lines = text.lines();
     let own = world_name(&options.world.world, options.world.founding);

@@ -70,25 +70,44 @@ fn first_payload(node: &Node) -> Bytes {
 }
 
 #[test]
-#[should_panic(expected = "it needed a fresh ticket")]
-fn known_issue_a_guests_ticket_lets_a_friend_in_after_both_issuer_and_host_have_gone() {
+fn a_guests_ticket_lets_a_friend_read_from_the_beginning_after_both_issuer_and_host_have_gone() {
     let dirs = dirs::<4>();
     let ann = seated(host(&dirs[0]));
     answer(ann.publish("first")).unwrap();
-    let [bob, cat] = [1, 2].map(|index| seated(join(&ann.ticket(), &dirs[index])));
+    let [bob, _cat] = [1, 2].map(|index| seated(join(&ann.ticket(), &dirs[index])));
     pass_a_checkpoint(&bob);
     let ticket = bob.ticket();
     answer(ann.leave()).unwrap();
     answer(bob.leave()).unwrap();
-    let friend = start(join(&ticket, &dirs[3])).unwrap();
-    let is_final = |it: &Cause| matches!(it, Cause::Publishing | Cause::LastingContactsSilent);
-    let waits = until(|| Some(friend.status().cause).filter(is_final)) != Cause::Publishing;
-    if waits {
-        friend.set_roots(cat.ticket().roots());
-    }
-    until(|| (friend.status().cause == Cause::Publishing).then_some(()));
+    assert_eq!(first_payload(&seated(join(&ticket, &dirs[3]))), "first");
+}
+
+/// The world holds, so the friend cannot join before it is stopped.
+#[test]
+fn a_friend_that_was_stopped_before_it_had_joined_needs_no_ticket_again() {
+    let dirs = dirs::<3>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    answer(bob.publish("first")).unwrap();
+    answer(bob.stop());
+    let mut ticket = ann.ticket();
+    ticket.world.lasting_contacts.clear();
+    let friend = start(join(&ticket, &dirs[2])).unwrap();
     assert_eq!(first_payload(&friend), "first");
-    assert!(!waits, "it needed a fresh ticket");
+    answer(friend.stop());
+    let _bob = seated(Options::resume(dirs[1].path()));
+    seated(Options::resume(dirs[2].path()));
+}
+
+#[test]
+fn a_guest_that_left_comes_back_with_no_new_ticket_after_the_host_has_gone() {
+    let dirs = dirs::<3>();
+    let ann = seated(host(&dirs[0]));
+    let [bob, cat] = [1, 2].map(|index| seated(join(&ann.ticket(), &dirs[index])));
+    answer(bob.leave()).unwrap();
+    answer(ann.leave()).unwrap();
+    answer(cat.publish("first")).unwrap();
+    assert_eq!(first_payload(&seated(Options::resume(dirs[1].path()))), "first");
 }
 
 #[test]

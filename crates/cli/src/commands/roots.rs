@@ -35,6 +35,7 @@ impl Args {
         let file = self.lasting_contacts_of.as_deref().map(WorldFile::load).transpose()?;
         let roots = NewRoots {
             trust: self.trust,
+            mark: None,
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
             lasting_contacts: file.map(|file| file.lasting_contacts),
         };

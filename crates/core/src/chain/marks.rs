@@ -12,7 +12,7 @@ use crate::types::{Hash, Round};
 const REMEMBERED: usize = (CHECKPOINT_ROUNDS / WINDOW) as usize + 8;
 
 /// The hash of a history up to the end of a term. At a checkpoint it is the checkpoint's own. One that is
-/// read from a log can be of any round, and is always that round's chain.
+/// read from a log, or is in a ticket, can be of any round, and is always that round's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// The last round that it covers.

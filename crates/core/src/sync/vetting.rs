@@ -14,6 +14,10 @@
 //!
 //! The witnesses are its first [`Panel`], or a later one if that fails it. It waits for them as long as it
 //! takes, unless that could stop the world: see [`Standing`].
+//!
+//! If all panels are gone, a witness's *last word* stands in for it: the newest mark that it had when it was
+//! asked for that, or when it issued the ticket. From there the peer follows proofs alone, unless one seat could
+//! make those, or the owner has listed peers that promise to stay.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -102,6 +106,8 @@ impl Run {
 
 /// The `round` and the `from` of a [`MarkQuestion`].
 type Topic = (Round, Option<Round>);
+/// The first question, which brings a witness's last word.
+const NEWEST: Topic = (Round(u64::MAX), None);
 
 /// Witnesses of which a majority is believed, the most trusted first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,7 +123,7 @@ enum Panel {
 impl Panel {
     const ALL: [Self; 3] = [Self::Lasting, Self::Contacts, Self::Issuer];
 
-    fn has(self, roots: &Roots, peer: PeerId) -> bool {
+    fn has(self, (roots, origin): (&Roots, Option<Origin>), peer: PeerId) -> bool {
         let (is_peer, has_ticket) = (|it: &Contact| it.id == peer, roots.checkpoint.is_some());
         match self {
             Self::Lasting => roots.lasting_contacts.iter().any(is_peer),
@@ -125,7 +131,12 @@ impl Panel {
                 (has_ticket || roots.lasting_contacts.is_empty())
                     && roots.contacts.iter().any(is_peer)
             }
-            Self::Issuer => has_ticket && roots.contacts.first().is_some_and(is_peer),
+            Self::Issuer => {
+                // A peer that has lost its log may have only its own checkpoint, and any member for a first contact.
+                let is_own =
+                    roots.mark.is_none() && roots.checkpoint == origin.and_then(|it| it.noted);
+                has_ticket && !is_own && roots.contacts.first().is_some_and(is_peer)
+            }
         }
     }
 }
@@ -138,6 +149,7 @@ struct Witness {
     heard: Option<Time>,
     /// The mark that it has named in answer to the latest question.
     answer: Option<Mark>,
+    last_word: Option<Mark>,
     /// A whole run of which it neither remembers a mark nor retains the first round.
     lacks: Option<Topic>,
     /// The first round after which only its sitting council has sealed any.
@@ -151,6 +163,16 @@ struct Witness {
 impl Witness {
     fn is_fresh(&self, now: Time) -> bool {
         self.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE)
+    }
+
+    /// Takes its mark. Returns whether that is of a round that is held.
+    fn judge(&mut self, run: &Run, mark: Mark) -> bool {
+        let Some(is_same) = run.has(mark) else { return false };
+        match is_same {
+            true => self.agrees = self.agrees.max(mark.round),
+            false => self.denies = true,
+        }
+        true
     }
 }
 
@@ -177,6 +199,8 @@ pub(super) struct Vetting {
     panel: Panel,
     /// The first panel has once been silent for too long.
     was_late: bool,
+    /// No panel can answer, so last words count.
+    is_deserted: bool,
     /// The last panel that has confirmed nothing for too long, and when that was.
     passed: Option<(Panel, Time)>,
     run: Option<Run>,
@@ -371,8 +395,7 @@ impl Vetting {
         let may_sit = self.standing.can_vote && (is_voter || has_lost_its_log);
         match roots.lasting_contacts[..] {
             [_, ..] if is_new && roots.checkpoint.is_none() => true,
-            // A host lists itself with no promise to stay, and its word is no check on the first council.
-            [only] if !is_new && origin.is_some_and(|it| it.founder == Some(only.id)) => false,
+            _ if !is_new && roots.lists_only_host(origin) => false,
             _ => !may_sit && (is_new || !self.standing.is_lasting),
         }
     }
@@ -390,10 +413,22 @@ impl Vetting {
         {
             self.passed = Some((self.panel, now));
         }
+        self.is_deserted = self.was_late && ready == [None; 3];
+        // The smallest, since those who are left of a larger one may be liars that confirm nothing.
+        let has_spoken = |&it: &Panel| self.is_majority_of(it, |it| it.last_word.is_some());
+        let departed = Panel::ALL.into_iter().rfind(has_spoken).filter(|_| self.is_deserted);
         let mut ready =
             ready.into_iter().flatten().filter(|_| self.was_late || self.passed.is_some());
         let next = ready.clone().find(|&it| Some(it) > self.passed.map(|it| it.0));
-        self.panel = next.or(ready.next()).unwrap_or(first);
+        self.panel = next.or(ready.next()).or(departed).unwrap_or(first);
+    }
+
+    /// Whether its witnesses have gone and it has reached their last words. Only a council of the present, or a
+    /// later one, can then mislead it. A lone seat's does not do, since one liar would be enough.
+    fn has_outlived_witnesses(&self, own: &Ledger) -> bool {
+        self.is_deserted
+            && self.is_majority(|it| it.last_word.is_some_and(|it| it.round <= own.head))
+            && own.councils().all(|it| it.len() > 1)
     }
 
     /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
@@ -409,15 +444,17 @@ impl Vetting {
             return false;
         }
         let has_lasting = !roots.lasting_contacts.is_empty();
-        let listed =
-            roots.vetters().map(|it| (it.id, Panel::ALL.map(|panel| panel.has(roots, it.id))));
+        let listed = roots
+            .vetters()
+            .map(|it| (it.id, Panel::ALL.map(|panel| panel.has((roots, origin), it.id))));
         if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.panels))) {
-            let (heard, answer, lacks, settled, agrees, denies) = Default::default();
+            let (heard, answer, last_word, lacks, settled, agrees, denies) = Default::default();
             let witness = |(id, panels)| Witness {
                 id,
                 panels,
                 heard,
                 answer,
+                last_word,
                 lacks,
                 settled,
                 agrees,
@@ -440,7 +477,15 @@ impl Vetting {
         if self.can_release() {
             return false;
         }
+        for issuer in self.witnesses.iter_mut().filter(|it| it.panels[Panel::Issuer as usize]) {
+            issuer.last_word = issuer.last_word.filter(|_| issuer.heard.is_some()).or(roots.mark);
+        }
         self.choose_panel(now);
+        if let Some(run) = self.run.as_ref().filter(|_| self.is_deserted) {
+            for witness in &mut self.witnesses {
+                witness.last_word.into_iter().for_each(|mark| _ = witness.judge(run, mark));
+            }
+        }
         let panel = self.members(self.panel);
         let fresh = panel.clone().filter(|it| it.is_fresh(now));
         let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
@@ -451,7 +496,9 @@ impl Vetting {
             (self.vouched, self.is_over) = (self.vouched.max(round), true);
             return is_refuted;
         }
-        if !self.is_strict && (self.witnesses.is_empty() || self.delay(now).is_some()) {
+        let may_all_go = !has_lasting || roots.lists_only_host(origin);
+        let may_go_on = !self.is_strict || (may_all_go && self.has_outlived_witnesses(own));
+        if may_go_on && (self.witnesses.is_empty() || self.delay(now).is_some()) {
             self.is_over = true;
             return self.witnesses.iter().any(|it| it.denies);
         }
@@ -471,7 +518,7 @@ impl Vetting {
             return;
         }
         if self.began.is_none() {
-            self.secret = net.rng.u64(..);
+            (self.secret, self.asked.0) = (net.rng.u64(..), NEWEST);
         }
         let began = *self.began.get_or_insert(net.now);
         let of_run = self.run.as_ref().and_then(|run| match run.is_stuck {
@@ -515,12 +562,13 @@ impl Vetting {
         if topic == self.asked.0 {
             witness.answer = Some(mark);
         }
+        if topic == NEWEST && settled.is_some() {
+            witness.last_word =
+                witness.last_word.into_iter().chain([mark]).max_by_key(|it| it.round);
+        }
         let Some(run) = &self.run else { return };
-        match run.has(mark) {
-            Some(true) => witness.agrees = witness.agrees.max(mark.round),
-            Some(false) => witness.denies = true,
-            None if topic == run.whole() && settled.is_some() => witness.lacks = Some(topic),
-            None => {}
+        if !witness.judge(run, mark) && topic == run.whole() && settled.is_some() {
+            witness.lacks = Some(topic);
         }
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
-use crate::steps::{assert_gets_on, forget_checkpoints, lost_gaps, recover, status};
+use crate::steps::{
+    STRETCH, assert_gets_on, forget_checkpoints, lost_gaps, recover, run_to, status,
+};
 use crate::village::{Village, identity};
 
 const LIAR: usize = 0;
@@ -342,4 +344,134 @@ fn known_issue_a_lying_founder_that_issued_the_ticket_misleads_while_lasting_con
     village.run(10.0);
     village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
     assert_finds_the_true_history(&mut village, newcomer);
+}
+
+/// Gives `holder` the checkpoint and the mark of a ticket that `issuer` makes now.
+fn issue_ticket(village: &mut Village, issuer: usize, holder: usize) {
+    let (checkpoint, mark) =
+        village.with(issuer, |peer, _| (peer.newcomers_checkpoint(Round(0)), peer.present_mark()));
+    village.trusts.insert(holder, checkpoint.unwrap());
+    village.marks.insert(holder, mark.unwrap());
+}
+
+#[test]
+fn two_silent_machines_do_not_keep_the_holder_of_a_ticket_out() {
+    let mut village = Village::of(5);
+    assert!(village.accepts(2, "true"));
+    issue_ticket(&mut village, 1, 5);
+    (0..2).for_each(|index| village.cut_power(index));
+    village.run(30.0);
+    village.more_contacts = vec![0, 2, 3];
+    let newcomer = village.add(1);
+    assert_gets_on(&mut village, newcomer, 2, 15.0);
+    assert_eq!(village.story(newcomer), ["true"]);
+}
+
+/// The liar's history goes past the ticket's mark, or ends before it.
+#[test]
+fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_no_witness_answers() {
+    for age in [0.0, 200.0] {
+        let (mut village, old) = grown_world(&[]);
+        village.run(age);
+        issue_ticket(&mut village, 2, 5);
+        let mut village = turn_liar((village, old), is_about_marks);
+        village.more_contacts = vec![3, LIAR];
+        let newcomer = village.add(2);
+        village.isolate(&HONEST);
+        village.run(30.0);
+        assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+        village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+        village.run(20.0);
+        assert_finds_the_true_history(&mut village, newcomer);
+    }
+}
+
+/// The liar's history then has the ticket's mark too.
+#[test]
+fn a_mark_from_the_founders_time_alone_does_not_end_the_wait() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(GUEST));
+    issue_ticket(&mut village, GUEST, 5);
+    village.run(1.0);
+    village.cut_power(GUEST);
+    let old = village.houses[LIAR].disk.clone();
+    HONEST.iter().for_each(|_| _ = village.add(LIAR));
+    village.settle();
+    assert!(village.accepts(HONEST[0], "true"));
+    let mut village = turn_liar((village, old), is_about_marks);
+    village.more_contacts = vec![LIAR];
+    let newcomer = village.add(GUEST);
+    village.run(40.0);
+    assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+    censor(&mut village, |_| false);
+    village.renew_roots(newcomer, HONEST[0]);
+    assert_finds_the_true_history(&mut village, newcomer);
+}
+
+/// Its `way-back` has a checkpoint and some members, of which the founder is the first.
+#[test]
+fn a_guest_that_has_lost_its_log_does_not_take_its_first_contact_for_an_issuer() {
+    let mut village = turn_liar(grown_world(&HONEST), |_| false);
+    let founding = village.houses[2].disk[0].founding().unwrap();
+    let noted = status(&mut village, 2).checkpoint.unwrap();
+    village.swap_disk(GUEST, Vec::new());
+    village.trusts.insert(GUEST, noted);
+    village.more_contacts = vec![2, 3];
+    village.isolate(&HONEST);
+    village.start(GUEST, LIAR);
+    village.with(GUEST, |peer, _| {
+        peer.expect_founding(founding, Some(identity(LIAR).id()));
+        peer.recall_checkpoint(noted);
+    });
+    village.run(10.0);
+    village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
+    assert_finds_the_true_history(&mut village, GUEST);
+}
+
+/// The ticket's issuer leaves, and the founder goes on from its second time alone.
+fn mislead_after_the_ticket(lasting_contacts: &[usize]) {
+    let mut village = Village::of(2);
+    issue_ticket(&mut village, GUEST, 5);
+    village.with(GUEST, |peer, now| peer.leave(now));
+    village.run(10.0);
+    let old = village.houses[LIAR].disk.clone();
+    HONEST.iter().for_each(|_| _ = village.add(LIAR));
+    village.settle();
+    village.lasting_contacts = lasting_contacts.to_vec();
+    assert!(village.accepts(HONEST[0], "true"));
+    let mut village = turn_liar((village, old), is_about_marks);
+    village.more_contacts = vec![LIAR];
+    let newcomer = village.add(GUEST);
+    village.isolate(&HONEST);
+    village.run(30.0);
+    assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+}
+
+#[test]
+fn a_mark_does_not_end_the_wait_for_lasting_contacts_that_the_owner_has_listed() {
+    mislead_after_the_ticket(&HONEST);
+}
+
+/// Nothing tells this from a world in which all others have left for good.
+#[test]
+#[should_panic(expected = "made up")]
+fn known_issue_a_seat_that_was_alone_since_the_ticket_misleads_while_no_witness_answers() {
+    mislead_after_the_ticket(&[]);
+}
+
+/// Only a witness can confirm a step over a quiet stretch.
+#[test]
+#[should_panic(expected = "it is Holding")]
+fn known_issue_a_ticket_works_with_no_witness_although_logs_have_a_hole_before_its_mark() {
+    let mut village = Village::of(3);
+    run_to(&mut village, 2, 2 * STRETCH + 200);
+    let hole = Round(STRETCH + 1)..Round(2 * STRETCH + 1);
+    village.houses.iter_mut().for_each(|house| house.holes.push(hole.clone()));
+    issue_ticket(&mut village, 1, 3);
+    for index in 0..2 {
+        village.with(index, |peer, now| peer.leave(now));
+        village.run(10.0);
+    }
+    village.more_contacts = vec![0, 2];
+    let newcomer = village.add(1);
+    assert_gets_on(&mut village, newcomer, 2, 60.0);
 }

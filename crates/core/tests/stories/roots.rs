@@ -268,8 +268,7 @@ fn the_only_lasting_contact_rejoins_through_its_contact_after_it_lost_its_log() 
 }
 
 #[test]
-#[should_panic(expected = "it needed another contact")]
-fn known_issue_a_newcomer_whose_only_contact_dies_after_answering_still_joins() {
+fn a_newcomer_whose_only_contact_dies_after_answering_still_joins() {
     let mut village = Village::of(5);
     assert!(village.accepts(1, "true"));
     let newcomer = village.add(1);
@@ -280,14 +279,8 @@ fn known_issue_a_newcomer_whose_only_contact_dies_after_answering_still_joins() 
     village.run(15.0);
     assert!(village.reason(newcomer).contains("keeps trying"));
     village.cut.clear();
-    village.run(30.0);
-    let waits = village.reason(newcomer).contains("give it only contacts that are running");
-    if waits {
-        village.renew_roots(newcomer, 2);
-    }
     village.settle();
     assert_eq!(village.story(newcomer), ["true"]);
-    assert!(!waits, "it needed another contact");
 }
 
 #[test]

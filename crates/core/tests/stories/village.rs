@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_core::wire::{Frame, Line};
+use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
     Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
     PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
@@ -66,6 +66,8 @@ pub struct Village {
     pub certificates: BTreeMap<usize, Certificate>,
     /// The checkpoint that each peer is given when it next starts.
     pub trusts: BTreeMap<usize, CheckpointId>,
+    /// The mark that comes with that.
+    pub marks: BTreeMap<usize, Mark>,
     /// The peers that the world file lists as lasting contacts.
     pub lasting_contacts: Vec<usize>,
     /// Pairs of a sender and a receiver whose datagrams are lost.
@@ -130,6 +132,7 @@ impl Village {
             houses: Vec::new(),
             certificates: BTreeMap::new(),
             trusts: BTreeMap::new(),
+            marks: BTreeMap::new(),
             lasting_contacts: Vec::new(),
             cut: BTreeSet::new(),
             censor: None,
@@ -231,6 +234,7 @@ impl Village {
         Roots {
             nearby: Vec::new(),
             checkpoint: self.trusts.get(&index).copied(),
+            mark: self.marks.get(&index).copied(),
             lasting_contacts: self.lasting_contacts.iter().map(contact).collect(),
             contacts: [via].iter().chain(&self.more_contacts).map(contact).collect(),
         }
