@@ -348,3 +348,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [733](733-a-restart-before-the-join.md) A newcomer that was restarted before it had joined had no witnesses
 - [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink
 - [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
+- [770](770-a-call-stamped-two-seconds-ahead.md) A queue made a publisher stamp its calls two seconds ahead
+- [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
