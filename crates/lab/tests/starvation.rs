@@ -210,13 +210,13 @@ fn known_issue_calls_hang_while_every_peer_is_short_of_processor_time() {
 
 /// The calls that hang at the other peers of 130, while the chosen ones have this share of a core each.
 fn hung_calls_beside(on: &str, share: f64) -> u64 {
-    hung_calls_between(&famine_among(on, share), None, None)
+    hung_calls_between(&famine_among(on, share, 1), None, None)
 }
 
-fn famine_among(on: &str, share: f64) -> History {
+fn famine_among(on: &str, share: f64, seed: u64) -> History {
     // The fault does no harm. It only names the group.
     let text = format!(
-        "peers = 130\nseconds = 30\nload.rate = 1000\nchurn.per_minute = 0\n\
+        "seed = {seed}\npeers = 130\nseconds = 30\nload.rate = 1000\nchurn.per_minute = 0\n\
         [[fault]]\nname = 'starved'\nat_s = 0\n{on}\ndo.jump_wall_clock_s = 1"
     );
     let options = Options { threads: 4, ..Options::default() };
@@ -244,7 +244,7 @@ fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
 }
 
 static HUBS_WITH_A_FORTIETH: LazyLock<History> =
-    LazyLock::new(|| famine_among("on.roles = ['hubs']", 0.025));
+    LazyLock::new(|| famine_among("on.roles = ['hubs']", 0.025, 1));
 
 /// The famine begins 2 s into the load, which waits 3 s for the world to settle.
 #[test]
@@ -253,8 +253,13 @@ fn hubs_with_a_fortieth_of_a_core_hang_only_the_calls_of_the_onset() {
     assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, Some(4.0), None), 0, "calls hang");
 }
 
+/// It takes luck, so a change to the core may move it to another seed.
 #[test]
 #[should_panic(expected = "calls hang")]
 fn known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign() {
     assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, None, None), 0, "calls hang");
+    for seed in 2..20 {
+        let history = famine_among("on.roles = ['hubs']", 0.025, seed);
+        assert_eq!(hung_calls_between(&history, None, None), 0, "calls hang on seed {seed}");
+    }
 }
