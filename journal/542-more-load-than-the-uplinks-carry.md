@@ -25,6 +25,6 @@ processor time, and that line is as narrow. So lying neighbours cannot push it b
 **Cost.** A small world on slow lines accepts less at its limit, as the table shows. By the formula, 8 seats on 5 Mbit/s lose an eighth of their capacity, and 48 lose five sixths.
 Seats behind NAT that vote through a few hubs are charged as if they did not.
 
-**Still open.** Where the votes leave almost nothing, the first moments of a burst are too much ([680](680-votes-that-fill-the-lines.md)). The three hung calls above were not traced.
+**Still open.** Where the votes leave almost nothing, the first moments of a burst are too much ([680](680-votes-that-fill-the-lines.md)). [760](760-a-second-try-on-narrow-lines.md) traces hung calls like the three above.
 
 **Test.** `a_load_of_several_times_what_the_uplinks_carry_is_refused_and_nothing_is_late`, in the lab's `deadline.rs`.

@@ -13,6 +13,8 @@ for ten seconds and more while it was 13 to 36 rounds behind. We first suspected
 **Fix.** A replay goes on until the peer is within 3 rounds. Requests by name are not repeated while it relies on the replay. A peer is `catching_up` from 21 rounds behind until it is within 16,
 and counts its downlink's queue as up to 10 more.
 
+On seeds 1 to 200, with 22 s of load and no lasting contacts, 7 runs had hung calls before and 2 had misses. Afterwards none had either.
+
 Each part was tried on 32 seeds with the downlink cut to 5 Mbit/s. The figure is the slowest delivery of a call that was taken at its first try, in milliseconds.
 
 | | Median run | Ninth decile | Worst run |

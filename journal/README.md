@@ -339,3 +339,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
 - [660](660-calls-hang-after-a-pause.md) Calls hung after a pause on a narrow downlink
 - [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
+- [760](760-a-second-try-on-narrow-lines.md) On narrow lines a call was stamped again too late
