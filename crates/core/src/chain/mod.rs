@@ -13,6 +13,7 @@ pub(crate) mod keys;
 pub(crate) mod ledger;
 pub(crate) mod marks;
 pub(crate) mod memo;
+mod numbering;
 pub(crate) mod parcel;
 pub(crate) mod recovery;
 pub(crate) mod roster;

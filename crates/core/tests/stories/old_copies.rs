@@ -206,6 +206,25 @@ fn a_machine_with_its_old_memory_does_not_refuse_a_call_that_it_has_had_accepted
     }
 }
 
+/// A cut looks like a resume, which is no cause to give a call up.
+#[test]
+fn a_call_that_waits_through_a_cut_does_not_end_as_unknown() {
+    let mut village = Village::of(3);
+    village.isolate(&[1]);
+    village.run(0.2);
+    let tickets = Vec::from_iter((0..8).filter_map(|it| {
+        village.run(0.1);
+        village.publish(1, &format!("move {it}")).ok()
+    }));
+    village.houses[1].expired = Some(Vec::new());
+    village.run(5.0);
+    village.cut.clear();
+    village.settle();
+    village.run(5.0);
+    let answers = &village.houses[1].answers;
+    assert!(!tickets.is_empty() && tickets.iter().all(|it| answers[it].is_some()), "{answers:?}");
+}
+
 #[test]
 fn four_of_five_go_on_after_all_were_killed_however_often() {
     let mut village = Village::of(5);
