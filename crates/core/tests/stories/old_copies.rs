@@ -214,7 +214,7 @@ fn a_call_that_waits_through_a_cut_does_not_end_as_unknown() {
     village.run(0.2);
     let tickets = Vec::from_iter((0..8).filter_map(|it| {
         village.run(0.1);
-        village.publish(1, &format!("move {it}")).ok()
+        village.publish(1, format!("move {it}")).ok()
     }));
     village.houses[1].expired = Some(Vec::new());
     village.run(5.0);
