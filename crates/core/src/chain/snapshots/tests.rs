@@ -105,7 +105,10 @@ fn a_world_from_before_that_rule_seals_what_it_sealed_then() {
     let mut count = Count::of(100);
     // No sealed hash, no report, no leader, a start at zero, and no news.
     count.snapshots = crate::types::codec::unpack(&[0; 6]).unwrap();
-    count.report(0..11, Some(offer(10, b'a')));
+    count.report(0..10, Some(offer(10, b'a')));
+    count.report(10..100, None);
+    assert_eq!(count.settle(), "", "as many seats as may lie have sealed a hash");
+    count.report([10], Some(offer(10, b'a')));
     assert_eq!(count.settle(), "a");
 }
 
