@@ -29,7 +29,7 @@ To exempt only the first stream, or only a place that names no history, would re
 
 **The tests.** `a_bookmark_from_after_a_backup…`, the three `a_place_without_its_checksum_is_refused…`, `after_a_trusted_start…`, `a_guest_that_skips_the_trusted_start…`, `a_showdown_in_a_trusted_folder…` and
 `known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
-A test that a trusted folder takes the bare positions that it has served asked for the very request that went wrong, and now asks for its refusal.
+A test that a trusted folder takes the bare positions that it has served asked for the very request that went wrong, and now asks for its refusal. Its old demands are kept as `known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served`.
 
 **The cost.** One more field in `Bookmark`, in items, and in C's options and items, so C programs must be built again. One more read when a stream opens.
 Once a seat was started with `--trust-folder`, even after a mere move, a reader that takes a bare position from a receipt, a status or a gap is refused, at every peer and for good. That includes a client that connects again straight after a `lost` gap or a snapshot.

@@ -223,6 +223,24 @@ fn after_a_trusted_start_positions_need_their_checksums_for_good() {
     assert_eq!(next(&mut ann.subscribe(stream.bookmark())).unwrap(), "on we go");
 }
 
+/// The folder was only moved, so no event was given up.
+#[test]
+#[should_panic(expected = "a position that it has served is refused")]
+fn known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let after = |node: &Node, position| {
+        let read = next(&mut node.subscribe(Position(position)));
+        read.expect("a position that it has served is refused")
+    };
+    let early = next(&mut ann.subscribe(Position(2)));
+    assert_eq!(after(&ann, 1), "moved");
+    assert_eq!(early, Err(GivenUp { stands: Position(1), needs_repair: false }));
+    assert_eq!(after(&ann, 2), "on we go");
+    ann.stop().wait();
+    assert_eq!(after(&game.start("ann", None), 2), "on we go");
+}
+
 #[test]
 fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_the_gap() {
     let game = fast_world(20);
