@@ -67,7 +67,7 @@ fn try_drawn(draw: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send)
     count_recovered(&outcomes(draw, seeds))
 }
 
-/// Asserts that none has failed or got stuck. A newcomer that is left out has a test of its own.
+/// Asserts that none has failed or got stuck. A newcomer that is left out must get in with contacts that run.
 fn outcomes(
     draw: fn(u64) -> Scenario,
     seeds: impl Iterator<Item = u64> + Send,
@@ -169,7 +169,7 @@ fn pinned_regressions_pass_on_twelve_seeds_each() {
 #[test]
 fn however_often_the_owner_recovers_a_world_it_ends_as_one_and_tells_all_who_lost_events() {
     let seeds = (FIRST_RECOVERY..).filter(|&seed| scenario(seed).peers <= 8).take(100);
-    assert_eq!(try_all(seeds), 100);
+    assert_eq!(try_listed_and_not(seeds), 100);
 }
 
 #[test]
@@ -186,11 +186,13 @@ fn a_world_resumes_when_every_peer_returns_at_a_new_address() {
 /// One of two loses its log, and the other's disk is rolled back, which is beyond the bound.
 #[test]
 fn a_world_that_has_forgotten_its_votes_still_keeps_one_order() {
-    let outcome = trial(&scenario(286), &Trace::default());
-    assert!(
-        matches!(outcome, Outcome::Recovered | Outcome::Excused(Excuse::Amnesia)),
-        "{outcome:?}"
-    );
+    for scenario in [scenario(286), listed(286)] {
+        let outcome = trial(&scenario, &Trace::default());
+        assert!(
+            matches!(outcome, Outcome::Recovered | Outcome::Excused(Excuse::Amnesia)),
+            "{outcome:?}"
+        );
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::cheat::Gang;
 use crate::check::{Breach, judge};
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::{Scenario, Scope};
-use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule};
+use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
 use crate::sim::{self, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
@@ -30,6 +30,7 @@ pub enum Outcome {
     /// Something went wrong, but the faults had gone beyond the terms of the promises.
     Excused(Excuse),
     /// The world recovered without a newcomer of whose contacts at most half run and have joined. That is a known issue.
+    /// It then recovered in full, once the newcomer was restarted with only the contacts that run.
     LeftOut,
     /// The world did not recover although it could have.
     Stuck(String),
@@ -46,6 +47,13 @@ pub struct Lateness {
     pub hung_calls: u64,
 }
 
+/// What a calm does about newcomers that have too few contacts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Newcomers {
+    PassOver,
+    Restart,
+}
+
 struct Trial<'a> {
     simulation: Simulation<'a>,
     recorder: Recorder,
@@ -56,6 +64,8 @@ struct Trial<'a> {
     streaks: BTreeMap<PeerIx, u32>,
     /// The peers for which that has come to [`PROBES`].
     published: BTreeSet<PeerIx>,
+    /// The newcomers that were restarted without their stale contacts.
+    advised: BTreeSet<PeerIx>,
     next_probe: u32,
 }
 
@@ -85,10 +95,14 @@ pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
         cover: Cover::default(),
         streaks: BTreeMap::new(),
         published: BTreeSet::new(),
+        advised: BTreeSet::new(),
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
-    let recovered = trial.recover();
+    let recovered = match trial.recover(Newcomers::PassOver) {
+        Some(Outcome::LeftOut) => trial.recover(Newcomers::Restart).map(|_| Outcome::LeftOut),
+        other => other,
+    };
     let has_lost_a_set = has_lost_a_set(&trial.simulation);
     let history = trial.recorder.finish();
     let breaches = breaches(&history);
@@ -145,19 +159,45 @@ impl Trial<'_> {
         }
     }
 
+    /// Restarts a newcomer with only those of its contacts that run, if its status tells its player to
+    /// and the faults bear that out. Each gets this once.
+    fn drop_stale_contacts(&mut self) {
+        for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
+            let contacts = self.terms.running_contacts(peer, &self.simulation);
+            if status.reason.contains("give it only contacts that are running")
+                && self.terms.are_too_few(peer, &contacts, &self.simulation)
+                && self.advised.insert(peer)
+            {
+                let (disk, new_address) = (Disk::Same, false);
+                self.simulation.act(&Action::Start { peer, disk, new_address, contacts });
+            }
+        }
+    }
+
+    /// Whether too few of a newcomer's contacts run and have joined.
+    fn has_too_few_contacts(&self, peer: PeerIx) -> bool {
+        let mut contacts = self.terms.running_contacts(peer, &self.simulation);
+        contacts.retain(|&it| self.simulation.peer(it).is_some_and(|it| it.members() > 0));
+        self.terms.are_too_few(peer, &contacts, &self.simulation)
+    }
+
     /// Waits for every honest running peer to be live, to have published, and to be level. If they
     /// come to be, says whether any that cannot get in were passed over. Those get the whole calm to try.
-    fn recover(&mut self) -> Option<Outcome> {
+    fn recover(&mut self, newcomers: Newcomers) -> Option<Outcome> {
         let mut outcome = None;
         for _ in 0..CALM_US / LOOK_EVERY_US {
+            if newcomers == Newcomers::Restart {
+                self.drop_stale_contacts();
+            }
             let mut statuses: Vec<_> = self.simulation.statuses().collect();
             statuses.retain(|(peer, _)| !self.simulation.schedule().peers[*peer as usize].cheater);
             let honest = statuses.len();
             statuses.retain(|(peer, _)| !self.terms.is_stranded(*peer, &self.simulation));
             let found = statuses.len();
             statuses.retain(|(peer, status)| {
-                status.cause != Cause::ContactsSilent
-                    || !self.terms.has_too_few_contacts(*peer, &self.simulation)
+                newcomers == Newcomers::Restart
+                    || status.cause != Cause::ContactsSilent
+                    || !self.has_too_few_contacts(*peer)
             });
             let head = statuses.iter().map(|(_, status)| status.position).max();
             if !statuses.is_empty()

@@ -78,6 +78,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         FIXED,
     ),
+    ("a world of 274 in homes does not recover", Seed(5_091_021), FIXED),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
