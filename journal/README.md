@@ -350,3 +350,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
 - [770](770-a-call-stamped-two-seconds-ahead.md) A queue made a publisher stamp its calls two seconds ahead
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
+- [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7

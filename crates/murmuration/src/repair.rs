@@ -41,8 +41,9 @@ struct Plan {
 pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
     let dir = DataDir::existing(data_dir)?;
     if !is_present(&dir.path().join(PLAN))? {
-        let (log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
+        let (mut log, recovered) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
         let Some((branch, notes)) = rewind(&recovered) else { return Ok(None) };
+        log.upgrade(true)?;
         dir.store(PLAN, &Plan { branch, head: log.head(), notes })?;
     }
     finish(&dir)

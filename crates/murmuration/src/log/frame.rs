@@ -39,8 +39,10 @@ pub const HEADER_BYTES: usize = 40;
 pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
+/// What every new segment says. A program that reads only earlier formats refuses the whole log.
+pub const FORMAT: u32 = 8;
 /// Earlier formats have the same frames, but records that this version cannot read.
-const FORMAT: u32 = 7;
+const OLDEST_FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;
 const EMPTY_BLOCK: u8 = 5;
 const RUN: u8 = 6;
@@ -57,6 +59,7 @@ impl Writer {
 
 #[derive(Clone, Copy)]
 pub struct Header {
+    pub format: u32,
     pub salt: u32,
     pub writer: Writer,
     /// Drawn anew when a log begins, is cut or is found to be a copy. Of two logs that share it, one
@@ -76,7 +79,7 @@ impl Header {
     }
 
     pub fn encode(self) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &self.salt.to_le_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &self.format.to_le_bytes(), &self.salt.to_le_bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes.extend([self.writer.0, self.lineage].map(u64::to_le_bytes).as_flattened());
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -90,10 +93,11 @@ impl Header {
         };
         if !segment.starts_with(MAGIC) || !is_intact(16) {
             return Ok(None);
-        } else if word(segment, 8) != FORMAT {
+        } else if !(OLDEST_FORMAT..=FORMAT).contains(&word(segment, 8)) {
             return Err(LogError::Version(word(segment, 8)));
         }
         Ok(is_intact(HEADER_BYTES - 4).then(|| Self {
+            format: word(segment, 8),
             salt: word(segment, 12),
             writer: Writer(long_word(segment, 20)),
             lineage: long_word(segment, 28),

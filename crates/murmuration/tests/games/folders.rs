@@ -196,6 +196,33 @@ fn a_folder_of_an_earlier_version_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn a_format_7_folder_opens_with_all_its_events_and_is_then_of_format_8() {
+    let game = Game::new();
+    let log = game.stopped_host().join("log");
+    for (path, mut bytes) in contents(&log) {
+        bytes[8] = 7;
+        for end in [16, 36] {
+            let checksum = crc32fast::hash(&bytes[..end]);
+            bytes[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    let before = contents(&log);
+    let ann = game.start("ann", None);
+    let Status { is_copy, position, .. } = ann.status();
+    assert_eq!((is_copy, position), (false, Position(1)));
+    ann.live().wait().unwrap();
+    ann.publish("second").wait().unwrap();
+    ann.stop().wait();
+    let after = contents(&log);
+    let (old, new) = after.split_at(before.len());
+    assert!(old == before, "it wrote to a segment of format 7");
+    assert!(!new.is_empty() && new.iter().all(|(_, bytes)| bytes[8] == 8));
+    assert_eq!(verify_log(log.parent().unwrap()).unwrap().events, 2);
+    assert!(!game.start("ann", None).status().is_copy);
+}
+
+#[test]
 fn a_log_is_refused_without_its_key_and_is_the_original_again_with_it() {
     let game = Game::new();
     let (dir, other) = (game.stopped_host(), game.dir.path().join("other"));

@@ -236,6 +236,32 @@ fn a_missing_segment_and_a_newer_format_are_errors() {
 }
 
 #[test]
+fn a_crash_at_any_byte_of_an_upgrade_loses_nothing_and_hides_no_copy() {
+    let records = history();
+    let (disk, log) = written(&records[..20]);
+    let stamped = super::Progress { bytes: log.progress().bytes + 1, ..log.progress() };
+    for (room, is_copy) in (0..=super::HEADER_BYTES).flat_map(|it| [(it, false), (it, true)]) {
+        let old = disk.altered(|_, bytes, _| {
+            let header = frame::Header::decode(bytes).unwrap().unwrap();
+            bytes[..super::HEADER_BYTES]
+                .copy_from_slice(&frame::Header { format: 7, ..header }.encode());
+        });
+        lock(&old.0).room = Some(room);
+        let is_done = old.open().unwrap().0.upgrade(is_copy).is_ok();
+        assert_eq!(is_done, room == super::HEADER_BYTES);
+        let disk = old.altered(|_, _, _| {});
+        let (mut reopened, kept) = disk.open().unwrap();
+        assert_eq!(encoded(&kept), encoded(&records[..20]));
+        assert!(is_copy || reopened.progress().includes(log.progress()));
+        assert!(!is_copy || !reopened.progress().includes(stamped), "at byte {room}");
+        reopened.upgrade(is_copy).unwrap();
+        assert_eq!(reopened.last().header.format, 8);
+        reopened.commit(&records[20..]).unwrap();
+        assert_eq!(encoded(&disk.open().unwrap().1), encoded(&records));
+    }
+}
+
+#[test]
 fn a_payload_that_imitates_a_frame_does_not_turn_a_torn_tail_into_damage() {
     let (disk, mut log) = written(&[block(1)]);
     let offset = log.last().bytes;
