@@ -320,6 +320,15 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [601](601-witnesses-that-have-forgotten.md) Witnesses that had forgotten old checkpoints stopped a newcomer, or made it skip
 - [602](602-a-roll-call-without-the-held-rounds.md) A roll call ended without the rounds that waited for witnesses
 - [610](610-a-large-world-that-does-not-recover.md) A world of 274 does not recover
+- [620](620-a-skip-before-the-last-witness.md) A newcomer skipped held rounds before its last witness had answered
+- [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
+- [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
+- [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
+- [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
+- [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
+- [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks
+- [660](660-calls-hang-after-a-pause.md) Calls hung after a pause on a narrow downlink
+- [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
 - [700](700-a-late-event-with-no-gap.md) A late event was dropped with no gap
 - [701](701-a-replay-that-checked-no-signature.md) A replay delivered an event that nobody broadcast
 - [702](702-an-event-of-a-made-up-world.md) An event that was published in a made-up world was delivered in the true one
@@ -330,24 +339,15 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [707](707-what-cheaters-can-still-do.md) What cheaters can still do
 - [708](708-what-the-transport-does-not-defend.md) What the transport does not defend
 - [709](709-admitted-delays.md) Delays that earlier entries admitted
-- [745](745-a-second-restore.md) A reader resumed among other events after a second restore, or where liars are borne
-- [746](746-two-runs-of-one-lineage.md) Segments of two runs with one lineage made one log
-- [747](747-false-and-costly-late-gaps.md) A late event was reported twice or falsely, and strangers had thousands checked at once
-- [748](748-a-load-that-is-refused-needlessly.md) A small world on slow lines refuses a load that it can carry
-- [640](640-a-resumed-machine-refused-an-accepted-call.md) A resumed machine refused a call that it had had accepted
-- [641](641-what-a-recovery-leaves-to-people.md) What a recovery leaves to people
-- [642](642-a-search-with-old-and-empty-disks.md) A search with old and empty disks
-- [620](620-a-skip-before-the-last-witness.md) A newcomer skipped held rounds before its last witness had answered
-- [621](621-a-roll-call-of-the-first-roster.md) A roll call that waited for witnesses asked only the first roster
-- [622](622-a-timeout-that-turned-into-belief.md) A peer believed an unconfirmed replay when its witnesses were late
-- [623](623-witnesses-that-read-their-logs.md) Rounds with no remembered mark were believed on their proofs, or lost
-- [660](660-calls-hang-after-a-pause.md) Calls hung after a pause on a narrow downlink
 - [730](730-a-ticket-that-outlives-its-issuer.md) A newcomer waited for witnesses that had gone for good
 - [731](731-a-first-contact-taken-for-an-issuer.md) A peer that had lost its log took its first contact for a ticket's issuer
 - [732](732-a-guest-that-waited-for-its-host.md) A guest waited for ever for a host that had quit
 - [733](733-a-restart-before-the-join.md) A newcomer that was restarted before it had joined had no witnesses
-- [660](660-calls-hang-after-a-pause.md) Calls hang after a pause on a narrow downlink
-- [680](680-votes-that-fill-the-lines.md) A burst stalls a small world whose votes nearly fill its uplinks
+- [745](745-a-second-restore.md) A reader resumed among other events after a second restore, or where liars are borne
+- [746](746-two-runs-of-one-lineage.md) Segments of two runs with one lineage made one log
+- [747](747-false-and-costly-late-gaps.md) A late event was reported twice or falsely, and strangers had thousands checked at once
+- [748](748-a-load-that-is-refused-needlessly.md) A small world on slow lines refuses a load that it can carry
 - [770](770-a-call-stamped-two-seconds-ahead.md) A queue made a publisher stamp its calls two seconds ahead
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
+- [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
