@@ -211,18 +211,20 @@ fn a_machine_with_its_old_memory_does_not_refuse_a_call_that_it_has_had_accepted
 fn a_call_that_waits_through_a_cut_does_not_end_as_unknown() {
     let mut village = Village::of(3);
     village.isolate(&[1]);
-    village.run(0.2);
-    let tickets = Vec::from_iter((0..8).filter_map(|it| {
-        village.run(0.1);
-        village.publish(1, format!("move {it}")).ok()
-    }));
     village.houses[1].expired = Some(Vec::new());
+    // So many that most must wait for a round with room.
+    let tickets = Vec::from_iter((0..60).filter_map(|it| {
+        village.run(0.01);
+        village.publish(1, vec![it; 8000]).ok()
+    }));
     village.run(5.0);
     village.cut.clear();
     village.settle();
     village.run(5.0);
-    let answers = &village.houses[1].answers;
-    assert!(!tickets.is_empty() && tickets.iter().all(|it| answers[it].is_some()), "{answers:?}");
+    let house = &village.houses[1];
+    let refused = house.expired.as_ref().unwrap();
+    let is_definite = |it| refused.contains(it) || house.answers[it].is_some();
+    assert!(!tickets.is_empty() && tickets.iter().all(is_definite), "{:?}", house.answers);
 }
 
 #[test]
