@@ -110,3 +110,34 @@ fn a_live_peer_says_that_it_is_delayed_where_paths_are_too_long_for_the_rounds()
     village.run(15.0);
     assert_eq!(cause(&mut village), Cause::Delayed);
 }
+
+/// Each start is so quick that the survivor's links stay alive, and a daemon's timer begins at zero.
+#[test]
+fn quick_restarts_of_its_neighbours_do_not_slow_a_peers_timer() {
+    for lives in [[0.64, 0.13, 1.08], [0.69, 0.11, 1.1], [0.29, 0.3, 0.8], [0.15, 0.22, 0.88]] {
+        let mut village = Village::of(3);
+        village.houses[0].expired = Some(Vec::new());
+        village.forger = Some(Box::new(|from, _, frame| {
+            let is_corrected = matches!(frame, Frame::Heartbeat(it) if it.flags.timer_corrected);
+            assert!(!is_corrected, "peer {from} has corrected a true timer");
+        }));
+        let play = |village: &mut Village, seconds: f64| {
+            for _ in 0..(seconds * 100.0) as u32 {
+                _ = village.publish(0, "move");
+                village.run(0.01);
+            }
+        };
+        for life in lives {
+            play(&mut village, life);
+            (1..3).for_each(|index| village.cut_power(index));
+            play(&mut village, 0.11);
+            for index in 1..3 {
+                village.houses[index].timer_lag = Duration::from_micros(village.now.0);
+                village.start(index, 0);
+            }
+        }
+        play(&mut village, 8.0);
+        village.settle();
+        assert!(village.accepts(0, "on we go"));
+    }
+}

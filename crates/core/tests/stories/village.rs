@@ -208,6 +208,7 @@ impl Village {
         };
         self.serial += 1;
         self.connections.retain(|&(a, b)| a != index && b != index);
+        let now = self.time_at(index);
         let house = &mut self.houses[index];
         let last = house.disk.iter().rposition(|record| matches!(record, Record::Checkpoint(_)));
         let reread = |record: &Record| {
@@ -218,8 +219,7 @@ impl Village {
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
         house.peer = Some(
-            Peer::simulated(config, self.shared.clone(), recovered, seed, self.now)
-                .expect("it starts"),
+            Peer::simulated(config, self.shared.clone(), recovered, seed, now).expect("it starts"),
         );
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
             peer.check_log(watermark);
