@@ -15,5 +15,5 @@
 
 **Cost.** A pause or a cut of ten rounds looks the same, so a call that was refused after 2 s now waits for the peer's return. If that takes longer than the timeout, its caller must retry with its key.
 
-**What is left.** A copy whose timer does not jump may refuse before it has seen any sign, if it was made within ten rounds of the call's expiry, and the later run stamped the call in that time. This has no test.
-To close it, every refusal would have to wait for a round trip to a quorum, which an overloaded peer cannot afford.
+**What is left.** A copy whose timer does not jump may refuse before it has seen any sign, if it was made within ten rounds of the call's expiry, and the later run stamped the call in that time.
+To close it, every refusal would have to wait for a round trip to a quorum, which an overloaded peer cannot afford. [800](800-a-resumed-follower-denied-its-calls.md) has its test, and a wider case that this entry missed.

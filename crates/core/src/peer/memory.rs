@@ -1,5 +1,7 @@
 //! How far this peer can trust its log to hold its votes, and noticing when it does not.
 
+use serde::Serialize;
+
 use super::Peer;
 use crate::chain::sum::Sum;
 use crate::council::watermark::{Finding, Watermark};
@@ -63,13 +65,18 @@ impl Peer {
             if self.is_liar {
                 return;
             }
-            // The same copy may be resumed again, and would draw the same numbers.
-            let seed = pack(&(self.fence.nonce, self.net.now.0, certificate));
-            self.fence.on_resumed(u64::from_le_bytes(prefix(blake3::hash(&seed).as_bytes())));
-            self.publisher.give_up(&mut self.net);
-            self.never_ran = false;
+            self.become_another_run(certificate);
         }
         self.on_forgotten_vote();
+    }
+
+    /// This run has gone on once before, as `evidence` shows. Until its new fence it cannot say what became of a key.
+    pub(super) fn become_another_run(&mut self, evidence: &impl Serialize) {
+        // The same copy may be resumed again, and would draw the same numbers.
+        let seed = pack(&(self.fence.nonce, self.net.now.0, evidence));
+        self.fence.on_resumed(u64::from_le_bytes(prefix(blake3::hash(&seed).as_bytes())));
+        self.publisher.give_up(&mut self.net);
+        self.never_ran = false;
     }
 
     /// A lone seat that is blank stops the world. An owner that has chosen to bear rollbacks lets it

@@ -115,6 +115,25 @@ fn a_retry_is_delivered_once_after_a_restart_from_a_checkpoint_with_an_empty_dis
     assert_eq!(reused, Err(Refused::KeyReused));
 }
 
+/// The copy is of the peer's first run, which had no cause to doubt any key.
+#[test]
+fn a_machine_with_its_old_memory_denies_no_call_once_it_has_skipped_rounds() {
+    let [mut village, mut earlier] = [3, 3].map(|size| Village::of(size).listing(&[0]));
+    village.run(5.0);
+    village.drop_history();
+    assert!(village.call("late").is_some());
+    village.houses[CALLER] = std::mem::take(&mut earlier.houses[CALLER]);
+    assert!((0..30_000).any(|_| {
+        village.run(0.001);
+        village.has_skipped()
+    }));
+    for _ in 0..1000 {
+        assert_ne!(village.fate("late", 0), KeyFate::Never);
+        village.run(0.01);
+    }
+    assert_eq!(village.fate("late", 0), KeyFate::Delivered(village.only("late")));
+}
+
 #[test]
 fn an_intact_log_gets_every_receipt_after_a_lost_gap() {
     let mut village = Village::of(3);

@@ -5,11 +5,12 @@ use std::time::Duration;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{Abdication, Frame, Message, Statement};
 use murmuration_core::{
-    Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Round, Status,
+    Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Refused, Round,
+    Status, Ticket, Time,
 };
 
 use crate::forgery::tell;
-use crate::village::{Village, identity};
+use crate::village::{House, Village, identity};
 
 fn status(village: &mut Village, index: usize) -> Status {
     village.with(index, |peer, now| peer.status(now))
@@ -83,6 +84,22 @@ fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
         village.settle();
         assert_eq!(village.with(0, |peer, _| peer.may_reuse_positions()), is_known);
     }
+}
+
+/// The host's word is in its hello, which need not be in the first round that it seals.
+#[test]
+#[should_panic(expected = "it delivers before it knows")]
+fn known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start() {
+    let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
+    village.houses[1].expired = Some(Vec::new());
+    village.cut_power(0);
+    village.start(0, 0);
+    village.with(0, |peer, _| peer.note_trust());
+    village.publish(1, "early").unwrap();
+    while village.story(1).is_empty() {
+        village.run(0.001);
+    }
+    assert!(village.with(1, |peer, _| peer.may_reuse_positions()), "it delivers before it knows");
 }
 
 #[test]
@@ -204,6 +221,114 @@ fn a_machine_with_its_old_memory_does_not_refuse_a_call_that_it_has_had_accepted
             .into_iter()
             .for_each(|is_cut_off| resume_with_an_open_call(clock_jumps, is_cut_off));
     }
+}
+
+/// Peer 1 follows, so no vote of its own can show it that it is a copy. It is copied with large keyed calls in
+/// its queue, and has them accepted while the others publish. Returns the village, the copy, the time of that,
+/// and the calls.
+fn copy_a_follower(calls: u8) -> (Village, House, Time, Vec<(u8, Ticket)>) {
+    let [mut village, mut earlier] =
+        [3, 3].map(|size| Village::with_settings(size, |it| _ = it.followers.insert(1)));
+    let [taken, _] = [&mut village, &mut earlier].map(|it| {
+        it.houses[1].expired = Some(Vec::new());
+        Vec::from_iter((0..calls).filter_map(|key| Some((key, call(it, key).ok()?))))
+    });
+    let copied = village.now;
+    for _ in 0..60 {
+        [0, 2].repeat(4).into_iter().for_each(|it| _ = village.publish(it, vec![200; 8000]));
+        village.run(0.1);
+    }
+    let is_accepted =
+        |it: &(u8, Ticket)| matches!(village.houses[1].answers.get(&it.1), Some(Some(_)));
+    let accepted = Vec::from_iter(taken.into_iter().filter(is_accepted));
+    assert!(accepted.len() >= calls.min(12).into());
+    (village, std::mem::take(&mut earlier.houses[1]), copied, accepted)
+}
+
+fn call(village: &mut Village, key: u8) -> Result<Ticket, Refused> {
+    village.with(1, |peer, now| peer.broadcast(now, vec![key; 8000].into(), Some(&[key])))
+}
+
+fn fate(village: &mut Village, key: u8) -> KeyFate {
+    village.with(1, |peer, _| peer.look_up(&[key], Position(0)))
+}
+
+/// Runs until peer 1 is live and knows that all these calls were delivered, once each.
+fn assert_never_denies(village: &mut Village, accepted: &[(u8, Ticket)]) {
+    for _ in 0..1200 {
+        village.run(0.01);
+        for &(key, _) in accepted {
+            assert_ne!(fate(village, key), KeyFate::Never, "it denies call {key}");
+        }
+        let (last, _) = accepted[accepted.len() - 1];
+        assert!(call(village, last).is_ok(), "it refuses a retry");
+    }
+    village.settle();
+    assert_eq!(village.houses[1].expired, Some(Vec::new()));
+    for &(key, _) in accepted {
+        assert!(matches!(fate(village, key), KeyFate::Delivered(_)));
+        assert_eq!(village.houses[0].events.iter().filter(|it| it.payload[0] == key).count(), 1);
+    }
+    assert!(village.accepts(1, "on we go"));
+}
+
+#[test]
+fn a_follower_with_its_old_memory_denies_none_of_the_calls_in_its_queue() {
+    for (calls, clock_jumps) in [(12, true), (40, true), (40, false)] {
+        let (mut village, copy, copied, accepted) = copy_a_follower(calls);
+        village.houses[1] = copy;
+        if !clock_jumps {
+            village.houses[1].timer_lag = village.now.since(copied);
+        }
+        assert_never_denies(&mut village, &accepted);
+    }
+}
+
+/// Until it hears from somebody, nothing tells this from a peer that was never copied.
+#[test]
+#[should_panic(expected = "it refused a delivered event")]
+fn known_issue_a_machine_with_its_old_memory_refuses_a_call_that_expires_before_any_sign() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    let [ticket, _] = [&mut village, &mut earlier].map(|village| {
+        // The call waits, since its neighbours seem to have no room for its round.
+        village.forger = Some(Box::new(|_, to, frame| {
+            if let (1, Frame::Heartbeat(it)) = (to, frame) {
+                (it.head, it.clock) = (it.head - 40, it.clock + 40 * 256);
+            }
+        }));
+        let play = |village: &mut Village| {
+            for _ in 0..17 {
+                village.publish(0, "move").unwrap();
+                village.run(0.1);
+            }
+        };
+        play(village);
+        let ticket = village.publish(1, "accepted").unwrap();
+        play(village);
+        village.forger = None;
+        ticket
+    });
+    let copied = village.now;
+    village.run(3.0);
+    assert!(village.houses[1].answers[&ticket].is_some());
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.houses[1].expired = Some(Vec::new());
+    village.houses[1].timer_lag = village.now.since(copied);
+    village.isolate(&[1]);
+    village.run(3.0);
+    assert_eq!(village.houses[1].expired, Some(Vec::new()), "it refused a delivered event");
+}
+
+/// Nor does anything tell this from a peer that is cut off, which must answer.
+#[test]
+#[should_panic(expected = "it denies a delivered call")]
+fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_the_copy() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    call(&mut village, 7).unwrap();
+    village.run(2.0);
+    assert!(matches!(fate(&mut village, 7), KeyFate::Delivered(_)));
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    assert_ne!(fate(&mut village, 7), KeyFate::Never, "it denies a delivered call");
 }
 
 /// A cut looks like a resume, which is no cause to give a call up.
