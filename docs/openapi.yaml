@@ -151,7 +151,8 @@ paths:
         "409": &given_up
           description: |
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
-            peer's world has not heard of that history.
+            peer's world has not heard of that history. `checksum_needed`: the world has gone on from a
+            trusted folder, so every position but 0 needs its checksum.
           content: *error
         "503": { $ref: "#/components/responses/CursorsUnknown" }
 
@@ -368,7 +369,7 @@ paths:
           description: |
             `not_delivered`: the peer has not reached that position. `desync`: it was stored, but the
             game's state has differed from the world's; get a snapshot and go on from there.
-            `given_up`, `unknown_history`: the state is not known to be of the history that stands.
+            `given_up`, `unknown_history`, `checksum_needed`: the state is not known to be of the history that stands.
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "503":
@@ -397,6 +398,9 @@ paths:
               description: The last event that it includes.
               required: true
               schema: { $ref: "#/components/schemas/Position" }
+            Murmuration-Checksum:
+              description: The checksum to resume with, if the peer needs one.
+              schema: { $ref: "#/components/schemas/Checksum" }
           content:
             application/octet-stream: {}
         "400": { $ref: "#/components/responses/BadRequest" }
@@ -903,6 +907,7 @@ components:
         after: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
         history: { $ref: "#/components/schemas/History" }
+        checksum: { $ref: "#/components/schemas/Checksum" }
         message: { type: string }
 
     GivenUp:

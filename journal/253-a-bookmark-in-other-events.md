@@ -23,12 +23,12 @@ A stream is not refused the place of a gap that it has itself handed out. A show
 
 [745](745-a-second-restore.md) has since widened that to every position, and to councils that bear liars.
 
-**What is open.** A snapshot has no checksum, so the position of the last one that a peer handed out is taken bare. A stale reader at that very position passes too: the two send the same request.
-The cure is a checksum in snapshots, in every language, and a refusal of every game that still resumes at a snapshot's bare position. Not built.
+**What was left open.** A snapshot had no checksum, so the position of the last one that a peer handed out was taken bare. A stale reader at that very position passed too: the two sent the same request.
+The cure is a checksum in snapshots, in every language, and a refusal of every game that still resumes at a snapshot's bare position. [802](802-a-snapshot-with-no-checksum.md) has since built that.
 To exempt only the first stream, or only a place that names no history, would refuse a client that connects again, and still pass some stale readers.
 
 **The tests.** `a_bookmark_from_after_a_backup…`, the three `a_place_without_its_checksum_is_refused…`, `after_a_trusted_start…`, `a_guest_that_skips_the_trusted_start…`, `a_showdown_in_a_trusted_folder…` and
-`known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
+`a_place_without_its_checksum_is_refused_at_the_snapshot_that_another_game_has_loaded` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and the daemon's `tail_shows_the_last_events_of_a_trusted_folder…`.
 A test that a trusted folder takes the bare positions that it has served asked for the very request that went wrong, and now asks for its refusal. Its old demands are kept as `known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served`.
 
 **The cost.** One more field in `Bookmark`, in items, and in C's options and items, so C programs must be built again. One more read when a stream opens.

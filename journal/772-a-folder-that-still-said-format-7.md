@@ -16,6 +16,6 @@ That could happen at any start of a copy. A file with a torn header is now remov
 
 **Cost.** There is no way back to the release. The first start takes one more file and one more sync, and a start after a torn header reads the log twice.
 
-**Limit.** A repair can cut away every segment of format 8. If it crashes just then, the log says 7 until this version next starts, and holds only what the release wrote.
+**Limit.** A repair can cut away every segment of format 8. If it crashes just then, the log says 7 until this version next starts, and holds only what the release wrote. `known_issue_a_cut_can_leave_a_log_that_says_format_7` shows that.
 
 **Tests.** `a_format_7_folder_opens_with_all_its_events_and_is_then_of_format_8`, in `games/folders.rs`, and `a_crash_at_any_byte_of_an_upgrade_loses_nothing_and_hides_no_copy`, in the log's tests.

@@ -351,3 +351,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
 - [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
+- [800](800-a-resumed-follower-denied-its-calls.md) A resumed follower said `never` of calls that it had had accepted
+- [801](801-restarts-that-looked-like-a-slow-timer.md) Quick restarts looked like a slow timer, and the world crawled
+- [802](802-a-snapshot-with-no-checksum.md) A stale reader resumed at a snapshot, and others were told falsely that events were given up

@@ -421,6 +421,7 @@ namespace Murmuration
         public ulong history;
         /// <summary>
         ///  For an event, a join or a leave, a checksum of all up to that place. Save it too.
+        ///  A snapshot or a lost gap has one if the peer needs it.
         /// </summary>
         public uint checksum;
         /// <summary>
@@ -818,6 +819,10 @@ namespace Murmuration
         ///  A place in the stream is in a history of which the peer's world has not heard.
         /// </summary>
         UnknownHistory,
+        /// <summary>
+        ///  A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+        /// </summary>
+        ChecksumNeeded,
     }
 
     /// <summary>

@@ -139,7 +139,7 @@ namespace Murmuration
         public ulong Position { get; internal set; }
         /// <summary>For an event or a lost gap, the history of that place. Save it with the position.</summary>
         public ulong History { get; internal set; }
-        /// <summary>For an event, a join or a leave, a checksum of all up to that place. Save it too.</summary>
+        /// <summary>For an event, a join or a leave, a checksum of all up to that place. Save it too. A snapshot or a lost gap has one if the peer needs it.</summary>
         public uint Checksum { get; internal set; }
         /// <summary>How many events a gap stands for.</summary>
         public ulong Count { get; internal set; }

@@ -16,7 +16,7 @@ async function follow(peer: Peer): Promise<number> {
       continue;
     }
     let total = Number(snapshot?.data.toString() ?? 0);
-    for await (const item of peer.events(snapshot?.position)) {
+    for await (const item of peer.events(snapshot)) {
       if (item.type === "desync" || (item.type === "gap" && item.reason === "lost")) {
         needed = item.type === "desync" ? item.position : item.through;
         break;

@@ -218,7 +218,7 @@ export class Peer implements AsyncDisposable {
   /** This game's newest snapshot from `atLeast` on, or else one that the world has sealed. */
   async snapshot(atLeast = 0, { signal }: Abortable = {}): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast }, { signal });
-    return ok === null ? undefined : { position: ok, data };
+    return ok === null ? undefined : { position: ok[0], data, ...(ok[1] && { checksum: ok[1] }) };
   }
 
   /** Who is in the world. Show this list, and let the game's rules go by `presence` items alone. */

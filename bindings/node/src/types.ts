@@ -30,6 +30,7 @@ export interface LostGap {
   after: number;
   through: number;
   history: number;
+  checksum?: number;
 }
 
 /** The player `peer` joined or left. Only a world made with `presence` has these. */
@@ -87,9 +88,10 @@ export interface Receipt {
 /** What became of a key. `never` holds until it is published again. */
 export type Fate = ({ fate: "delivered" } & Receipt) | { fate: "pending" | "never" | "unknown" };
 
-/** The game's state just after the event at `position`. */
+/** The game's state just after the event at `position`. It is also the `Place` to resume after. */
 export interface Snapshot {
   position: number;
+  checksum?: number;
   data: Buffer;
 }
 

@@ -20,7 +20,7 @@ async def follow(peer: Peer) -> int:
             await asyncio.sleep(1)  # never play on past a gap
             continue
         total, position = (int(snapshot.data), snapshot.position) if snapshot else (0, 0)
-        async for item in peer.events(position):
+        async for item in peer.events(position, checksum=snapshot.checksum if snapshot else 0):
             if isinstance(item, LostGap | Desync):
                 needed = item.through if isinstance(item, LostGap) else item.position
                 break

@@ -62,6 +62,7 @@ class LostGap:
     after: int
     through: int
     history: int = 0
+    checksum: int = 0
 
 
 Item = Event | Presence | Time | Desync | LateGap | LostGap
@@ -84,7 +85,7 @@ def parse_item(it: dict[str, Any]) -> Item | None:
     kind = _ITEMS.get((it["type"], it.get("reason")))
     if "payload" in it:
         it["payload"] = base64.b64decode(it["payload"])
-    return parse(kind, it) if kind else None
+    return parse(kind, {"checksum": 0, **it}) if kind else None
 
 
 def parse(kind: type[_T], it: dict[str, Any]) -> _T:
@@ -118,10 +119,11 @@ def parse_fate(it: dict[str, Any]) -> Fate:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """The game's state just after the event at `position`."""
+    """The game's state just after the event at `position`. Resume with its `checksum` too."""
 
     position: int
     data: bytes
+    checksum: int = 0
 
 
 State = Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]

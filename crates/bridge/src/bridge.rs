@@ -121,7 +121,7 @@ impl Bridge {
                 let call = node?.snapshot(Position(at_least));
                 async move {
                     let Some(found) = call.await? else { return ok(()) };
-                    Ok(Answer { data: found.bytes, ..ok(found.position.0)? })
+                    Ok(Answer { data: found.bytes, ..ok((found.position.0, found.checksum))? })
                 }
                 .boxed()
             }

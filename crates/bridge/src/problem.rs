@@ -71,7 +71,9 @@ impl From<Stopped> for Problem {
     fn from(stopped: Stopped) -> Self {
         match stopped {
             Stopped::GivenUp(given_up) => given_up.into(),
-            Stopped::UnknownHistory(_) | Stopped::Diverged => Self::of(stopped),
+            Stopped::UnknownHistory(_) | Stopped::ChecksumNeeded(_) | Stopped::Diverged => {
+                Self::of(stopped)
+            }
             Stopped::Unreadable(_) => Self::unavailable(ErrorCode::Disk, stopped),
             stopped => {
                 let cause = Some(stopped.code());

@@ -114,6 +114,9 @@ pub enum GapItem {
         through: u64,
         /// The history to resume in after that.
         history: u64,
+        /// The checksum to resume with, if the peer needs one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        checksum: Option<u32>,
         /// The same, for people.
         message: String,
     },
@@ -132,7 +135,9 @@ impl Item {
         let (position, history, checksum) = match *self {
             Self::Event { position, history, checksum, .. }
             | Self::Presence { position, history, checksum, .. } => (position, history, checksum),
-            Self::Gap(GapItem::Lost { through, history, .. }) => (through, history, 0),
+            Self::Gap(GapItem::Lost { through, history, checksum, .. }) => {
+                (through, history, checksum.unwrap_or(0))
+            }
             _ => return None,
         };
         let checksum = Some(checksum).filter(|&it| it != 0);
@@ -164,7 +169,7 @@ impl Item {
                 joined: presence.joined,
             },
             Delivery::Time(time) => Self::Time { time_ms: time.as_millis() as u64 },
-            Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, history)),
+            Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, history, stream.bookmark().checksum)),
         }
     }
 }
@@ -182,7 +187,7 @@ impl From<GivenUp> for Item {
 }
 
 impl GapItem {
-    fn new(gap: Gap, history: HistoryId) -> Self {
+    fn new(gap: Gap, history: HistoryId, checksum: Option<u32>) -> Self {
         match gap {
             Gap::Late { after, count } => Self::Late {
                 after: after.0,
@@ -193,6 +198,7 @@ impl GapItem {
                 after: after.0,
                 through: through.0,
                 history: history.0,
+                checksum,
                 message: format!(
                     "positions {} to {through} are outside this peer's retention; load a \
                      snapshot, or read them from a peer that keeps more history",

@@ -106,6 +106,8 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_NO_HISTORY,
   // A place in the stream is in a history of which the peer's world has not heard.
   MURMURATION_ERROR_CODE_UNKNOWN_HISTORY,
+  // A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+  MURMURATION_ERROR_CODE_CHECKSUM_NEEDED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -489,6 +491,7 @@ typedef struct {
   // For an event or a lost gap, the history of that place. Save it with the position.
   uint64_t history;
   // For an event, a join or a leave, a checksum of all up to that place. Save it too.
+  // A snapshot or a lost gap has one if the peer needs it.
   uint32_t checksum;
   // How many events a gap stands for.
   uint64_t count;

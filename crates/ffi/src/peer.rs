@@ -190,10 +190,11 @@ impl Inbox {
         let Some(answer) = snapshot.try_take() else { return Ok(None) };
         self.snapshot = None;
         let item = match answer? {
-            Some(Snapshot { position, bytes }) => {
+            Some(snapshot) => {
                 (self.applied, self.wake_ups, self.results) =
-                    (position.into(), BTreeMap::new(), VecDeque::new());
-                (at(Kind::Snapshot, position).0, bytes)
+                    (snapshot.bookmark(), BTreeMap::new(), VecDeque::new());
+                let checksum = snapshot.checksum.unwrap_or(0);
+                (Item { checksum, ..at(Kind::Snapshot, snapshot.position).0 }, snapshot.bytes)
             }
             None => at(Kind::NoSnapshot, Position(0)),
         };
@@ -239,7 +240,13 @@ impl Inbox {
                 Item { history, count, ..Item::new(Kind::LateGap) }
             }
             Delivery::Gap(Gap::Lost { after, through }) => {
-                Item { history, count: through.since(after), ..at(Kind::LostGap, through).0 }
+                let checksum = place.checksum.unwrap_or(0);
+                Item {
+                    history,
+                    checksum,
+                    count: through.since(after),
+                    ..at(Kind::LostGap, through).0
+                }
             }
         };
         Ok(Some((item, Bytes::new())))

@@ -227,6 +227,7 @@ pub struct Item {
     /// For an event or a lost gap, the history of that place. Save it with the position.
     pub history: u64,
     /// For an event, a join or a leave, a checksum of all up to that place. Save it too.
+    /// A snapshot or a lost gap has one if the peer needs it.
     pub checksum: u32,
     /// How many events a gap stands for.
     pub count: u64,

@@ -104,6 +104,8 @@ pub enum ErrorCode {
     NoHistory,
     /// A place in the stream is in a history of which the peer's world has not heard.
     UnknownHistory,
+    /// A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+    ChecksumNeeded,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -201,6 +203,7 @@ impl Coded for Stopped {
             Self::Log(error) => error.code(),
             Self::GivenUp(_) => ErrorCode::GivenUp,
             Self::UnknownHistory(_) => ErrorCode::UnknownHistory,
+            Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
             Self::Diverged => ErrorCode::Diverged,
             Self::Unreadable(_) => ErrorCode::Disk,
             Self::Panicked => ErrorCode::Bug,
@@ -273,7 +276,11 @@ impl Coded for SnapshotError {
             Self::Desync(_) => ErrorCode::Desync,
             Self::Disk(error) if error.code() == ErrorCode::DiskFull => ErrorCode::DiskFull,
             Self::Disk(_) => ErrorCode::Disk,
-            Self::Stopped(why @ (Stopped::GivenUp(_) | Stopped::UnknownHistory(_))) => why.code(),
+            Self::Stopped(
+                why @ (Stopped::GivenUp(_)
+                | Stopped::UnknownHistory(_)
+                | Stopped::ChecksumNeeded(_)),
+            ) => why.code(),
             Self::Stopped(_) => ErrorCode::Stopped,
         }
     }

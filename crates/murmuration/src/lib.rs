@@ -70,8 +70,8 @@ pub use murmuration_core::{
     Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
     Date, Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Snapshot, Status, Survivor,
-    Timestamp, Validity, World,
+    Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp,
+    Validity, World,
 };
 
 pub use bookmark::Bookmark;
@@ -91,7 +91,7 @@ pub use roots::{NamedContact, NewRoots};
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
-pub use snapshots::SnapshotError;
+pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
 pub use subscription::Subscription;
 pub use ticket::{Ticket, TicketError, parse_voters};

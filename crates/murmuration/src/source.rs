@@ -6,10 +6,11 @@ use std::time::Duration;
 use murmuration_core::Histories;
 use tokio::sync::watch;
 
-use crate::bookmark::{Judge, Reader};
+use crate::bookmark::{Judge, Reader, stand_in};
 use crate::clock::Clock;
 use crate::disk_thread::DiskHandle;
 use crate::feed::{Cursor, Deliveries, Feed};
+use crate::snapshot_store::SnapshotStore;
 use crate::{Bookmark, Delivery, Gap, GivenUp, Position, Stopped, lock};
 
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
@@ -25,6 +26,7 @@ pub(crate) struct Source {
     pub clock: watch::Receiver<Clock>,
     pub disk: DiskHandle,
     pub judge: Arc<Mutex<Judge>>,
+    pub snapshots: Arc<SnapshotStore>,
     pub reader: Reader,
 }
 
@@ -78,6 +80,9 @@ impl Source {
         let Some(checksum) = place.checksum.filter(|_| place.position > Position(0)) else {
             return Ok(());
         };
+        if self.is_stand_in(place.position, checksum) {
+            return Ok(());
+        }
         let mut cursor = Cursor { position: place.position - 1, late_reports: 0 };
         while cursor.position < place.position {
             let recent = self.feed.borrow().read(cursor);
@@ -88,18 +93,28 @@ impl Source {
             }
             for (delivery, _, own) in deliveries {
                 cursor.pass(&delivery);
-                if cursor.position == place.position && own.is_some_and(|own| own != checksum) {
+                // A log that begins just after the place has no checksum for it, and the reader would not
+                // even be told of a gap.
+                let differs = match delivery {
+                    Delivery::Gap(Gap::Lost { .. }) => lock(&self.judge).needs_checksums,
+                    _ => own.is_some_and(|own| own != checksum),
+                };
+                if cursor.position == place.position && differs {
                     // Nothing shows where the two parted.
                     return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
-                }
-                // The log begins just after the place, so the reader would not even be told of a gap.
-                if matches!(delivery, Delivery::Gap(Gap::Lost { through, .. }) if through == place.position)
-                {
-                    lock(&self.judge).check_unproven(place.position)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether a checksum is that of a lost gap, or of a snapshot that this peer vouches for.
+    fn is_stand_in(&self, position: Position, checksum: u32) -> bool {
+        let held = self.snapshots.manifests().into_iter().map(|it| it.offer());
+        let mut ways = held.filter(|it| it.position == position).map(Some).chain([None]);
+        let judge = lock(&self.judge);
+        (judge.snapshot, judge.snapshot_checksum) == (Some(position), Some(checksum))
+            || ways.any(|it| stand_in(position, it) == checksum)
     }
 
     async fn or_from_log(
@@ -138,7 +153,7 @@ impl Source {
     }
 
     /// Those of the deliveries after a place that stand, if there are any.
-    fn vet(&self, place: Bookmark, mut deliveries: Deliveries) -> Result<Option<Batch>, GivenUp> {
+    fn vet(&self, place: Bookmark, mut deliveries: Deliveries) -> Result<Option<Batch>, Stopped> {
         let mut judge = lock(&self.judge);
         if judge.check_for(self.reader, place)?.is_none() {
             return Ok(None);
@@ -150,7 +165,7 @@ impl Source {
                 cursor.position <= stands
             });
             if deliveries.is_empty() {
-                return Err(GivenUp { stands, needs_repair: true });
+                return Err(GivenUp { stands, needs_repair: true }.into());
             }
         }
         if self.reader != Reader::Showdown {

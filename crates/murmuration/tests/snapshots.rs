@@ -50,7 +50,7 @@ fn live(node: Node) -> Node {
 fn play(node: &Node, state: &'static str) -> Snapshot {
     let position = answer(node.publish(state)).unwrap().position;
     answer(node.put_snapshot(position, state)).unwrap();
-    Snapshot { position, bytes: state.into() }
+    Snapshot { position, bytes: state.into(), checksum: None }
 }
 
 fn snapshot(node: &Node) -> Option<Snapshot> {
@@ -142,7 +142,10 @@ fn a_game_whose_state_differs_is_told_and_gets_the_worlds() {
     wrong.stop().wait();
     let wrong = start(&world, &dirs[2], Some(&host));
     assert_eq!(answer(wrong.desynced()).unwrap(), desync);
-    assert_eq!(fetch(&wrong), Snapshot { position: first.position, bytes: "true".into() });
+    assert_eq!(
+        fetch(&wrong),
+        Snapshot { position: first.position, bytes: "true".into(), checksum: None }
+    );
     assert_eq!((wrong.status().desync, wrong.snapshots()), (None, host.snapshots()));
     assert!(host_told.try_take().is_none());
 }

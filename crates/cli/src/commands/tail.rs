@@ -88,7 +88,9 @@ impl Args {
         let mut stream = client.events(progress.after).await;
         // Once a folder was trusted, positions are refused without their checksums. So they are read up to.
         if let Err(ClientError::Api { problem, .. }) = &stream
-            && let Some(stands) = problem.stands.filter(|_| progress.recent.is_some())
+            && progress.recent.is_some()
+            && let Some(stands) =
+                problem.stands.or((problem.error == "checksum_needed").then_some(0))
         {
             stream = client.events(Bookmark { position: Position(stands), ..progress.after }).await;
         }

@@ -275,6 +275,25 @@ fn tail_shows_the_last_events_of_a_trusted_folder_that_nobody_has_read() {
     assert!(world.succeeds("tail --data a -n 1").trim_end().ends_with("event 3"));
 }
 
+#[test]
+fn a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot() {
+    let world = World::new();
+    world.found("a").publish(b"before").ok();
+    let host = world.start("a", "--trust-folder").live();
+    host.publish(b"moved").ok();
+    let checksum = &host.events(0).next().unwrap()["checksum"];
+    host.call(&format!("PUT /v1/snapshots/1?checksum={checksum}"), &[], b"state").ok();
+    let snapshot = host.get("/v1/snapshot");
+    host.get("/v1/events?after=1").is_error(
+        409,
+        "checksum_needed",
+        "position 1 needs its checksum",
+    );
+    let checksum = snapshot.headers["murmuration-checksum"].to_str().unwrap();
+    let printed = world.succeeds(&format!("tail --data a --after 1 --checksum {checksum} -n 1"));
+    assert!(printed.trim_end().ends_with("moved"));
+}
+
 fn commit(peer: &Peer, place: &serde_json::Value) -> serde_json::Value {
     let json = [("content-type", "application/json")];
     peer.call("PUT /v1/cursors/reader", &json, place.to_string().as_bytes()).ok()

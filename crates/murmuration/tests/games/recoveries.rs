@@ -196,6 +196,20 @@ fn a_place_without_its_checksum_is_refused_there_too_and_also_after_a_restart() 
     resume_in_a_restored_backup(|bookmark| bookmark.position.into(), restart);
 }
 
+/// The payload of the next event, or the code of the error.
+fn read(stream: &mut Subscription) -> Result<String, ErrorCode> {
+    loop {
+        match stream.next_timeout(PATIENCE).map_err(|it| it.code())?.unwrap() {
+            Delivery::Event(event) => return Ok(String::from_utf8_lossy(&event.payload).into()),
+            other => assert!(matches!(other, Delivery::Gap(Gap::Late { .. })), "{other:?}"),
+        }
+    }
+}
+
+fn is_refused(outcome: &Result<String, ErrorCode>) -> bool {
+    matches!(outcome, Err(ErrorCode::GivenUp | ErrorCode::ChecksumNeeded))
+}
+
 /// Moves a lone host, which has one event, and publishes two more.
 fn trusted_host(game: &Game) -> Node {
     let ann = game.start("ann", None);
@@ -212,14 +226,14 @@ fn trusted_host(game: &Game) -> Node {
 fn after_a_trusted_start_positions_need_their_checksums_for_good() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
-    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
-    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
+    let told = Err(ErrorCode::ChecksumNeeded);
+    assert_eq!(read(&mut ann.subscribe(Position(2))), told);
     let mut stream = after_the_first(&ann);
     assert_eq!(next(&mut stream).unwrap(), "moved");
-    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
+    assert_eq!(read(&mut ann.subscribe(Position(2))), told);
     ann.stop().wait();
     let ann = game.start("ann", None);
-    assert_eq!(next(&mut ann.subscribe(Position(2))), told);
+    assert_eq!(read(&mut ann.subscribe(Position(2))), told);
     assert_eq!(next(&mut ann.subscribe(stream.bookmark())).unwrap(), "on we go");
 }
 
@@ -230,12 +244,12 @@ fn known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
     let after = |node: &Node, position| {
-        let read = next(&mut node.subscribe(Position(position)));
+        let read = read(&mut node.subscribe(Position(position)));
         read.expect("a position that it has served is refused")
     };
-    let early = next(&mut ann.subscribe(Position(2)));
+    let early = read(&mut ann.subscribe(Position(2)));
     assert_eq!(after(&ann, 1), "moved");
-    assert_eq!(early, Err(GivenUp { stands: Position(1), needs_repair: false }));
+    assert!(is_refused(&early));
     assert_eq!(after(&ann, 2), "on we go");
     ann.stop().wait();
     assert_eq!(after(&game.start("ann", None), 2), "on we go");
@@ -253,14 +267,18 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     bob.live().wait().unwrap();
     publish(&bob, &["later"]);
     let told = Err(GivenUp { stands: Position(0), needs_repair: false });
-    assert_eq!(next(&mut bob.subscribe(start.position)), told);
+    assert_eq!(read(&mut bob.subscribe(start.position)), Err(ErrorCode::ChecksumNeeded));
     // Its log has no checksum for the position at which it begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
     assert_eq!(next(&mut bob.subscribe(other)), told);
     let mut stream = bob.subscribe(Position(0));
-    let mut read = || stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
-    assert!(matches!(read(), Delivery::Gap(Gap::Lost { .. })));
-    while !matches!(read(), Delivery::Event(it) if it.payload == "later") {}
+    let read =
+        |stream: &mut Subscription| stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
+    assert!(matches!(read(&mut stream), Delivery::Gap(Gap::Lost { .. })));
+    // So is one that connects again straight after the gap.
+    for mut stream in [bob.subscribe(stream.bookmark()), stream] {
+        while !matches!(read(&mut stream), Delivery::Event(it) if it.payload == "later") {}
+    }
 }
 
 /// A showdown that is over as soon as it has read what follows a position.
@@ -298,10 +316,8 @@ fn a_place_without_its_checksum_is_refused_at_a_later_guest() {
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, join);
 }
 
-/// A snapshot has no checksum, so the game that loads one sends the same request.
 #[test]
-#[should_panic(expected = "it reads Ok(\"built on the island\")")]
-fn known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another_game_has_loaded() {
+fn a_place_without_its_checksum_is_refused_at_the_snapshot_that_another_game_has_loaded() {
     let load = |_: &Game, ann: Node| {
         let mut stream = after_the_first(&ann);
         next(&mut stream).unwrap();
@@ -310,6 +326,45 @@ fn known_issue_a_place_without_its_checksum_resumes_at_the_snapshot_that_another
         ann
     };
     resume_in_a_restored_backup(|bookmark| Bookmark { checksum: None, ..bookmark }, load);
+}
+
+#[test]
+fn a_snapshot_of_a_trusted_folder_resumes_while_the_peer_has_that_very_snapshot() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let place = after_the_first(&ann).bookmark();
+    let load = |node: &Node, state: &'static str| {
+        node.put_snapshot(place, state).wait().unwrap();
+        node.snapshot(Position(0)).wait().unwrap().unwrap().bookmark()
+    };
+    let loaded = load(&ann, "one state");
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
+    ann.stop().wait();
+    let ann = game.start("ann", None);
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
+    assert_ne!(load(&ann, "another state"), loaded);
+    assert_eq!(read(&mut ann.subscribe(loaded)), Err(ErrorCode::GivenUp));
+}
+
+/// Games resume at a snapshot's bare position wherever no checksum is needed, which is the same request.
+#[test]
+#[should_panic(expected = "it reads Ok(\"Ann's ship\")")]
+fn known_issue_a_bare_position_that_was_given_up_resumes_at_a_snapshot_that_was_just_loaded() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island"]);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island", "Ann's ship"]);
+    let cat = game.enter("cat", Some(&ann));
+    assert!(is_refused(&read(&mut cat.subscribe(Position(2)))));
+    let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
+    next(&mut stream).unwrap();
+    cat.put_snapshot(stream.bookmark(), "Ann's world").wait().unwrap();
+    cat.snapshot(Position(0)).wait().unwrap().unwrap();
+    let resumed = read(&mut cat.subscribe(Position(2)));
+    assert!(is_refused(&resumed), "after Bob's island it reads {resumed:?}");
 }
 
 /// The longer backup knows nothing of the run that went on from the shorter.
@@ -323,8 +378,8 @@ fn a_place_without_its_checksum_is_refused_when_a_second_restore_brings_back_the
         options.trust_folder = true;
         let first = game.run(options);
         publish(&first, &["spent the money"]);
-        let resumed = next(&mut first.subscribe(stream.position()));
-        assert!(resumed.is_err(), "after \"kept the island\" it reads {resumed:?}");
+        let resumed = read(&mut first.subscribe(stream.position()));
+        assert!(is_refused(&resumed), "after \"kept the island\" it reads {resumed:?}");
         first.stop().wait();
         game.start("backup", None)
     };
@@ -370,8 +425,8 @@ fn resume_in_a_restored_backup(
     let ann = game.run(options);
     publish(&ann, &["kept the island", "built on the island"]);
     let ann = meanwhile(&game, ann);
-    let resumed = next(&mut ann.subscribe(save(stream.bookmark())));
-    assert!(resumed.is_err(), "after \"sold the island\" it reads {resumed:?}");
+    let resumed = read(&mut ann.subscribe(save(stream.bookmark())));
+    assert!(is_refused(&resumed), "after \"sold the island\" it reads {resumed:?}");
 }
 
 #[test]

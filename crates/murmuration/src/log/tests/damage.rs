@@ -233,6 +233,41 @@ fn segments_of_another_run_of_one_lineage_are_set_aside() {
     }
 }
 
+/// Takes a segment's link out, as if an earlier version had written it.
+fn unlink(segment: &mut Vec<u8>) {
+    let salt = frame::Header::decode(segment).unwrap().unwrap().salt;
+    let word = |bytes: &[u8]| u32::from_le_bytes(bytes[..4].try_into().unwrap());
+    let mut at = frame::HEADER_BYTES;
+    if segment.len() == at || word(&segment[at..]) != 0 {
+        return;
+    }
+    segment.drain(at..at + FRAME_BYTES);
+    while at < segment.len() {
+        let mut checksum = crc32fast::Hasher::new_with_initial(salt);
+        checksum.update(&(at as u64).to_le_bytes());
+        checksum.update(&segment[at..at + 12]);
+        segment[at + 12..at + FRAME_BYTES].copy_from_slice(&checksum.finalize().to_le_bytes());
+        at += FRAME_BYTES + word(&segment[at..]) as usize;
+    }
+}
+
+#[test]
+#[should_panic(expected = "it reads the other run's event")]
+fn known_issue_segments_of_two_runs_that_have_no_links_make_one_log() {
+    let (mut first, mut second) = (Growing::new(), Growing::new());
+    first.grow(2, 1);
+    second.disk = first.disk.altered(|_, _, _| {});
+    (second.log, second.round) = (second.disk.open().unwrap().0, 3);
+    first.log.commit(&[block_of(3, 2, 1, b"sold")]).unwrap();
+    second.log.commit(&[block_of(3, 2, 1, b"kept")]).unwrap();
+    second.grow(30, 0);
+    second.grow(1, 1);
+    lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
+    second.disk = second.disk.altered(|_, segment, _| unlink(segment));
+    let is_other = |it: &Delivery| matches!(it, Delivery::Event(it) if it.payload == "sold");
+    assert!(!second.stream().iter().any(is_other), "it reads the other run's event");
+}
+
 #[test]
 fn the_retention_leaves_no_hole_where_a_lineage_begins() {
     for before in [0, 8, 9, 10, 25] {

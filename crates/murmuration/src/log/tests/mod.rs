@@ -261,6 +261,21 @@ fn a_crash_at_any_byte_of_an_upgrade_loses_nothing_and_hides_no_copy() {
     }
 }
 
+/// A repair begins a segment of format 8 after its cut, and a crash can come between the two.
+#[test]
+#[should_panic(expected = "an earlier program opens it")]
+fn known_issue_a_cut_can_leave_a_log_that_says_format_7() {
+    let old = written(&[block(1), block(2)]).0.altered(|_, bytes, _| {
+        let header = frame::Header::decode(bytes).unwrap().unwrap();
+        bytes[..super::HEADER_BYTES]
+            .copy_from_slice(&frame::Header { format: 7, ..header }.encode());
+    });
+    old.open().unwrap().0.upgrade(false).unwrap();
+    let mut disk = old.altered(|_, _, _| {});
+    super::cut::cut_after(&mut disk, Round(1)).unwrap();
+    assert_eq!(disk.open().unwrap().0.last().header.format, 8, "an earlier program opens it");
+}
+
 #[test]
 fn a_payload_that_imitates_a_frame_does_not_turn_a_torn_tail_into_damage() {
     let (disk, mut log) = written(&[block(1)]);
