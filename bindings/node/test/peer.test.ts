@@ -84,6 +84,21 @@ test("a restart resumes after its snapshot", async (t) => {
   for await (const item of peer.events(2, AbortSignal.timeout(50))) assert.fail(item.type);
 });
 
+test("a trusted folder resumes at a snapshot with its checksum", async (t) => {
+  const [world, dataDir] = [await newWorld(), newFolder()];
+  const first = await enter(t, world, dataDir);
+  await Promise.all([first.publish("first"), first.publish("second")]);
+  await first.putSnapshot(1, Buffer.from("state"));
+  await first.stop();
+
+  const peer = await Peer.start({ world, dataDir, listen: "127.0.0.1:0", trustFolder: true });
+  t.after(() => peer.stop());
+  const snapshot = await peer.snapshot();
+  await assert.rejects(read(peer, 1, 1), { code: "checksum_needed" });
+  const { value } = await peer.events(snapshot)[Symbol.asyncIterator]().next();
+  assert.equal((value as Event).position, 2);
+});
+
 test("mistakes are explained", async (t) => {
   const [world, dataDir] = [await newWorld(), newFolder()];
   const peer = await enter(t, world, dataDir);

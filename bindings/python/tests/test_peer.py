@@ -122,6 +122,21 @@ def test_a_restart_resumes_after_its_snapshot(tmp_path: Path) -> None:
         assert peer.publish("first", key=first.key).result(120) == first.result()
 
 
+def test_a_trusted_folder_resumes_at_a_snapshot_with_its_checksum(tmp_path: Path) -> None:
+    peer = enter(tmp_path, "game")
+    peer.publish("first")
+    peer.publish("second").result(120)
+    peer.put_snapshot(1, b"state")
+    peer.stop()
+    with Peer(tmp_path / "world.toml", tmp_path / "game", trust_folder=True, listen=HERE) as peer:
+        snapshot = peer.snapshot()
+        assert snapshot
+        with pytest.raises(Refused, match="needs its checksum"):
+            next(peer.events(snapshot.position))
+        stream = peer.events(snapshot.position, checksum=snapshot.checksum)
+        assert events([next(stream)])[0].payload == b"second"
+
+
 def test_asyncio_loses_nothing_to_a_wait_that_times_out(tmp_path: Path) -> None:
     peer = enter(tmp_path, "game")
 
