@@ -529,6 +529,7 @@ paths:
               type: object
               properties:
                 trust: { type: [string, "null"], description: "A `checkpoint` from the status of a peer that you trust." }
+                mark: { type: [string, "null"], description: "The mark of the ticket that `trust` is from. `murmuration roots --ticket` sends it." }
                 join: { type: [array, "null"], items: { type: string } }
                 lasting_contacts: { type: [array, "null"], items: { type: string } }
       responses:

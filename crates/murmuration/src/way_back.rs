@@ -17,7 +17,7 @@ use crate::{CheckpointId, NamedContact, Options, Phase};
 
 /// A line for the world and its founding, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
-/// The checkpoint, the mark and the contacts that the player gave at the last start with no log.
+/// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
 const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
@@ -27,26 +27,28 @@ const WRITE_EVERY: Duration = Duration::from_secs(60);
 /// Gives a peer that has not joined yet the roots of its earlier runs, where its player has given none.
 /// Returns the checkpoint that it noted before it lost its log, if it has.
 pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<CheckpointId> {
-    let path = options.data_dir.join(GIVEN_FILE);
-    if log.iter().all(|it| matches!(it, Record::Note(_))) {
-        let given = (options.trust, options.mark, &options.join);
-        let given = postcard::to_stdvec(&given).expect("plain data always encodes");
-        let noted = take(options);
-        if !options.join.is_empty()
-            && let Err(error) = write_whole(&path, &given, true)
-        {
-            tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
-        }
-        return noted;
-    }
-    if log.iter().any(Record::shows_membership) {
+    let has_log = !log.iter().all(|it| matches!(it, Record::Note(_)));
+    if has_log && log.iter().any(Record::shows_membership) {
         return None;
     }
-    let given = postcard::from_bytes(&std::fs::read(path).ok()?).ok()?;
-    if options.join.is_empty() && options.trust.is_none() {
-        (options.trust, options.mark, options.join) = given;
+    let path = options.data_dir.join(GIVEN_FILE);
+    let kept = || postcard::from_bytes(&std::fs::read(&path).ok()?).ok();
+    let is_bare = options.join.is_empty() && options.trust.is_none();
+    if has_log && is_bare {
+        (options.trust, options.mark, options.join) = kept()?;
+        return take(options);
     }
-    take(options)
+    let given = (options.trust, options.mark, &options.join);
+    let given = postcard::to_stdvec(&given).expect("plain data always encodes");
+    let noted = take(options);
+    if !options.join.is_empty() {
+        if let Err(error) = write_whole(&path, &given, true) {
+            tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
+        }
+    } else if let Some(kept) = kept().filter(|_| is_bare && !options.found) {
+        (options.trust, options.mark, options.join) = kept;
+    }
+    noted
 }
 
 /// Gives a peer that has lost its log what an earlier run kept, unless its player has said where to start.

@@ -99,6 +99,29 @@ fn a_friend_that_was_stopped_before_it_had_joined_needs_no_ticket_again() {
     seated(Options::resume(dirs[2].path()));
 }
 
+/// The first run has had no answer, so it has written no log. The first ticket names only the host.
+#[test]
+fn nor_does_one_that_was_stopped_before_anybody_had_answered_or_that_had_a_second_ticket() {
+    let dirs = dirs::<4>();
+    let ann = seated(host(&dirs[0]));
+    let bob = seated(join(&ann.ticket(), &dirs[1]));
+    answer(bob.publish("first")).unwrap();
+    let (mut stale, mut ticket) = (ann.ticket(), bob.ticket());
+    answer(bob.stop());
+    stale.contacts.truncate(1);
+    let friend = start(join(&stale, &dirs[2])).unwrap();
+    assert_eq!(first_payload(&friend), "first");
+    [friend.stop(), ann.stop()].into_iter().for_each(answer);
+    ticket.world.lasting_contacts.clear();
+    (2..4).for_each(|index| answer(start(join(&ticket, &dirs[index])).unwrap().stop()));
+
+    let [ann, bob] = [0, 1].map(|index| start(Options::resume(dirs[index].path())).unwrap());
+    answer(bob.live()).unwrap();
+    answer(ann.leave()).unwrap();
+    let friends = [2, 3].map(|index| start(Options::resume(dirs[index].path())).unwrap());
+    friends.iter().for_each(|it| until(|| (it.status().phase == Phase::Live).then_some(())));
+}
+
 #[test]
 fn a_guest_that_left_comes_back_with_no_new_ticket_after_the_host_has_gone() {
     let dirs = dirs::<3>();

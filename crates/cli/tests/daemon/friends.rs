@@ -44,6 +44,17 @@ fn a_friend_needs_only_what_the_host_printed_and_is_told_when_the_host_is_gone()
     eventually("the stream says why", || lines.next().filter(|it| it["cause"] == "outnumbered"));
 }
 
+/// That is how `roots --ticket` sends it. With no mark, the ticket would be of no use once its issuer has gone.
+#[test]
+fn the_roots_of_a_ticket_keep_its_mark_as_json() {
+    let world = World::new();
+    let _ann = world.found("ann");
+    let ticket: murmuration::Ticket = world.succeeds("status --ticket --data ann").parse().unwrap();
+    let sent = serde_json::to_string(&ticket.roots()).unwrap();
+    let got: murmuration::NewRoots = serde_json::from_str(&sent).unwrap();
+    assert_eq!(got.mark, Some(ticket.mark.unwrap()));
+}
+
 #[test]
 fn a_seat_whose_world_holds_stops_cleanly() {
     let world = World::new();

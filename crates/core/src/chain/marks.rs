@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger};
 use crate::params::WINDOW;
+use crate::types::codec::text_form;
 use crate::types::{Hash, Round};
 
 /// Enough to reach back past the last checkpoint.
@@ -20,6 +21,8 @@ pub struct Mark {
     /// What the next round's chain builds on.
     pub hash: Hash,
 }
+
+text_form!(Mark, "mark");
 
 impl Mark {
     /// The mark of a ledger's head, if that ends a term.

@@ -101,7 +101,7 @@ impl Window {
     }
 
     /// Moves on past `block`, which `ledger` has applied and which was in `term`. Returns how many
-    /// events this peer had for the round that were left out.
+    /// events this peer had for the round that were left out, or void for that reason.
     pub fn slide(&mut self, net: &mut Net, ledger: &Ledger, block: Arc<Block>, term: Term) -> u64 {
         let mut done = self.open.pop_front().expect("the window is never empty");
         done.pool.abandon(net);
@@ -110,6 +110,14 @@ impl Window {
         let mut late = Vec::from_iter(pooled.map(|it| (it.header.name, it.event_count())));
         let is_new = |name| left_out(name) && done.pool.versions(name).next().is_none();
         late.extend(done.turned_away.into_iter().filter(|it| is_new(it.0)));
+        // A parcel is void behind one that was left out, which may hold the start of its first event.
+        let is_cut_off =
+            |ParcelId { slot, index }| (0..index).any(|index| left_out(ParcelId { slot, index }));
+        let void = block.set.parcels().iter().zip(&*block.counted).filter(|it| !it.1);
+        let void = void.map(|it| (it.0.header.name, it.0)).filter(|&(name, _)| {
+            name.is_ordinary() && done.pool.versions(name).next().is_some() && is_cut_off(name)
+        });
+        let cut_off: u64 = void.map(|it| it.1.event_count()).sum();
         let names = late.iter().map(|it| it.0).collect();
         self.recent.push_front(Recent { block: block.clone(), term, late: names });
         for Recent { block, late, .. } in self.recent.drain(self.recent.len().min(RECENT_ROUNDS)..)
@@ -119,7 +127,7 @@ impl Window {
         }
         self.head = ledger.head;
         self.open_round(net, ledger, ledger.head + WINDOW);
-        late.iter().map(|it| it.1).sum()
+        cut_off + late.iter().map(|it| it.1).sum::<u64>()
     }
 
     /// The set with this digest, if this peer has it.

@@ -123,7 +123,7 @@ enum Panel {
 impl Panel {
     const ALL: [Self; 3] = [Self::Lasting, Self::Contacts, Self::Issuer];
 
-    fn has(self, (roots, origin): (&Roots, Option<Origin>), peer: PeerId) -> bool {
+    fn has(self, (roots, own): (&Roots, Standing), peer: PeerId) -> bool {
         let (is_peer, has_ticket) = (|it: &Contact| it.id == peer, roots.checkpoint.is_some());
         match self {
             Self::Lasting => roots.lasting_contacts.iter().any(is_peer),
@@ -132,9 +132,8 @@ impl Panel {
                     && roots.contacts.iter().any(is_peer)
             }
             Self::Issuer => {
-                // A peer that has lost its log may have only its own checkpoint, and any member for a first contact.
-                let is_own =
-                    roots.mark.is_none() && roots.checkpoint == origin.and_then(|it| it.noted);
+                // A peer that has lost its log may have any member for a first contact, unless it has a ticket.
+                let is_own = own.is_issuer || (own.has_lost_its_log && roots.mark.is_none());
                 has_ticket && !is_own && roots.contacts.first().is_some_and(is_peer)
             }
         }
@@ -184,6 +183,10 @@ pub(crate) struct Standing {
     pub can_vote: bool,
     /// It is a lasting contact itself.
     pub is_lasting: bool,
+    /// It is its own first contact, as in a ticket that it has issued.
+    pub is_issuer: bool,
+    /// It has been a member, although its log does not show that.
+    pub has_lost_its_log: bool,
 }
 
 #[derive(Default)]
@@ -390,7 +393,7 @@ impl Vetting {
         own: &Ledger,
         is_new: bool,
     ) -> bool {
-        let has_lost_its_log = is_new && origin.is_some_and(|it| it.noted.is_some());
+        let has_lost_its_log = is_new && self.standing.has_lost_its_log;
         let is_voter = own.roster.find(me).is_some_and(|it| it.1.vote_key.is_some());
         let may_sit = self.standing.can_vote && (is_voter || has_lost_its_log);
         match roots.lasting_contacts[..] {
@@ -444,9 +447,10 @@ impl Vetting {
             return false;
         }
         let has_lasting = !roots.lasting_contacts.is_empty();
+        let standing = self.standing;
         let listed = roots
             .vetters()
-            .map(|it| (it.id, Panel::ALL.map(|panel| panel.has((roots, origin), it.id))));
+            .map(|it| (it.id, Panel::ALL.map(|panel| panel.has((roots, standing), it.id))));
         if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.panels))) {
             let (heard, answer, last_word, lacks, settled, agrees, denies) = Default::default();
             let witness = |(id, panels)| Witness {

@@ -4,7 +4,7 @@ use murmuration_core::Gap;
 use murmuration_core::wire::{Frame, Header, Item, Message, Parcel, ParcelId, Slot};
 
 use crate::forgery::{hand_over, round_under_way, tell};
-use crate::steps::{BOB, HOST};
+use crate::steps::{BOB, HOST, recover};
 use crate::village::{Village, identity};
 
 const CAT: usize = 2;
@@ -133,6 +133,21 @@ fn an_event_is_reported_though_its_publisher_has_since_been_evicted() {
 }
 
 #[test]
+fn an_event_is_reported_though_the_owner_has_since_recovered_the_world() {
+    let mut village = Village::of(4);
+    let parcel = intercept(&mut village, BOB, "late");
+    village.kill(BOB);
+    village.start(BOB, HOST);
+    village.run(5.0);
+    (2..4).for_each(|index| village.cut_power(index));
+    village.run(8.0);
+    recover(&mut village, HOST);
+    tell(&mut village, BOB, HOST, &Frame::Ball(0, &parcel));
+    village.run(1.5);
+    assert_eq!(late_events(&village, HOST), 1);
+}
+
+#[test]
 fn a_hub_reports_an_event_that_it_has_turned_away() {
     for seconds in [0.25, 2.0] {
         let mut village = Village::on_strong_lines(66, 0, |_| {});
@@ -150,5 +165,28 @@ fn a_hub_reports_an_event_that_it_has_turned_away() {
             (vec![], 1),
             "after {seconds} s"
         );
+    }
+}
+
+#[test]
+fn a_large_event_is_reported_once_whichever_of_its_pieces_are_late() {
+    for late in [&[0][..], &[1], &[2], &[0, 1], &[0, 1, 2]] {
+        let mut village = Village::of(3);
+        village.wiretap = Some(BOB);
+        village.publish(BOB, vec![7; 2500]).unwrap();
+        village.run(0.13);
+        village.kill(BOB);
+        let tapped = std::mem::take(&mut village.tapped);
+        for (are_late, seconds) in [(false, 2.5), (true, 3.0)] {
+            for frame in tapped.iter().flat_map(|it| Frame::parse(&it.2).flatten()) {
+                if let Frame::Ball(_, parcel) = frame
+                    && late.contains(&Header::peek(parcel).unwrap().name.index) == are_late
+                {
+                    [HOST, CAT].into_iter().for_each(|to| tell(&mut village, BOB, to, &frame));
+                }
+            }
+            village.run(seconds);
+        }
+        assert_eq!((village.story(HOST).len(), late_events(&village, HOST)), (0, 1), "{late:?}");
     }
 }

@@ -427,6 +427,53 @@ fn a_guest_that_has_lost_its_log_does_not_take_its_first_contact_for_an_issuer()
     assert_finds_the_true_history(&mut village, GUEST);
 }
 
+/// Its world file is from before the founding. Or its player has since given it a checkpoint, and no contact.
+#[test]
+fn nor_does_it_with_an_early_world_file_or_another_checkpoint() {
+    for is_file_early in [true, false] {
+        let mut village = turn_liar(grown_world(&HONEST), |_| false);
+        let founding = village.houses[2].disk[0].founding().unwrap();
+        let mut noted = status(&mut village, 2).checkpoint.unwrap();
+        village.swap_disk(GUEST, Vec::new());
+        village.trusts.insert(GUEST, noted);
+        noted.hash[0] ^= u8::from(!is_file_early);
+        village.more_contacts = vec![2, 3];
+        village.isolate(&HONEST);
+        village.start(GUEST, LIAR);
+        village.with(GUEST, |peer, _| {
+            if !is_file_early {
+                peer.expect_founding(founding, Some(identity(LIAR).id()));
+            }
+            peer.recall_checkpoint(noted);
+        });
+        village.run(10.0);
+        village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
+        assert_finds_the_true_history(&mut village, GUEST);
+    }
+}
+
+/// The founder is the ticket's second contact.
+#[test]
+fn a_guest_that_comes_back_with_its_own_ticket_takes_nobody_else_for_its_issuer() {
+    for is_given_later in [false, true] {
+        let mut village = turn_liar(grown_world(&HONEST), |_| false);
+        village.isolate(&HONEST);
+        if is_given_later {
+            village.start(GUEST, LIAR);
+        }
+        let first = status(&mut village, 2).checkpoint.unwrap();
+        village.trusts.insert(GUEST, first);
+        village.more_contacts = vec![LIAR, 2, 3];
+        match is_given_later {
+            true => village.renew_roots(GUEST, GUEST),
+            false => village.start(GUEST, GUEST),
+        }
+        village.run(10.0);
+        village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
+        assert_finds_the_true_history(&mut village, GUEST);
+    }
+}
+
 /// The ticket's issuer leaves, and the founder goes on from its second time alone.
 fn mislead_after_the_ticket(lasting_contacts: &[usize]) {
     let mut village = Village::of(2);

@@ -15,6 +15,15 @@ fn contact(number: u32) -> Contact {
     Contact { id: identity(number).id(), addr: ([127, 0, 0, 1], 1).into(), relay: None }
 }
 
+impl crate::chain::ledger::Ledger {
+    /// The first checkpoint of a world of so many founders, who share one vote key.
+    pub(crate) fn of(members: u32) -> Self {
+        let key = SCHEME.key(&crate::types::VoteSecret([0; 32]));
+        let founders = Vec::from_iter((0..members).map(|it| (contact(it), key.clone())));
+        Self::founded(&World::new(contact(0).id), &founders, &[0; 32])
+    }
+}
+
 impl Roster {
     /// Evicts at the end of a round that had parcels, and whose seats nobody suspects.
     fn evict_after(&mut self, round: Round) -> usize {
