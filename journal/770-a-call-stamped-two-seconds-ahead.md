@@ -11,4 +11,5 @@ With the lead for a far peer on top, it stamped round 193 in round 172. Two seco
 
 **Cost.** If gossip truly needs longer, such a parcel may miss its round, and is stamped again or refused. That was not measured.
 
-**Test.** `honest_publishers_that_swamp_the_world_are_not_suspended`, in the lab's `cheat/tests.rs`, failed without the fix when it was made. That depends on its seed, so a later change to the core can hide the bug.
+**Test.** `honest_publishers_that_swamp_the_world_are_not_suspended`, in the lab's `cheat/tests.rs`, failed without the fix when it was made. That depends on its seed.
+`a_queue_that_makes_all_paths_look_long…` in [`ingress.rs`](../crates/core/src/gossip/ingress.rs) does not, but pins only the bound on the first lead.

@@ -10,3 +10,4 @@
 **Cost.** None was seen: 13.6% of the calls were accepted, before and after.
 
 **Test.** `a_load_of_several_times_what_the_uplinks_carry_is_refused_and_nothing_is_late`, in the lab's `deadline.rs`, failed without the fix when it was made. That depends on its seeds.
+`calls_expire_sooner_only_in_a_busy_world…` in [`admission.rs`](../crates/core/src/publish/admission.rs) does not.

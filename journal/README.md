@@ -351,3 +351,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
 - [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
+- [820](820-three-more-false-issuers.md) Three more ways to take a mere contact for a ticket's issuer
+- [821](821-a-ticket-that-lost-its-mark.md) A ticket lost its mark on the way to a running peer
+- [822](822-a-restart-before-the-first-answer.md) A restarted newcomer forgot its ticket, or went back to an older one
+- [823](823-two-more-late-events-with-no-gap.md) Two more kinds of late event were dropped with no gap

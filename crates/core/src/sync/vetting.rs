@@ -132,8 +132,7 @@ impl Panel {
                     && roots.contacts.iter().any(is_peer)
             }
             Self::Issuer => {
-                // A peer that has lost its log may have any member for a first contact, unless it has a ticket.
-                let is_own = own.is_issuer || (own.has_lost_its_log && roots.mark.is_none());
+                let is_own = own.is_issuer || (own.has_noted_contacts && roots.mark.is_none());
                 has_ticket && !is_own && roots.contacts.first().is_some_and(is_peer)
             }
         }
@@ -185,8 +184,8 @@ pub(crate) struct Standing {
     pub is_lasting: bool,
     /// It is its own first contact, as in a ticket that it has issued.
     pub is_issuer: bool,
-    /// It has been a member, although its log does not show that.
-    pub has_lost_its_log: bool,
+    /// Its contacts are members that it noted before it lost its log, so nobody chose the first.
+    pub has_noted_contacts: bool,
 }
 
 #[derive(Default)]
@@ -393,7 +392,7 @@ impl Vetting {
         own: &Ledger,
         is_new: bool,
     ) -> bool {
-        let has_lost_its_log = is_new && self.standing.has_lost_its_log;
+        let has_lost_its_log = is_new && origin.is_some_and(|it| it.noted.is_some());
         let is_voter = own.roster.find(me).is_some_and(|it| it.1.vote_key.is_some());
         let may_sit = self.standing.can_vote && (is_voter || has_lost_its_log);
         match roots.lasting_contacts[..] {

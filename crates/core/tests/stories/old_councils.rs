@@ -434,9 +434,10 @@ fn nor_does_it_with_an_early_world_file_or_another_checkpoint() {
         let mut village = turn_liar(grown_world(&HONEST), |_| false);
         let founding = village.houses[2].disk[0].founding().unwrap();
         let mut noted = status(&mut village, 2).checkpoint.unwrap();
+        let given = noted;
+        noted.hash[0] ^= u8::from(!is_file_early);
         village.swap_disk(GUEST, Vec::new());
         village.trusts.insert(GUEST, noted);
-        noted.hash[0] ^= u8::from(!is_file_early);
         village.more_contacts = vec![2, 3];
         village.isolate(&HONEST);
         village.start(GUEST, LIAR);
@@ -446,10 +447,25 @@ fn nor_does_it_with_an_early_world_file_or_another_checkpoint() {
             }
             peer.recall_checkpoint(noted);
         });
+        village.trusts.insert(GUEST, given);
+        village.renew_roots(GUEST, LIAR);
         village.run(10.0);
         village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
         assert_finds_the_true_history(&mut village, GUEST);
     }
+}
+
+#[test]
+fn a_guest_that_has_lost_its_log_believes_a_first_contact_that_its_player_gives_it() {
+    let (mut village, _) = grown_world(&[9]);
+    let noted = status(&mut village, 2).checkpoint.unwrap();
+    village.swap_disk(GUEST, Vec::new());
+    village.trusts.insert(GUEST, noted);
+    village.more_contacts = vec![7, 8];
+    village.start(GUEST, 6);
+    village.with(GUEST, |peer, _| peer.recall_checkpoint(noted));
+    village.renew_roots(GUEST, 2);
+    assert_finds_the_true_history(&mut village, GUEST);
 }
 
 /// The founder is the ticket's second contact.
