@@ -66,8 +66,10 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     dir.set_doubts(&doubts)?;
 
     // Its checkpoint and its members may be of the history that was given up.
-    if is_present(&dir.path().join(way_back::FILE))? {
-        dir.remove(way_back::FILE)?;
+    for file in [way_back::FILE, way_back::GIVEN_FILE] {
+        if is_present(&dir.path().join(file))? {
+            dir.remove(file)?;
+        }
     }
     let folder = dir.path().join("snapshots");
     let snapshots = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);

@@ -18,7 +18,7 @@ use crate::{CheckpointId, NamedContact, Options, Phase};
 /// A line for the world and its founding, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
 /// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
-const GIVEN_FILE: &str = "way-in";
+pub(crate) const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -40,12 +40,13 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
     }
     let given = (options.trust, options.mark, &options.join);
     let given = postcard::to_stdvec(&given).expect("plain data always encodes");
-    let noted = take(options);
+    // A `way-back` that is of no use, as in another world, shows that these roots are stale too.
+    let (noted, has_joined) = (take(options), options.data_dir.join(FILE).exists());
     if !options.join.is_empty() {
         if let Err(error) = write_whole(&path, &given, true) {
             tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
         }
-    } else if let Some(kept) = kept().filter(|_| is_bare && !options.found) {
+    } else if let Some(kept) = kept().filter(|_| is_bare && !options.found && !has_joined) {
         (options.trust, options.mark, options.join) = kept;
     }
     noted
