@@ -354,3 +354,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [800](800-a-resumed-follower-denied-its-calls.md) A resumed follower said `never` of calls that it had had accepted
 - [801](801-restarts-that-looked-like-a-slow-timer.md) Quick restarts looked like a slow timer, and the world crawled
 - [802](802-a-snapshot-with-no-checksum.md) A stale reader resumed at a snapshot, and others were told falsely that events were given up
+- [820](820-three-more-false-issuers.md) Three more ways to take a mere contact for a ticket's issuer
+- [821](821-a-ticket-that-lost-its-mark.md) A ticket lost its mark on the way to a running peer
+- [822](822-a-restart-before-the-first-answer.md) A restarted newcomer forgot its ticket, or went back to an older one
+- [823](823-two-more-late-events-with-no-gap.md) Two more kinds of late event were dropped with no gap
