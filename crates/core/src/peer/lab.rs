@@ -44,6 +44,11 @@ impl Block {
             |item| if let Item::Change(Change::Abdicate(it)) = item { Some(*it) } else { None };
         items.filter_map(word).collect()
     }
+
+    /// The proof that sealed it, which any member can show again.
+    pub fn proof(&self) -> Option<Arc<Sum>> {
+        self.proof.clone()
+    }
 }
 
 impl Peer {

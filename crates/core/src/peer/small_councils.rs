@@ -7,6 +7,7 @@
 use super::inbound::REPLY_COST;
 use super::{End, Peer, Replica};
 use crate::chain::change::{Abdication, Change, CouncilName};
+use crate::chain::small_councils::SMALL;
 use crate::store::record::NoteKind;
 use crate::timeouts;
 use crate::types::{Contact, PeerId};
@@ -41,7 +42,9 @@ impl Peer {
             let abdication = Abdication::sign(&ledger.world, &self.identity, council, round);
             self.publisher.change(clock.read(net.now), Change::Abdicate(Box::new(abdication)));
         }
-        let is_caller = ledger.roster.members().take(CALLERS).any(|it| it.1.contact.id == self.me);
+        let callers =
+            Vec::from_iter(ledger.roster.members().take(CALLERS).map(|it| it.1.contact.id));
+        let is_caller = callers.contains(&self.me);
         let is_stalled = self.times.is_stalled(net);
         let mut councils = Vec::from_iter(ledger.small_councils.ended());
         councils.sort_by_key(|(it, _)| it.seats.len());
@@ -60,6 +63,15 @@ impl Peer {
                     called.push(seat);
                 }
             }
+        }
+        // A council that was large, or that a recovery ended, is not remembered. Its seats may be among these.
+        let former = ledger.roster.former();
+        if let Some(place) = callers.iter().position(|&it| it == self.me)
+            && (2 * former.len() > SMALL || !(former.is_empty() || ledger.recoveries.is_empty()))
+        {
+            let turn = net.now.0 / (wait / CALLS_PER_WAIT).as_micros() as u64;
+            let seat = former[(turn as usize + place * former.len() / CALLERS) % former.len()];
+            called.extend(called.iter().all(|it| it.id != seat.id).then_some(seat));
         }
         for seat in called {
             net.ask(seat, Message::AskBootstrap(self.membership.contact));

@@ -554,7 +554,8 @@ fn the_owner_can_go_on_from_a_trusted_folder_when_every_peer_has_stopped_as_dive
     village.cut.clear();
     // Their proofs stop the friend before its word stops them.
     village.censor = Some(Box::new(|_, _, datagram| {
-        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Message(Message::Abdication(_)))))
+        let stops = |it| matches!(it, Frame::Message(Message::Abdication(_) | Message::Rival(_)));
+        Frame::parse(datagram).flatten().any(stops)
     }));
     village.run(5.0);
     assert_eq!([1, 3].map(|index| village.phase(index)), [Phase::Live, Phase::Diverged]);
@@ -774,10 +775,8 @@ fn a_recovery_from_a_backup_is_not_stopped_by_the_word_that_the_backups_council_
     assert_founder_is_unmoved(&mut village, &words);
 }
 
-/// Its word names the council that it has left behind, and it cannot be told from a true log that is put back.
-#[test]
-#[should_panic(expected = "two worlds go on")]
-fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() {
+/// Returns whether the fork goes on once it has been reached.
+fn fork_with_new_seats_goes_on(is_restarted: bool) -> bool {
     let mut village = evicted_founder_with_an_old_disk();
     village.isolate(&[0]);
     village.start(0, 0);
@@ -785,15 +784,30 @@ fn known_issue_a_fork_that_has_changed_its_seats_before_it_is_reached_goes_on() 
     let friend = village.add(0);
     village.isolate(&[1, 2]);
     village.settle();
+    if is_restarted {
+        village.kill(0);
+        village.start(0, friend);
+    }
     village.cut.clear();
     village.run(60.0);
-    assert!(!village.accepts(friend, "in its place"), "two worlds go on");
+    assert!(village.accepts(1, "on we go"));
+    village.accepts(friend, "in its place")
 }
 
-/// The world remembers no council of over eight, so nobody calls its seats.
+#[test]
+fn a_fork_that_has_changed_its_seats_before_it_is_reached_stops() {
+    assert!(!fork_with_new_seats_goes_on(false), "two worlds go on");
+}
+
+/// Its word names the council that it has left behind, and it cannot be told from a true log that is put back.
 #[test]
 #[should_panic(expected = "two worlds go on")]
-fn known_issue_nine_seats_that_go_back_go_on_beside_their_later_friends() {
+fn known_issue_a_fork_that_has_changed_its_seats_and_been_restarted_goes_on() {
+    assert!(!fork_with_new_seats_goes_on(true), "two worlds go on");
+}
+
+/// The first nine are off, and have their disks from before thirteen friends came and evicted them.
+fn nine_with_old_disks() -> Village {
     let mut village = Village::on_strong_lines(9, 7, |_| {});
     village.settle();
     let backups = Vec::from_iter((0..9).map(|index| backup(&village, index)));
@@ -802,10 +816,117 @@ fn known_issue_nine_seats_that_go_back_go_on_beside_their_later_friends() {
     backups.into_iter().enumerate().for_each(|(index, disk)| village.swap_disk(index, disk));
     village.run(25.0);
     assert!(village.accepts(9, "accepted"));
+    village
+}
+
+/// The world remembers no council of over eight, but calls those who were last to go.
+#[test]
+fn nine_seats_that_go_back_do_not_go_on_beside_their_later_friends() {
+    let mut village = nine_with_old_disks();
     (0..9).for_each(|index| village.start(index, 0));
     village.run(20.0);
     village.accepts(0, "in its place");
     assert!(village.story(0).first().is_none_or(|it| it == "accepted"), "two worlds go on");
+}
+
+/// Has the nine go on by themselves, does something `meanwhile`, and heals the cut.
+fn assert_a_fork_of_nine_stops(meanwhile: fn(&mut Village)) {
+    let mut village = nine_with_old_disks();
+    village.isolate(&Vec::from_iter(0..9));
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    assert!(village.accepts(0, "in its place"), "nothing can tell them yet");
+    meanwhile(&mut village);
+    village.cut.clear();
+    village.run(10.0);
+    assert!(village.accepts(9, "on we go"));
+    assert!((0..9).all(|index| village.phase(index) == Phase::Diverged), "two worlds go on");
+}
+
+#[test]
+fn nine_seats_that_have_gone_on_with_old_disks_stop_when_their_friends_get_through() {
+    assert_a_fork_of_nine_stops(|_| {});
+}
+
+/// Their friends hold nothing that the nine have signed, so they can say only what any liar could.
+#[test]
+#[should_panic(expected = "two worlds go on")]
+fn known_issue_a_fork_of_nine_goes_on_if_no_log_has_the_rounds_where_it_began() {
+    assert_a_fork_of_nine_stops(|village| {
+        village.houses[9..].iter_mut().for_each(|house| house.retains_from = Round(u64::MAX))
+    });
+}
+
+/// The only seat goes back to long before the owner recovered the world at a guest, whose log no longer
+/// reaches that far. No seat has signed that its council has ended.
+fn seat_with_a_disk_from_before_a_recovery() -> Village {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    village.run(100.0);
+    village.add(0);
+    while village.phase(1) != Phase::Live {
+        village.run(0.01);
+    }
+    village.swap_disk(0, old);
+    recover_at(&mut village, 1);
+    village.run(20.0);
+    assert!(village.accepts(1, "accepted"));
+    village.houses[1].retains_from = Round(u64::MAX);
+    village
+}
+
+#[test]
+fn a_seat_that_hears_of_a_later_recovery_does_not_vote_with_its_old_disk() {
+    let mut village = seat_with_a_disk_from_before_a_recovery();
+    let round = backup(&village, 0).iter().filter(|it| matches!(it, Record::Block(_))).count();
+    village.start(0, 0);
+    village.run(30.0);
+    assert_eq!(status(&mut village, 0).round, Round(round as u64), "it has sealed rounds anew");
+}
+
+#[test]
+fn a_fork_that_hears_of_a_later_recovery_stops_before_it_reaches_that_round() {
+    let mut village = seat_with_a_disk_from_before_a_recovery();
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(10.0);
+    assert!(village.accepts(0, "in its place"), "nothing can tell it yet");
+    village.cut.clear();
+    village.run(10.0);
+    assert!(!village.accepts(0, "and another"), "two worlds go on");
+    assert_eq!((village.phase(0), village.story(0).len()), (Phase::Diverged, 1));
+}
+
+/// It shows the true proofs, its own vote for another set, and the true signatures under that set.
+#[test]
+fn a_liar_cannot_stop_rebooted_seats_with_what_it_signs_or_has_seen() {
+    let mut village = Village::of(3);
+    (0..3).for_each(|index| village.cut_power(index));
+    let old = backup(&village, 1);
+    let first = old.iter().filter(|it| matches!(it, Record::Block(_))).count();
+    (0..3).for_each(|index| village.start(index, 0));
+    village.settle();
+    village.run(5.0);
+    // The liar opens those rounds again.
+    village.isolate(&[1]);
+    village.swap_disk(1, old);
+    village.start(1, 0);
+    let proofs = backup(&village, 0).into_iter().filter_map(|record| match record {
+        Record::Block(block) if block.round().0 > first as u64 => block.proof(),
+        _ => None,
+    });
+    for proof in Vec::from_iter(proofs.take(32)) {
+        let statement =
+            Statement { digest: Digest([7; 32]), whole_batch: false, ..proof.statement };
+        let own = village.with(1, |peer, _| peer.sign_vote(statement, Memory::Sure)).unwrap();
+        let mut altered = (*proof).clone();
+        altered.statement = statement;
+        for rival in [proof, own.into(), altered.into()] {
+            tell(&mut village, 1, 0, &Frame::Message(Message::Rival(rival)));
+            village.run(0.25);
+        }
+    }
+    assert!(village.accepts(0, "on we go"));
 }
 
 /// The founder is one seat of ten, and all the newcomer's roots are honest.
