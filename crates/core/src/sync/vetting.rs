@@ -11,6 +11,7 @@
 //! That ends when it has reached the council that a majority of them says is sitting.
 //!
 //! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
+//! One that has a seat, or whose head has long stood still, *rechecks*: it does the same, but never waits long.
 //!
 //! The witnesses are its first [`Panel`], or a later one if that fails it. It waits for them as long as it
 //! takes, unless that could stop the world: see [`Standing`].
@@ -46,6 +47,10 @@ const ANSWER_LIFE: Duration = Duration::from_secs(10);
 /// A peer loses patience when most witnesses have never answered for the first of these, or have
 /// confirmed nothing for the second. Both are guesses.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(20));
+/// A head that has stood still for this long may be in a council that has ended. A guess.
+const STALE_AFTER: Duration = Duration::from_secs(30);
+/// Only this many rounds renew the patience of a recheck, or witnesses could keep a seat behind for ever.
+const RECHECK_ROUNDS: u64 = 32 * WINDOW;
 /// How long a server has the replay to itself, and a checkpoint has to be confirmed.
 const TURN: Duration = Duration::from_secs(5);
 /// Checkpoints are 4,096 rounds apart at most. Witnesses that remember no mark in this many have forgotten some.
@@ -176,6 +181,11 @@ impl Witness {
     }
 }
 
+/// Whether every proof of the councils that are fixed needs this peer's vote, so that nobody can make one up.
+fn seals_nothing_without(own: &Ledger, me: PeerId) -> bool {
+    own.councils().all(|it| it.seat_of(me).is_some() && it.thresholds().quorum() == it.len())
+}
+
 /// What the world may need of a peer. One that may be needed goes on with proofs alone once it has lost
 /// patience, since its witnesses may be gone for good, or be waiting for it.
 #[derive(Clone, Copy, Default)]
@@ -192,8 +202,12 @@ pub(super) struct Vetting {
     is_over: bool,
     /// The peer is a member that has been restarted, and that has no seat.
     pub is_returning: bool,
+    /// It is any other member that may have been away. It has not always needed witnesses, so it never waits long.
+    is_recheck: bool,
     /// Whether it waits for its witnesses however long they take.
     is_strict: bool,
+    /// It is a lasting contact that has been restarted, and that no vote waits for.
+    counts_itself: bool,
     witnesses: Vec<Witness>,
     /// The witnesses that count.
     panel: Panel,
@@ -229,6 +243,22 @@ impl Vetting {
         self.run.is_some() || (!self.is_over && own.councils().any(|it| !it.is_large()))
     }
 
+    /// Begins again as a recheck, unless it is under way or has lately been. The head last `moved` then.
+    pub fn recheck_if_stale(&mut self, now: Time, moved: Time) {
+        if self.is_over
+            && self.run.is_none()
+            && now.since(self.began.map_or(moved, |it| it.max(moved))) > STALE_AFTER
+        {
+            let Self { standing, vouched, .. } = *self;
+            *self = Self { standing, vouched, is_recheck: true, ..Self::default() };
+        }
+    }
+
+    /// The peer has been restarted.
+    pub fn on_restart(&mut self, has_seat: bool) {
+        (self.is_returning, self.is_recheck) = (!has_seat, has_seat);
+    }
+
     /// The ledger that the next round to fetch follows.
     pub fn tip<'a>(&'a self, own: &'a Ledger) -> &'a Ledger {
         self.run.as_ref().map_or(own, |run| &run.tip)
@@ -243,7 +273,17 @@ impl Vetting {
     }
 
     fn is_majority_of(&self, panel: Panel, counts: impl Fn(&Witness) -> bool) -> bool {
-        2 * self.members(panel).filter(|it| counts(it)).count() > self.members(panel).count()
+        self.members(panel).filter(|it| counts(it)).count() >= self.majority(panel)
+    }
+
+    /// How many witnesses are a majority of a panel. A lasting contact is one of the list, and counts itself
+    /// once the others are late.
+    fn majority(&self, panel: Panel) -> usize {
+        let size = self.members(panel).count();
+        match panel == Panel::Lasting && self.counts_itself && self.was_late {
+            true => size.div_ceil(2).max(1),
+            false => size / 2 + 1,
+        }
     }
 
     fn is_majority(&self, counts: impl Fn(&Witness) -> bool) -> bool {
@@ -382,7 +422,7 @@ impl Vetting {
         })
     }
 
-    /// Whether it waits for its witnesses however long they take.
+    /// Whether it waits for its witnesses however long they are silent.
     fn must_wait(
         &self,
         (roots, origin): (&Roots, Option<Origin>),
@@ -396,7 +436,7 @@ impl Vetting {
         match roots.lasting_contacts[..] {
             [_, ..] if is_new && roots.checkpoint.is_none() => true,
             _ if !is_new && roots.lists_only_host(origin) => false,
-            _ => !may_sit && (is_new || !self.standing.is_lasting),
+            _ => !may_sit,
         }
     }
 
@@ -463,7 +503,10 @@ impl Vetting {
             (self.witnesses, self.progress) = (listed.map(witness).collect(), None);
             (self.was_late, self.passed) = Default::default();
         }
-        if !(is_new || (self.is_returning && has_lasting)) {
+        self.is_recheck &= !is_new
+            && roots.lists_contacts_that_stay(origin)
+            && own.is_some_and(|own| self.is_wary(own) && !seals_nothing_without(own, me));
+        if !(is_new || self.is_recheck || (self.is_returning && has_lasting)) {
             self.is_over = true;
             return self.run.is_some();
         }
@@ -471,9 +514,12 @@ impl Vetting {
             self.progress = None;
             return false;
         };
-        self.is_strict = self.must_wait((roots, origin), me, own, is_new);
+        self.is_strict = !self.is_recheck && self.must_wait((roots, origin), me, own, is_new);
+        self.counts_itself = self.is_strict && self.standing.is_lasting && !is_new;
         self.follow(own);
-        self.progress = self.progress.filter(|it| it.0 == own.head).or(Some((own.head, now)));
+        let stride = if self.is_recheck { RECHECK_ROUNDS } else { 1 };
+        self.progress =
+            self.progress.filter(|it| own.head < it.0 + stride).or(Some((own.head, now)));
         if self.can_release() {
             return false;
         }
@@ -486,18 +532,21 @@ impl Vetting {
                 witness.last_word.into_iter().for_each(|mark| _ = witness.judge(run, mark));
             }
         }
-        let panel = self.members(self.panel);
-        let fresh = panel.clone().filter(|it| it.is_fresh(now));
+        let fresh = self.members(self.panel).filter(|it| it.is_fresh(now));
         let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
         settled.sort_unstable();
-        let reached = settled.get(panel.count() / 2).filter(|&&it| it <= own.head);
+        let reached = settled.get(self.majority(self.panel) - 1).filter(|&&it| it <= own.head);
         let is_refuted = self.is_majority(|it| it.denies);
         if let Some(&round) = reached {
             (self.vouched, self.is_over) = (self.vouched.max(round), true);
             return is_refuted;
         }
-        let may_all_go = !has_lasting || roots.lists_only_host(origin);
-        let may_go_on = !self.is_strict || (may_all_go && self.has_outlived_witnesses(own));
+        let may_all_go = !roots.lists_contacts_that_stay(origin);
+        // Lasting contacts that come back together know that they are behind, and would wait for each other.
+        let is_awaited =
+            self.counts_itself && self.delay(now) == Some(Cause::LastingContactsDisagree);
+        let may_go_on =
+            !self.is_strict || is_awaited || (may_all_go && self.has_outlived_witnesses(own));
         if may_go_on && (self.witnesses.is_empty() || self.delay(now).is_some()) {
             self.is_over = true;
             return self.witnesses.iter().any(|it| it.denies);

@@ -297,16 +297,106 @@ fn a_peer_at_which_the_owner_recovers_the_world_no_longer_waits_for_its_lasting_
     assert!(village.accepts(1, "on we go"));
 }
 
-/// It cannot tell the others from lasting contacts that are gone, or that wait for it.
 #[test]
-#[should_panic(expected = "a made-up history")]
-fn known_issue_a_lying_founder_misleads_a_returning_lasting_contact_while_the_others_are_silent() {
+fn a_lying_founder_does_not_mislead_a_returning_lasting_contact_while_the_others_are_silent() {
     let mut village = turn_liar(grown_world(&[GUEST, 2, 3]), |_| false);
     village.isolate(&HONEST);
     village.start(GUEST, LIAR);
     village.run(10.0);
     village.cut.retain(|&(from, to)| from != GUEST && to != GUEST);
     assert_finds_the_true_history(&mut village, GUEST);
+}
+
+/// With itself they are a majority of the list, and newcomers need them both.
+#[test]
+fn a_returning_lasting_contact_needs_only_one_of_two_others() {
+    let mut village = turn_liar(grown_world(&[GUEST, 2, 9]), |_| false);
+    village.start(GUEST, LIAR);
+    assert_finds_the_true_history(&mut village, GUEST);
+}
+
+/// The third of three seats goes away. The other two keep their logs from then, and go on with those once the
+/// world has grown. The lasting contacts are honest, and are out of reach for 10 s if they `are_late`.
+fn seat_that_was_away_while_two_turned_liars(is_restarted: bool, are_late: bool) -> Village {
+    let mut village = Village::of(3);
+    if is_restarted {
+        village.kill(2)
+    } else {
+        village.isolate(&[2])
+    }
+    let old = [0, 1].map(|index| village.houses[index].disk.clone());
+    (3..8).for_each(|_| _ = village.add(0));
+    village.isolate(&[2]);
+    village.run(40.0);
+    village.lasting_contacts = vec![3, 4, 5];
+    assert!(village.accepts(3, "true"));
+    village.cut.clear();
+    village.isolate(&[0, 1]);
+    village.cut.extend((0..8).flat_map(|index| [(2, index), (index, 2)]));
+    for (index, disk) in old.into_iter().enumerate() {
+        village.swap_disk(index, disk);
+        village.start(index, index);
+        village.with(index, |peer, _| peer.assume_first_run());
+    }
+    village.run(5.0);
+    assert!(village.accepts(0, "made up"));
+    village.run(30.0);
+    village.far.extend((3..8).map(|index| (index, Duration::from_millis(30))));
+    village.censor = Some(Box::new(|_, to, datagram| {
+        let stops = |it| matches!(it, Frame::Message(Message::Abdication(_) | Message::Proof(_)));
+        to < 2 && Frame::parse(datagram).flatten().any(stops)
+    }));
+    village.cut.retain(|&(from, to)| (from != 2 && to != 2) || (are_late && from.max(to) > 2));
+    if is_restarted {
+        village.start(2, 0)
+    } else {
+        village.renew_roots(2, 0)
+    }
+    village.run(10.0);
+    village.cut.retain(|&(from, to)| from != 2 && to != 2);
+    village
+}
+
+#[test]
+fn two_past_seats_do_not_mislead_a_restarted_third_whose_lasting_contacts_answer() {
+    assert_finds_the_true_history(&mut seat_that_was_away_while_two_turned_liars(true, false), 2);
+}
+
+#[test]
+fn nor_one_that_was_only_cut_off() {
+    assert_finds_the_true_history(&mut seat_that_was_away_while_two_turned_liars(false, false), 2);
+}
+
+/// It cannot tell them from lasting contacts that are gone, in a world that holds for its vote.
+#[test]
+#[should_panic(expected = "a made-up history")]
+fn known_issue_two_past_seats_mislead_a_third_whose_lasting_contacts_are_late() {
+    assert_finds_the_true_history(&mut seat_that_was_away_while_two_turned_liars(true, true), 2);
+}
+
+/// All three seats are needed after a power cut. The only lasting contact is gone, or confirms nothing.
+#[test]
+fn lasting_contacts_delay_restarted_seats_and_cannot_hold_them() {
+    for (lasting_contact, most_s) in [(9, 8.0), (3, 25.0)] {
+        let village = Village::with_settings(4, |it| _ = it.followers.insert(3));
+        let mut village = village.listing(&[lasting_contact]);
+        let world = village.world.id();
+        village.forger = Some(Box::new(move |from, _, frame| {
+            if let Frame::Message(Message::Mark(answer)) = frame {
+                (answer.mark.round, answer.settled) = (Round(0), Some(Round(1 << 30)));
+                answer.signature = identity(from).sign(&answer.statement(&world));
+            }
+        }));
+        (0..3).for_each(|index| village.cut_power(index));
+        (0..3).for_each(|index| village.start(index, 0));
+        let began = village.now;
+        while village.phase(0) != Phase::Live {
+            village.run(0.1);
+            assert!(village.now.since(began).as_secs_f64() < most_s, "{lasting_contact}");
+        }
+        println!("{lasting_contact}: live after {:?}", village.now.since(began));
+        assert!(village.accepts(0, "on we go"));
+    }
 }
 
 /// Most of the ticket's contacts are gone, or are guests that confirm nothing.
