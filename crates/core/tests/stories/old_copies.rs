@@ -857,44 +857,89 @@ fn known_issue_a_fork_of_nine_goes_on_if_no_log_has_the_rounds_where_it_began() 
     });
 }
 
-/// The only seat goes back to long before the owner recovered the world at a guest, whose log no longer
-/// reaches that far. No seat has signed that its council has ended.
-fn seat_with_a_disk_from_before_a_recovery() -> Village {
-    let mut village = Village::of(1);
-    let old = backup(&village, 0);
+/// Both seats go back to long before the owner recovered the world at a guest, whose log no longer reaches
+/// that far. Neither has signed that their council has ended.
+fn pair_with_disks_from_before_a_recovery() -> Village {
+    let mut village = Village::of(2);
+    let backups = [0, 1].map(|index| (index, backup(&village, index)));
     village.run(100.0);
     village.add(0);
-    while village.phase(1) != Phase::Live {
+    while village.phase(2) != Phase::Live {
         village.run(0.01);
     }
-    village.swap_disk(0, old);
-    recover_at(&mut village, 1);
+    backups.into_iter().for_each(|(index, disk)| village.swap_disk(index, disk));
+    recover_at(&mut village, 2);
     village.run(20.0);
-    assert!(village.accepts(1, "accepted"));
-    village.houses[1].retains_from = Round(u64::MAX);
+    assert!(village.accepts(2, "accepted"));
+    village.houses[2].retains_from = Round(u64::MAX);
     village
 }
 
 #[test]
-fn a_seat_that_hears_of_a_later_recovery_does_not_vote_with_its_old_disk() {
-    let mut village = seat_with_a_disk_from_before_a_recovery();
+fn seats_that_hear_of_a_later_recovery_do_not_vote_with_their_old_disks() {
+    let mut village = pair_with_disks_from_before_a_recovery();
     let round = backup(&village, 0).iter().filter(|it| matches!(it, Record::Block(_))).count();
-    village.start(0, 0);
+    (0..2).for_each(|index| village.start(index, 1 - index));
     village.run(30.0);
     assert_eq!(status(&mut village, 0).round, Round(round as u64), "it has sealed rounds anew");
 }
 
 #[test]
 fn a_fork_that_hears_of_a_later_recovery_stops_before_it_reaches_that_round() {
-    let mut village = seat_with_a_disk_from_before_a_recovery();
-    village.isolate(&[0]);
-    village.start(0, 0);
+    let mut village = pair_with_disks_from_before_a_recovery();
+    village.isolate(&[0, 1]);
+    (0..2).for_each(|index| village.start(index, 1 - index));
     village.run(10.0);
-    assert!(village.accepts(0, "in its place"), "nothing can tell it yet");
+    assert!(village.accepts(0, "in its place"), "nothing can tell them yet");
     village.cut.clear();
     village.run(10.0);
     assert!(!village.accepts(0, "and another"), "two worlds go on");
     assert_eq!((village.phase(0), village.story(0).len()), (Phase::Diverged, 1));
+}
+
+/// A guest has followed a fork for so long, and had so many events. Then its player gives it a ticket of the
+/// true world, which has had one event, and no longer has the rounds that the guest asks for.
+fn assert_guest_of_a_fork_does_not_skip(seconds: f64, events: usize) {
+    let mut village = evicted_founder_with_an_old_disk();
+    village.isolate(&[0]);
+    village.start(0, 0);
+    village.run(8.0);
+    village.followers.insert(3);
+    let guest = village.add(0);
+    village.isolate(&[1, 2]);
+    village.settle();
+    (0..events).for_each(|_| assert!(village.accepts(guest, "in its place")));
+    village.run(seconds);
+    village.cut_power(0);
+    village.cut.clear();
+    village.kill(guest);
+    let passed = status(&mut village, 1).checkpoint;
+    while status(&mut village, 1).checkpoint == passed {
+        village.run(10.0);
+    }
+    let checkpoint = status(&mut village, 1).checkpoint.unwrap();
+    (1..3).for_each(|index| village.houses[index].retains_from = checkpoint.round + 1);
+    village.trusts.insert(guest, checkpoint);
+    village.start(guest, 1);
+    village.run(40.0);
+    assert_eq!(village.phase(guest), Phase::Diverged, "it has had events of two histories");
+}
+
+#[test]
+fn a_guest_of_a_fork_does_not_skip_back_to_positions_that_it_has_had() {
+    assert_guest_of_a_fork_does_not_skip(1.0, 2);
+}
+
+#[test]
+fn nor_to_a_history_with_another_checkpoint_than_one_that_it_has_passed() {
+    assert_guest_of_a_fork_does_not_skip(420.0, 1);
+}
+
+/// A checkpoint has no hash of the rounds between checkpoints, and no log has those rounds.
+#[test]
+#[should_panic(expected = "it has had events of two histories")]
+fn known_issue_a_guest_of_a_short_fork_skips_into_the_true_history_unawares() {
+    assert_guest_of_a_fork_does_not_skip(1.0, 1);
 }
 
 /// It shows the true proofs, its own vote for another set, and the true signatures under that set.

@@ -374,6 +374,15 @@ fn known_issue_two_past_seats_mislead_a_third_whose_lasting_contacts_are_late() 
     assert_finds_the_true_history(&mut seat_that_was_away_while_two_turned_liars(true, true), 2);
 }
 
+/// It knows of no other peer.
+#[test]
+#[should_panic(expected = "a made-up history")]
+fn known_issue_a_lying_founder_misleads_a_returning_guest_that_has_no_lasting_contacts() {
+    let mut village = turn_liar(grown_world(&[]), |_| false);
+    village.start(GUEST, LIAR);
+    assert_finds_the_true_history(&mut village, GUEST);
+}
+
 /// All three seats are needed after a power cut. The only lasting contact is gone, or confirms nothing.
 #[test]
 fn lasting_contacts_delay_restarted_seats_and_cannot_hold_them() {
