@@ -1,6 +1,6 @@
 # 510. An old council went on beside its running friends
 
-**Fixed for councils of up to eight, within the limits below.**
+**Fixed for councils of up to eight, within the limits below.** [860](860-rounds-that-were-sealed-anew.md) has since narrowed those.
 
 **How it showed.** With real processes (`audit/ordeal old_heirs`), two peers went back to snapshots from when they were the only seats, after a reboot and once three later friends had evicted them.
 They were live after 3.4 s, and gave 1,039 receipts for positions that were taken. The friends ran and could reach them, and after 95 s nobody had noticed.
@@ -31,13 +31,13 @@ A rebooted world of two to eight resumes a second later.
 
 **What is left.** Friends that cannot reach the seats for 2.5 s cannot warn them in time ([363](363-every-disk-that-had-an-event-goes-back.md)). They stop them later, except in these cases:
 
-- The fork has changed its seats by then (`known_issue_a_fork_that_has_changed_its_seats…`). It then holds just what a true log would that is put back and shown the fork's word, so to stop one is to stop the other.
-- The council had over eight seats (`known_issue_nine_seats_that_go_back…`), was ended by a recovery, or has been pushed out of the table, the large and old first. Or eight seats of smaller councils take up the calls.
+- The fork has changed its seats by then (`known_issue_a_fork_that_has_changed_its_seats_and_been_restarted…`). It then holds just what a true log would that is put back and shown the fork's word, so to stop one is to stop the other.
+- The council had over eight seats, was ended by a recovery, or has been pushed out of the table, the large and old first. Or eight seats of smaller councils take up the calls.
 - No seat that the fork needs has signed, as when all crashed just as the council ended.
 - The fork was restarted before it reached the round in the word. It then only holds, and tries to replay.
 
 **Why the first case can only stop both worlds or neither.** Let a seat end council C in one history, go back to a snapshot from C's time, and end C in another. Each history then has that seat's word that C ended, and each may since have evicted it.
-Let the seat now run on the second, and be called by the first: that is the fork. Or let it run on its first log again, and be called by the second: that is the true log, put back. Swap the names of the two histories, and these are the same disks and the same messages.
+Let the seat now run on the second, and be called by the first: that is the fork. Or let it run on its first log again, and be called by the second: that is the true log, put back. Swap the names of the two histories, and after a restart these are the same disks and the same messages.
 Only the order in which the two were made differs, and no round, signature or timer records that. So a rule that stops the fork stops the true log too, at the word of anyone who kept the fork's. The events that were given out twice are lost either way.
 
 By the same symmetry, a true log is stopped if its key ended a council in a fork while the true world still has that council. So is a machine that is resumed with its memory from that council's time, fork or not.

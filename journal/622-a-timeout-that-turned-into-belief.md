@@ -1,6 +1,6 @@
 # 622. A peer believed an unconfirmed replay when its witnesses were late
 
-What [550](550-a-founder-that-turns-liar.md) left. **Fixed for newcomers and returning guests. Open for members that the world may need.**
+What [550](550-a-founder-that-turns-liar.md) left. **Fixed for newcomers and returning guests. Open for members that the world may need.** [861](861-members-that-asked-no-witness.md) has since narrowed that.
 
 **How it showed.** In simulation a lying founder served a second history of its time alone. A returning guest, or a newcomer with a ticket or with no lasting contacts, delivered it if its honest witnesses were out of reach for 3 s.
 
@@ -30,7 +30,7 @@ An issuer that lies could as well put a false checkpoint in its ticket, so nothi
 | A ticket that pins the replay with the hash of its issuer's head | It says nothing of the councils from then on, and a host's first ticket is from its time alone. The witnesses are needed all the same |
 | New vote keys for each council | A liar keeps the old ones |
 
-**Tests.** [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), simulated: the two `…however_late_they_are`, `…a_returning_guest_whose_lasting_contacts_are_silent`, and those of the panels and the exceptions. Its two `known_issue_…` show what is left.
+**Tests.** [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), simulated: the two `…however_late_they_are`, `…a_returning_guest_whose_lasting_contacts_are_silent`, and those of the panels and the exceptions. Its `known_issue_…` show what is left.
 The limits of 550 for witnesses that are behind without knowing it, for councils of over 64 seats, and for a second proof within 48 rounds also stand.
 
 **Cost.** A newcomer needs its contacts until it has caught up, where it needed them only to start. A ticket needs its issuer or most of its contacts, where any one did. A guest with no vote that restarts while most lasting contacts are down holds until they are back or it has a ticket.

@@ -351,3 +351,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
 - [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
+- [860](860-rounds-that-were-sealed-anew.md) Old seats went on because no word of theirs said that their council had ended
+- [861](861-members-that-asked-no-witness.md) A returning seat, a lasting contact and a member that was cut off believed proofs alone
+- [862](862-a-skip-from-another-history.md) A guest of a fork skipped into the true history without a word
