@@ -32,6 +32,7 @@ The record in memory is also what 510's argument of symmetry left out: this run 
 
 **Cost.** Two messages, so links are `murmuration/9`. A seat that voted after a reboot adds up to 0.8 kB to its answer to each call, for the rest of that run, and the caller reads up to 128 rounds from its log.
 Up to four more knocks a second go to peers that have left. A rebooted world of 9 to 48 seats resumes a second later.
+Restarted seats that have heard of a recovery, and can get its last rounds from nobody, hold until the owner recovers again.
 
 **What is left.** A fork that no abdication and no recovery stops goes on in these cases:
 
