@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger};
+use crate::chain::ledger::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS};
 use crate::params::WINDOW;
 use crate::types::{Hash, Round};
 
@@ -30,6 +30,18 @@ impl Mark {
             .is_multiple_of(WINDOW)
             .then_some(Self { round: ledger.head, hash: ledger.base })
     }
+}
+
+/// Whether a `checkpoint` shows that an `earlier` ledger is not in its past. It has no hash of the rounds
+/// between checkpoints.
+pub(crate) fn contradicts(checkpoint: &Ledger, earlier: &Ledger) -> bool {
+    let last = earlier.checkpoints().next_back().expect("there is always one");
+    let (all, since) = (checkpoint.checkpoints(), last.round..=earlier.head);
+    let lists_all = all.clone().count() <= MAX_CHECKPOINTS;
+    let mut listed = all.filter(|it| since.contains(&it.round)).peekable();
+    checkpoint.position < earlier.position
+        || (lists_all && listed.peek().is_none())
+        || listed.any(|it| it != last)
 }
 
 /// The latest marks of a peer's own history, oldest first. A restart finds those since the last checkpoint.
