@@ -358,3 +358,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [821](821-a-ticket-that-lost-its-mark.md) A ticket lost its mark on the way to a running peer
 - [822](822-a-restart-before-the-first-answer.md) A restarted newcomer forgot its ticket, or went back to an older one
 - [823](823-two-more-late-events-with-no-gap.md) Two more kinds of late event were dropped with no gap
+- [860](860-rounds-that-were-sealed-anew.md) Old seats went on because no word of theirs said that their council had ended
+- [861](861-members-that-asked-no-witness.md) A returning seat, a lasting contact and a member that was cut off believed proofs alone
+- [862](862-a-skip-from-another-history.md) A guest of a fork skipped into the true history without a word
