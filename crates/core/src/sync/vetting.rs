@@ -366,9 +366,14 @@ impl Vetting {
     /// Whether most witnesses have not answered in time, or else have long confirmed nothing.
     fn delay(&self, now: Time) -> Option<Cause> {
         let waited = now.since(self.progress?.1);
+        // One that has not joined answers, but has nothing to disagree with.
+        let cause = match self.is_majority(|it| it.settled.is_some()) {
+            true => Cause::LastingContactsDisagree,
+            false => Cause::LastingContactsSilent,
+        };
         match self.is_majority(|it| it.is_fresh(now)) {
             false => (waited > PATIENCE.0).then_some(Cause::LastingContactsSilent),
-            true => (waited > PATIENCE.1).then_some(Cause::LastingContactsDisagree),
+            true => (waited > PATIENCE.1).then_some(cause),
         }
     }
 

@@ -182,6 +182,23 @@ fn contacts_that_disagreed_and_then_went_are_reported_as_silent() {
     assert_eq!(cause(&mut village), Cause::ContactsSilent);
 }
 
+#[test]
+fn contacts_that_have_not_joined_are_not_said_to_disagree() {
+    let (mut village, _) = grown_world(&[]);
+    censor(&mut village, is_about_marks);
+    let [one, other] = [(); 2].map(|()| village.add(LIAR));
+    village.run(2.0);
+    village.renew_roots(one, other);
+    village.renew_roots(other, one);
+    village.run(1.0);
+    censor(&mut village, |_| false);
+    village.run(30.0);
+    assert_eq!(status(&mut village, one).cause, Cause::ContactsSilent);
+    village.renew_roots(one, HONEST[0]);
+    assert_gets_on(&mut village, one, HONEST[0], 15.0);
+    assert_gets_on(&mut village, other, HONEST[0], 15.0);
+}
+
 /// The founder is no contact of the newcomer's, and is its nearest server once the marks are lost.
 fn newcomer_whose_witnesses_are_late(lasting_contacts: &[usize], has_ticket: bool) {
     let mut village = turn_liar(grown_world(lasting_contacts), is_about_marks);
