@@ -16,4 +16,4 @@ So for this run the simulated disks were made to report each round that was seal
 All 1,892 had such a round. In 1,888, no disk at all had either. The other four were traced.
 In seeds 9104653 and 9106661 a guest with no seat had the block, and was off. In 9100102 it was cut off. In 9116337 the block was an empty one that a crash had dropped, which the probe did not follow.
 
-**The two holds** are seeds 9106026 and 9107007. Their peers say that 5 of 10 and 2 of 3 seats have no log, so that only the owner can reopen the world. The fuzzer counted one such seat fewer in each. Why it did was not traced.
+**The two holds** are seeds 9106026 and 9107007. Their peers say that 5 of 10 and 2 of 3 seats have no log, so that only the owner can reopen the world. The fuzzer counted one such seat fewer in each. [841](841-an-old-disk-that-was-still-blank.md) has why.

@@ -351,3 +351,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
 - [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
+- [840](840-three-checks-that-had-been-eased.md) Three checks of the lab had been eased
+- [841](841-an-old-disk-that-was-still-blank.md) The fuzzer counted a blank disk as a log
+- [842](842-contacts-that-were-said-to-disagree.md) Contacts that had not joined were said to disagree
+- [843](843-lines-that-cannot-carry-the-votes.md) Lines that cannot carry the votes
+- [844](844-a-crowd-at-one-server.md) A crowd of newcomers at one server
+- [845](845-a-search-of-every-family.md) A search of every family, and the old stuck seeds

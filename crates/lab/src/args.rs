@@ -27,6 +27,9 @@ pub struct RunArgs {
     /// Decides every random choice.
     #[arg(long, value_name = "K")]
     pub seed: Option<u64>,
+    /// How many lasting contacts the world lists, in place of the file's number.
+    #[arg(long, value_name = "N")]
+    pub lasting_contacts: Option<u32>,
     /// The share of the peers that cheat.
     #[arg(long, value_name = "SHARE")]
     pub cheaters: Option<f64>,
@@ -63,6 +66,7 @@ impl RunArgs {
         scenario.peers = self.peers.unwrap_or(scenario.peers);
         scenario.load.rate = self.rate.unwrap_or(scenario.load.rate);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.lasting_contacts = self.lasting_contacts.unwrap_or(scenario.lasting_contacts);
         scenario.cheaters.share = self.cheaters.unwrap_or(scenario.cheaters.share);
         if !self.cheat.is_empty() {
             scenario.cheaters.behaviours.clone_from(&self.cheat);

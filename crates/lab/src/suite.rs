@@ -37,6 +37,10 @@ pub struct SuiteArgs {
     /// Run each scenario on this many consecutive seeds.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
+    /// Run each scenario that lists no lasting contacts a second time, with this many. Those that
+    /// cannot be shrunk to `--max-peers` are run once.
+    #[arg(long, value_name = "N")]
+    also_lasting_contacts: Option<u32>,
     /// Known failures. Each line names a run, and exactly the conditions that it fails.
     #[arg(long, value_name = "FILE")]
     expect: Option<PathBuf>,
@@ -51,6 +55,8 @@ pub struct SuiteArgs {
 /// One simulation.
 struct Job {
     name: String,
+    /// What follows the name, if this is the second run of a scenario.
+    suffix: &'static str,
     scenario: Scenario,
     /// The command that repeats it.
     command: String,
@@ -88,20 +94,20 @@ impl SuiteArgs {
         for (job, report) in jobs.iter().zip(reports) {
             let report = report.with_context(|| format!("cannot run `{}`", job.command))?;
             let verdict = Verdict::of(&report, known.get(&job.name));
-            println!("{}", row(&job.name, verdict, &report));
+            println!("{}", row(&job.title(), verdict, &report));
             match verdict {
                 Verdict::Failed => {
                     advice.push(format!("{}\n  {}", job.command, report.failures.join("\n  ")))
                 }
                 Verdict::Fixed => advice.push(format!(
                     "{} now fails only {:?}: take the rest off the list of known failures",
-                    job.name,
+                    job.title(),
                     unmet(&report)
                 )),
                 Verdict::Passed | Verdict::Known => {}
             }
             if let Some(folder) = &self.reports {
-                let file = folder.join(format!("{}-{}.json", job.name, report.seed));
+                let file = folder.join(format!("{}-{}.json", job.title(), report.seed));
                 std::fs::write(file, serde_json::to_string_pretty(&report)? + "\n")?;
             }
         }
@@ -133,11 +139,16 @@ impl SuiteArgs {
             for (name, scenario, option) in variants {
                 jobs.extend((first_seed..first_seed + self.seeds).map(|seed| Job {
                     name: name.clone(),
+                    suffix: "",
                     scenario: Scenario { seed, ..scenario.clone() },
                     command: format!("murmuration-lab sim {path} {size} --seed {seed}{option}"),
                 }));
             }
         }
+        let is_small = |job: &&Job| self.max_peers.is_none_or(|most| job.scenario.peers <= most);
+        let listed =
+            jobs.iter().filter(is_small).filter_map(|job| job.listing(self.also_lasting_contacts?));
+        jobs.extend(Vec::from_iter(listed));
         Ok(jobs)
     }
 
@@ -179,6 +190,20 @@ impl SuiteArgs {
 }
 
 impl Job {
+    fn title(&self) -> String {
+        format!("{}{}", self.name, self.suffix)
+    }
+
+    /// The same with lasting contacts, unless it has some.
+    fn listing(&self, lasting_contacts: u32) -> Option<Self> {
+        (self.scenario.lasting_contacts == 0).then(|| Self {
+            name: self.name.clone(),
+            suffix: "+",
+            scenario: Scenario { lasting_contacts, ..self.scenario.clone() },
+            command: format!("{} --lasting-contacts {lasting_contacts}", self.command),
+        })
+    }
+
     /// Roughly in proportion to the processor time that it takes.
     fn cost(&self) -> f64 {
         let Scenario { peers, seconds, calm_s, load, world, .. } = &self.scenario;
@@ -195,7 +220,9 @@ impl Job {
 
 /// Runs the jobs, the costliest first, on at most `budget` threads. The reports are in their order.
 fn side_by_side(jobs: &[Job], budget: usize) -> Vec<anyhow::Result<Report>> {
-    let fair_cost = jobs.iter().map(Job::cost).sum::<f64>() / budget as f64;
+    // Second runs fill the threads that wait for the costliest, and so must take none from those.
+    let first_runs = jobs.iter().filter(|job| job.suffix.is_empty());
+    let fair_cost = first_runs.map(Job::cost).sum::<f64>() / budget as f64;
     let mut queue: Vec<_> = jobs.iter().enumerate().collect();
     queue.sort_by(|(_, a), (_, b)| b.cost().total_cmp(&a.cost()));
     let (free, freed) = (&Mutex::new(budget), &Condvar::new());
@@ -209,7 +236,7 @@ fn side_by_side(jobs: &[Job], budget: usize) -> Vec<anyhow::Result<Report>> {
             let work = move || {
                 let began = Instant::now();
                 let report = std::panic::catch_unwind(|| job.run(threads));
-                eprintln!("{} took {:.0} s", job.name, began.elapsed().as_secs_f64());
+                eprintln!("{} took {:.0} s", job.title(), began.elapsed().as_secs_f64());
                 *free.lock().expect(UNPOISONED) += threads;
                 freed.notify_one();
                 report.ok().context("the lab panicked")?

@@ -3,6 +3,8 @@
 mod cases;
 mod known;
 
+use std::sync::LazyLock;
+
 use murmuration_lab::fuzz::{
     Excuse, FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, Lateness, Outcome, scenario,
     timed_trial, trial,
@@ -119,7 +121,8 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 fn known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help() {
     let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
     let outcomes = outcomes(scenario, seeds);
-    assert!(outcomes.iter().all(|it| it.1 != Outcome::LeftOut), "newcomers were left out");
+    let is_left_out = |it: &(u64, Outcome)| matches!(it.1, Outcome::LeftOut { .. });
+    assert!(!outcomes.iter().any(is_left_out), "newcomers were left out");
 }
 
 #[test]
@@ -146,7 +149,7 @@ fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
     }
 }
 
-/// `scripts/plant-bugs` shows that each of these files fails on one of these seeds without its fix.
+/// `scripts/plant-bugs` shows that each file with an `unfix` line there fails on these seeds without its fix.
 #[test]
 fn pinned_regressions_pass_on_twelve_seeds_each() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions");
@@ -156,8 +159,8 @@ fn pinned_regressions_pass_on_twelve_seeds_each() {
     for file in files {
         // A file with no pass conditions is a trial of the fuzzer's, and must recover with no excuse.
         let run = if file.pass.is_empty() { known::of_trial } else { known::of_sim };
-        let runs =
-            (0..12).into_par_iter().map(|seed| (seed, run(&Scenario { seed, ..file.clone() })));
+        let run = |seed| (seed, known::listed_and_not(run, Scenario { seed, ..file.clone() }));
+        let runs = (0..12).into_par_iter().map(run);
         let failures: Vec<_> = runs.filter(|(_, found)| !found.is_empty()).collect();
         // An open bug may account for a few seeds, but not for as many as fail without the fix.
         let name = format!("regressions/{}", file.name);
@@ -228,6 +231,21 @@ fn known_issue_some_random_worlds_recover_but_miss_deadlines_on_the_way() {
     for (seed, (_, late)) in runs {
         assert_eq!(late, Lateness::default(), "{seed}: healthy peers waited over 40 rounds");
     }
+}
+
+/// 273 newcomers in homes join a lone seat within a second.
+static CROWD: LazyLock<(Outcome, Lateness)> =
+    LazyLock::new(|| timed_trial(&listed(5_091_021), &Trace::default()));
+
+#[test]
+fn a_world_of_274_in_homes_recovers() {
+    assert_eq!(CROWD.0, Outcome::Recovered);
+}
+
+#[test]
+#[should_panic(expected = "calls hang")]
+fn known_issue_calls_hang_while_hundreds_of_newcomers_fetch_from_a_lone_seat() {
+    assert_eq!(CROWD.1.hung_calls, 0, "calls hang");
 }
 
 #[test]

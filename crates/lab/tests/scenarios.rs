@@ -117,3 +117,17 @@ fn the_suite_fails_on_any_failure_that_is_not_listed_and_on_a_listed_one_that_pa
     assert_eq!(suite("bad calls owed_pairs misses").0, 1);
     assert_ne!(suite("bad calls owed_pairs\ngone misses").0, 0);
 }
+
+#[test]
+fn the_suite_can_run_each_scenario_with_lasting_contacts_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = "name = 'bad'\npeers = 4\nseconds = 2\nload.rate = 20\n[[pass]]\nat_most.calls = 1";
+    std::fs::write(folder.path().join("bad.toml"), text).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_murmuration-lab"))
+        .args(["suite", ".", "--seed=5", "--threads=2", "--also-lasting-contacts=3"])
+        .current_dir(&folder)
+        .output()
+        .unwrap();
+    let table = String::from_utf8(output.stdout).unwrap();
+    assert!(table.contains("--seed 5 --lasting-contacts 3") && table.contains("2 of 2"), "{table}");
+}

@@ -218,6 +218,11 @@ impl Peer {
         self.council(round).map_or(Vec::new(), ids)
     }
 
+    /// Whether its log vouches for none of its votes.
+    pub fn has_a_blank_log(&self) -> bool {
+        self.fence.is_blank()
+    }
+
     /// Whether the next round is sealed, with a set that this peer lacks.
     pub fn lacks_a_sealed_set(&self) -> bool {
         let next = self.replica.as_ref().map(|replica| replica.window.next());

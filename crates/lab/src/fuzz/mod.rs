@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
+pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, old_disks, scenario};
 use rayon::prelude::*;
 pub use terms::Excuse;
 pub use trial::{Lateness, Outcome, timed_trial, trial};
@@ -87,7 +87,7 @@ impl FuzzArgs {
             is_aimed,
             "a fault chooses its peers by watching the run: use `suite --seeds`"
         );
-        let random = if self.old_disks { draw::old_disks } else { scenario };
+        let random = if self.old_disks { old_disks } else { scenario };
         let draw = |seed| {
             let drawn = file.clone().map_or_else(|| random(seed), |it| Scenario { seed, ..it });
             let lasting_contacts = self.lasting_contacts.unwrap_or(drawn.lasting_contacts);
@@ -130,7 +130,10 @@ impl FuzzArgs {
                     return Some(outcome);
                 }
                 Outcome::Stuck(why) if !self.safety_only => why.clone(),
-                Outcome::LeftOut if !self.safety_only => "a newcomer was left out".into(),
+                Outcome::LeftOut { and_stranded } if !self.safety_only => {
+                    let more = if *and_stranded { ", and a peer was stranded" } else { "" };
+                    format!("a newcomer was left out{more}")
+                }
                 _ if lateness != Lateness::default() && !self.safety_only => {
                     late.fetch_add(1, Ordering::Relaxed);
                     format!("it recovered, but healthy peers waited over 40 rounds: {lateness:?}")
@@ -181,8 +184,10 @@ fn print_tally(outcomes: &[Outcome]) {
     println!("{:7} recovered", count(&|it| *it == Outcome::Recovered));
     println!("{:7} broke a promise", count(&|it| matches!(it, Outcome::Failed(..))));
     println!("{:7} got stuck with a quorum running", count(&|it| matches!(it, Outcome::Stuck(_))));
-    let left_out = count(&|it| *it == Outcome::LeftOut);
+    let left_out = count(&|it| matches!(it, Outcome::LeftOut { .. }));
     println!("{left_out:7} went on without a newcomer that had lost half of its contacts");
+    let both = count(&|it| *it == Outcome::LeftOut { and_stranded: true });
+    println!("{both:7} of those also went on without a peer that knew no live address");
     for (excuse, words) in [
         (Excuse::NoQuorum, "held safely, with too few seats that run and remember"),
         (Excuse::Stranded, "went on without a peer that knew no live address"),

@@ -30,8 +30,11 @@ pub enum Outcome {
     /// Something went wrong, but the faults had gone beyond the terms of the promises.
     Excused(Excuse),
     /// The world recovered without a newcomer of whose contacts at most half run and have joined. That is a known issue.
-    /// It then recovered in full, once the newcomer was restarted with only the contacts that run.
-    LeftOut,
+    /// In a second run the newcomer was restarted with only the contacts that run, and the world recovered.
+    LeftOut {
+        /// Whether it also went on without a peer that knew no live address.
+        and_stranded: bool,
+    },
     /// The world did not recover although it could have.
     Stuck(String),
     /// These promises were broken, for example so.
@@ -76,6 +79,21 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
 
 /// The same, and what was late in a world that recovered. An owner's recoveries are not timed.
 pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
+    let unaided = run(scenario, trace, Newcomers::PassOver);
+    if !matches!(unaided.0, Outcome::LeftOut { .. }) {
+        return unaided;
+    }
+    // The same faults again, so that passing a newcomer over earns the world no time and no excuse.
+    match run(scenario, trace, Newcomers::Restart) {
+        (Outcome::Recovered, late) => (Outcome::LeftOut { and_stranded: false }, late),
+        (Outcome::Excused(Excuse::Stranded), late) => {
+            (Outcome::LeftOut { and_stranded: true }, late)
+        }
+        other => other,
+    }
+}
+
+fn run(scenario: &Scenario, trace: &Trace, newcomers: Newcomers) -> (Outcome, Lateness) {
     let schedule = Schedule::new(scenario);
     // A third of the worlds forget so quickly that peers come back from beyond retention.
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
@@ -99,10 +117,7 @@ pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
         next_probe: FIRST_PROBE,
     };
     trial.run_for(schedule.end + 1);
-    let recovered = match trial.recover(Newcomers::PassOver) {
-        Some(Outcome::LeftOut) => trial.recover(Newcomers::Restart).map(|_| Outcome::LeftOut),
-        other => other,
-    };
+    let recovered = trial.recover(newcomers);
     let has_lost_a_set = has_lost_a_set(&trial.simulation);
     let history = trial.recorder.finish();
     let breaches = breaches(&history);
@@ -210,7 +225,7 @@ impl Trial<'_> {
                 outcome = Some(match statuses.len() {
                     all if all == honest => Outcome::Recovered,
                     all if all == found => Outcome::Excused(Excuse::Stranded),
-                    _ => Outcome::LeftOut,
+                    _ => Outcome::LeftOut { and_stranded: found < honest },
                 });
             }
             if outcome == Some(Outcome::Recovered) {

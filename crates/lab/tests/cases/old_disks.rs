@@ -1,6 +1,6 @@
 //! Seats that come back with old or empty disks. The world may hold, but must give no wrong answer.
 
-use murmuration_lab::fuzz::{Excuse, Outcome, scenario, trial};
+use murmuration_lab::fuzz::{Excuse, Outcome, old_disks, scenario, trial};
 use murmuration_lab::scenario::Scenario;
 use murmuration_lab::schedule::{Action, Disk, SECOND, Schedule, Step};
 use murmuration_lab::sim::Trace;
@@ -39,6 +39,16 @@ fn two_old_disks_wait_for_the_seat_that_has_everything() {
 #[test]
 fn a_call_that_was_delivered_is_not_refused_after_two_disks_go_back() {
     let outcome = trial(&scenario(729_076), &Trace::default());
+    assert!(
+        matches!(outcome, Outcome::Recovered | Outcome::Excused(Excuse::NoQuorum)),
+        "{outcome:?}"
+    );
+}
+
+/// Four of ten seats find their disks old. A fifth was emptied, and goes back to before it had found its fence.
+#[test]
+fn a_disk_that_goes_back_to_when_it_was_blank_is_not_counted_as_a_log() {
+    let outcome = trial(&old_disks(9_106_026), &Trace::default());
     assert!(
         matches!(outcome, Outcome::Recovered | Outcome::Excused(Excuse::NoQuorum)),
         "{outcome:?}"

@@ -70,3 +70,23 @@ fn two_lasting_contacts_that_were_away_together_come_back() {
 fn known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log() {
     assert_recover([0, 3, 6, 9, 12].map(|seed| file("two-skip-one-wiped", seed)).into());
 }
+
+#[test]
+#[should_panic(expected = "Stuck")]
+fn known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish() {
+    (0..6)
+        .for_each(|seed| assert_recover(vec![Scenario { peers: 20, ..file("slow-relay", seed) }]));
+}
+
+#[test]
+#[should_panic(expected = "Stuck")]
+fn known_issue_a_seat_whose_line_cannot_carry_its_votes_never_publishes_steadily() {
+    (1..12).for_each(|seed| assert_recover(vec![file("weak-seat", seed)]));
+}
+
+/// Each newcomer's contacts are behind NAT, and had no relay when it was given them.
+#[test]
+#[should_panic(expected = "no contact has answered yet")]
+fn known_issue_a_newcomer_joins_through_contacts_that_had_no_relay() {
+    assert_recover([5_931_766, 5_931_087].map(scenario).into());
+}

@@ -10,7 +10,8 @@ use rayon::prelude::*;
 
 use self::Case::*;
 
-/// How to reproduce a bug. Files are in `scenarios`.
+/// How to reproduce a bug. Files are in `scenarios`. One that lists no lasting contacts is also run with
+/// `--lasting-contacts 3`: see [`variants`].
 #[derive(Debug)]
 enum Case {
     /// `murmuration-lab fuzz --seed K --lasting-contacts 3`. The sweeps of random seeds pass over it while it is open.
@@ -78,7 +79,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         FIXED,
     ),
-    ("a world of 274 in homes does not recover", Seed(5_091_021), FIXED),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
@@ -102,15 +102,18 @@ impl Case {
     fn failures(&self) -> Vec<String> {
         match *self {
             Seed(seed) => of_trial(&Scenario { lasting_contacts: 3, ..scenario(seed) }),
-            Trial(name, seed) => of_trial(&Scenario { seed, ..file(name) }),
+            Trial(name, seed) => listed_and_not(of_trial, Scenario { seed, ..file(name) }),
             Trials(name, seeds) => {
                 let failures = (0..seeds).into_par_iter().map(|seed| Trial(name, seed).failures());
                 failures.find_first(|found| !found.is_empty()).unwrap_or_default()
             }
-            Sim(name, peers) => of_sim(&Scenario { peers, ..file(name) }),
+            Sim(name, peers) => {
+                side_by_side(&variants(Scenario { peers, ..file(name) }), of_sim).concat()
+            }
             Sims(name, seeds) => {
-                let mut failures = (0..seeds).map(|seed| of_sim(&Scenario { seed, ..file(name) }));
-                failures.find(|found| !found.is_empty()).unwrap_or_default()
+                let run = |seed| listed_and_not(of_sim, Scenario { seed, ..file(name) });
+                let failures = (0..seeds).into_par_iter().map(run);
+                failures.find_first(|found| !found.is_empty()).unwrap_or_default()
             }
         }
     }
@@ -121,11 +124,33 @@ fn file(name: &str) -> Scenario {
     Scenario::load(path.as_ref()).unwrap()
 }
 
+/// A scenario as it is, and with three lasting contacts if it lists none. One at the reference
+/// workload's full rate takes minutes, and is about load, so it is run once.
+fn variants(scenario: Scenario) -> Vec<Scenario> {
+    let listed = Scenario { lasting_contacts: 3, ..scenario.clone() };
+    let is_light = scenario.load.rate < Scenario::default().load.rate;
+    let listed = (scenario.lasting_contacts == 0 && is_light).then_some(listed);
+    [scenario].into_iter().chain(listed).collect()
+}
+
+/// Every way in which either of those fails.
+pub fn listed_and_not(run: fn(&Scenario) -> Vec<String>, scenario: Scenario) -> Vec<String> {
+    variants(scenario).iter().flat_map(run).collect()
+}
+
+/// Gives each item a thread. One of rayon's that waits for a large simulation would meanwhile start another.
+fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|it| scope.spawn(|| work(it))));
+        threads.into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
 pub fn of_trial(scenario: &Scenario) -> Vec<String> {
     match trial(scenario, &Trace::default()) {
         Outcome::Recovered => Vec::new(),
         Outcome::Excused(excuse) => vec![format!("excused for {excuse:?}")],
-        Outcome::LeftOut => vec!["LeftOut".into()],
+        Outcome::LeftOut { .. } => vec!["LeftOut".into()],
         Outcome::Stuck(_) => vec!["Stuck".into()],
         Outcome::Failed(breaches, _) => breaches.iter().map(|it| format!("{it:?}")).collect(),
     }
@@ -145,12 +170,13 @@ fn open_bugs_fail_as_listed_and_fixed_ones_pass() {
         let advice = if found.is_empty() { "passes now: mark it FIXED" } else { "fails otherwise" };
         (!are(kind, &found)).then(|| format!("{name} ({case:?}) {advice}: {found:?}, not {kind:?}"))
     };
-    let surprises: Vec<_> = KNOWN.par_iter().filter_map(surprise).collect();
+    let surprises: Vec<_> = side_by_side(KNOWN, surprise).into_iter().flatten().collect();
     assert!(surprises.is_empty(), "{surprises:#?}");
 }
 
 #[test]
 fn no_member_still_replays_long_after_an_overload() {
-    let found = of_sim(&Scenario { seed: 253, ..file("regressions/crowded-server") });
+    let found =
+        listed_and_not(of_sim, Scenario { seed: 253, ..file("regressions/crowded-server") });
     assert!(found.is_empty(), "{found:?}");
 }
