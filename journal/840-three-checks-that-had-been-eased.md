@@ -6,6 +6,7 @@ A review compared the lab with commit `d3b0cf73`. **Two are as strict again.** T
 and a stranded peer in the second was not reported.
 Such a seed is now run twice. The first run only finds that the newcomer needs help. The second is judged as all runs once were: the newcomer is restarted as soon as its status says so, only stranded peers are passed over, and there is one calm.
 `Outcome::LeftOut` says whether one was stranded.
+That made seed 5000015 stuck: the newcomer's one restart gave it two contacts, of which one was still in the middle of its leave. The restart now waits until such a contact has gone, and the calm runs on meanwhile.
 
 **Lasting contacts.** When the default went from three to none, the files lost their runs with three. Each row of `tests/known`, each file in `scenarios/regressions` and each shipped scenario at 30 peers now runs both ways, unless it lists some itself.
 All pass both ways, except `bloat`, which fails the same listed condition in both.

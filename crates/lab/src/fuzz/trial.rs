@@ -175,12 +175,13 @@ impl Trial<'_> {
     }
 
     /// Restarts a newcomer with only those of its contacts that run, if its status tells its player to
-    /// and the faults bear that out. Each gets this once.
+    /// and the faults bear that out. Each gets this once, so it waits for contacts that are leaving to be gone.
     fn drop_stale_contacts(&mut self) {
         for (peer, status) in Vec::from_iter(self.simulation.statuses()) {
             let contacts = self.terms.running_contacts(peer, &self.simulation);
             if status.reason.contains("give it only contacts that are running")
                 && self.terms.are_too_few(peer, &contacts, &self.simulation)
+                && !contacts.iter().any(|it| self.terms.leaving.contains(it))
                 && self.advised.insert(peer)
             {
                 let (disk, new_address) = (Disk::Same, false);
