@@ -1,6 +1,6 @@
 # 845. A search of every family, and the old stuck seeds
 
-All runs are simulated, on the core of commit `b5b0f190`, with the calm of [840](840-three-checks-that-had-been-eased.md). **No seed gave a wrong answer within the bound, and none panicked.**
+All runs are simulated, on the core of commit `b5b0f190`, with the calm of [840](840-three-checks-that-had-been-eased.md), but before its restart waited for leaving contacts, and before [841](841-an-old-disk-that-was-still-blank.md). **No seed gave a wrong answer within the bound, and none panicked.**
 
 ```
 murmuration-lab fuzz --every-family --from $((930000 + 400 * i)) --seeds 2000 --max-peers 20 --lasting-contacts N
@@ -11,17 +11,18 @@ N is 0 for even i, as in a new world's file. For odd i it is 1 and 3 in turn. A 
 
 | | Every family, none listed | Some listed | Old disks, none listed | Some listed |
 |---|---|---|---|---|
-| i | 2, 4, 6 | 1, 3, 5 | 2, 4 | 1, 3, 5 |
-| Seeds run | 5,410 | 5,438 | 1,200 | 1,800 |
-| Recovered | 4,905 | 5,099 | 519 | 826 |
-| Of those, late | 57 | 75 | 2 | 7 |
-| Held safely, with too few seats | 326 | 320 | 578 | 819 |
-| A peer was stranded | 5 | 0 | 4 | 0 |
-| A newcomer was left out | 118 | 0 | 0 | 0 |
-| A wrong answer beyond the bound | 31 | 17 | 89 | 155 |
+| i | 2, 4, 6, 8 | 1, 3, 5, 7 | 2, 4, 6 | 1, 3, 5, 7 |
+| Seeds run | 7,213 | 7,248 | 1,800 | 2,400 |
+| Recovered | 6,546 | 6,818 | 789 | 1,098 |
+| Of those, late | 75 | 98 | 2 | 9 |
+| Held safely, with too few seats | 444 | 406 | 865 | 1,084 |
+| A peer was stranded | 6 | 0 | 4 | 0 |
+| A newcomer was left out | 152 | 0 | 0 | 0 |
+| A wrong answer beyond the bound | 35 | 22 | 128 | 218 |
 | **A wrong answer within it** | 0 | 0 | 0 | 0 |
-| Stuck | 25 | 2 | 10 | 0 |
-| Did not finish | 0 | 0 | 0 | 0 |
+| Stuck | 30 | 2 | 14 | 0 |
+
+Of 730 more worlds in homes (`--from 93000000 --seeds 800 --max-peers 40 --lasting-contacts 1`), none was stuck or gave a wrong answer within the bound. One left a newcomer out, and 31 were late.
 
 **The stuck seeds** were sorted by their last status. Those that are named were traced.
 
