@@ -361,3 +361,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [860](860-rounds-that-were-sealed-anew.md) Old seats went on because no word of theirs said that their council had ended
 - [861](861-members-that-asked-no-witness.md) A returning seat, a lasting contact and a member that was cut off believed proofs alone
 - [862](862-a-skip-from-another-history.md) A guest of a fork skipped into the true history without a word
+- [840](840-three-checks-that-had-been-eased.md) Three checks of the lab had been eased
+- [841](841-an-old-disk-that-was-still-blank.md) The fuzzer counted a blank disk as a log
+- [842](842-contacts-that-were-said-to-disagree.md) Contacts that had not joined were said to disagree
+- [843](843-lines-that-cannot-carry-the-votes.md) Lines that cannot carry the votes
+- [844](844-a-crowd-at-one-server.md) A crowd of newcomers at one server
+- [845](845-a-search-of-every-family.md) A search of every family, and the old stuck seeds
