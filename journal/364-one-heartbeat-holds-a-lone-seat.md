@@ -12,4 +12,4 @@ The first form banned whoever sent a proof that was not the seat's own. The fuzz
 
 **Cost.** Friends who are truly ahead in a later council, and no longer retain the old disk's next round, hold it only while they stay in reach and for a minute more. That could lose events, and [450](450-an-old-disk-outwaits-its-friends.md) took it back.
 
-**Open.** A peer that keeps lying holds a lone seat that is not the only named voter: `guests::known_issue_a_peer_that_keeps_lying_about_its_head_keeps_the_last_friend_holding`. Those true friends have nothing more to show than the liar, so a limit on that wait would lose their events.
+**Open.** A peer that keeps lying holds a lone seat that is not the only named voter: `guests::known_issue_a_peer_that_keeps_lying_about_its_head_keeps_the_last_friend_holding`. Those true friends have nothing more to show than the liar, so a limit on that wait would lose their events. [450](450-an-old-disk-outwaits-its-friends.md) tried one.

@@ -18,3 +18,10 @@ A world with `rollbacks` above 0 marks no lone seat's log, so there a restart st
 
 The [abdications](510-an-old-council-goes-on-beside-its-friends.md) that came later do not tell them apart either. A true friend has none if the seat went down before it signed, or if the table has forgotten that council, and the backup cannot know whether either happened.
 Nor may a watermark end the wait, since it also vouches for a log whose key has meanwhile run on another machine.
+
+**A limit was tried, and dropped.** New claims were heeded only for a minute after the start, and a proof that could not be checked counted for nothing. The made-up proof then no longer held the seat.
+But an old disk accepted an event at a position that was taken, although its friend had been in reach for three minutes: `old_copies::it_holds_for_a_friend_that_cannot_show_its_abdication_too`.
+That test is new. The older two passed with this change, since their friend shows an abdication.
+
+So the seat needs something that a liar cannot make, which is a later signature of its own key. Any key that ever sat alone may come back with a backup, so the world would have to keep one for each of them for good.
+With checkpoints of a bounded size there is always a seat whose true friends have no more to show than a liar, short of a succinct proof of the whole history.

@@ -351,3 +351,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [771](771-a-second-try-with-no-time-left.md) A call got a second try with no time left for it
 - [772](772-a-folder-that-still-said-format-7.md) The last release misread a folder that still said format 7
 - [773](773-what-the-second-batch-of-fixes-cost.md) What the fixes of `murmuration/8` cost
+- [880](880-a-forged-refusal.md) One forged refusal stopped a newcomer
+- [881](881-liars-take-a-public-address.md) Two liars took a public peer's address away
+- [882](882-old-keys-use-up-a-hosts-knocks.md) A few keys used up the knocks at an honest host
+- [883](883-a-member-that-was-upgraded-alone.md) A member that was upgraded alone did not say so

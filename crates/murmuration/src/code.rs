@@ -251,7 +251,9 @@ impl Coded for PublishError {
 impl Coded for CommandError {
     fn code(&self) -> ErrorCode {
         match self {
-            Self::Rejected(Rejected::Forged | Rejected::NoCertificates) => ErrorCode::BadRequest,
+            Self::Rejected(Rejected::Forged | Rejected::NoCertificates | Rejected::DatedAhead) => {
+                ErrorCode::BadRequest
+            }
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,
             Self::Rejected(Rejected::NotHolding) => ErrorCode::NotHolding,
             Self::Rejected(Rejected::FollowsOnly) => ErrorCode::FollowsOnly,

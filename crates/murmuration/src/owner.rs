@@ -79,7 +79,7 @@ pub fn describe_recovery(roll: &Roll) -> String {
     lines.join("\n")
 }
 
-fn today() -> Date {
+pub(crate) fn today() -> Date {
     Date(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

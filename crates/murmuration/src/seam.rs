@@ -65,8 +65,12 @@ pub enum Incoming {
         /// When it reached this machine.
         arrived: Instant,
     },
-    /// A peer that we dialled turned down our invite.
+    /// A peer that we dialled turned down our invite, or someone who saw us dial it says so.
     Refused(PeerId),
+    /// A peer has proved that it takes our invite, so its refusals so far were forged or are out of date.
+    Answered(PeerId),
+    /// A holder of our invite that we dialled has this other version of the link protocol.
+    OtherVersion(u32),
     /// A peer that we dialled is in a world of the same file, and of another founding.
     OtherFounding(PeerId),
     /// A peer closed our link because of our certificate.

@@ -162,6 +162,115 @@ fn a_peer_that_only_follows_publishes_and_is_not_missed() {
     publish(&founder.node, 1);
 }
 
+/// The nonce of a packet that is a knock.
+fn knock_nonce(packet: &[u8]) -> Option<&[u8]> {
+    (packet.len() == 56 && packet[0] == 0).then(|| &packet[1..9])
+}
+
+fn greeting(parts: &[&[u8]]) -> Vec<u8> {
+    parts.concat().into_iter().chain(std::iter::repeat(0)).take(56).collect()
+}
+
+/// Hands each packet that comes to `socket` to `serve`, until `done`.
+fn serve_until(
+    socket: &UdpSocket,
+    mut serve: impl FnMut(&[u8], std::net::SocketAddr),
+    mut done: impl FnMut() -> bool,
+) {
+    socket.set_nonblocking(true).unwrap();
+    until(|| {
+        let mut packet = [0; 1500];
+        while let Ok((length, from)) = socket.recv_from(&mut packet) {
+            serve(&packet[..length], from);
+        }
+        done()
+    });
+}
+
+/// Someone on the way to a newcomer's contact refuses each knock, and drops so many before it passes any on.
+fn join_past_forged_refusals(dropped: usize) {
+    let (founder, dir) = (player(&new_world(), None), TempDir::new().unwrap());
+    let (wiretap, contact) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), founder.node.status().contact);
+    let mut options = options(&founder.options.world, &dir, Some(&founder));
+    options.join =
+        vec![Contact { addr: wiretap.local_addr().unwrap(), relay: None, ..contact }.into()];
+    let (newcomer, mut behind, mut knocks) = (Node::start(options).unwrap(), None, 0);
+    let forward = |packet: &[u8], from| {
+        if from == contact.addr {
+            return drop(wiretap.send_to(packet, behind.unwrap()));
+        }
+        behind = Some(from);
+        if let Some(nonce) = knock_nonce(packet) {
+            wiretap.send_to(&greeting(&[&[2], nonce]), from).unwrap();
+            knocks += 1;
+        }
+        if knocks > dropped {
+            wiretap.send_to(packet, contact.addr).unwrap();
+        }
+    };
+    let is_over = || matches!(newcomer.status().phase, Phase::Live | Phase::Stopped);
+    serve_until(&wiretap, forward, is_over);
+    assert_eq!(newcomer.status().phase, Phase::Live, "{}", newcomer.status().reason);
+}
+
+#[test]
+fn a_newcomer_joins_although_each_of_its_knocks_gets_a_forged_refusal() {
+    join_past_forged_refusals(1);
+}
+
+/// A contact that has a new key sends just the same.
+#[test]
+#[should_panic(expected = "is in another world")]
+fn known_issue_forged_refusals_stop_a_newcomer_whose_contact_never_answers() {
+    join_past_forged_refusals(usize::MAX);
+}
+
+#[test]
+fn a_member_that_was_upgraded_alone_names_the_version_of_the_others() {
+    let founder = player(&new_world(), None);
+    let friend = player(&founder.options.world, Some(&founder));
+    until(|| friend.node.status().council.seats == 2);
+    let (contact, world) = (founder.node.status().contact, &founder.options.world);
+    founder.node.stop().wait();
+
+    let old = UdpSocket::bind(contact.addr).unwrap();
+    let file: toml::Table = world.to_text().parse().unwrap();
+    let invite = hex::FromHex::from_hex(file["invite"].as_str().unwrap()).unwrap();
+    let key = blake3::derive_key("murmuration link", &[invite, world.world.id()].concat());
+    let answer = |packet: &[u8], from| {
+        let Some(nonce) = knock_nonce(packet) else { return };
+        let codes =
+            blake3::keyed_hash(&key, &[b"murmuration/7reach", nonce, &contact.id.0].concat());
+        let reply = match codes.as_bytes().split_at(8) {
+            (code, rest) if *code == packet[9..17] => greeting(&[&[1], nonce, &rest[..8]]),
+            _ => greeting(&[&[2], nonce]),
+        };
+        old.send_to(&reply, from).unwrap();
+    };
+    serve_until(&old, answer, || friend.node.status().reason.contains("speaks murmuration/7"));
+}
+
+#[test]
+fn a_revocation_from_next_year_is_refused() {
+    let ((mut world, owner), dir) = (WorldFile::generate(), TempDir::new().unwrap());
+    world.world.certified = true;
+    let (mut options, day) = (options(&world, &dir, None), Duration::from_secs(24 * 3600));
+    let certificate = owner.certify(&world.world, peer_id(dir.path()).unwrap(), day);
+    options.certificate = Some(certificate);
+    let node = Node::start(options).unwrap();
+    node.live().wait().unwrap();
+    let issued = certificate.validity.issued + 365 * day;
+    let revocation = murmuration_core::Revocation::sign(
+        &world.world,
+        &owner.identity(),
+        PeerId([1; 32]),
+        issued,
+    );
+    let answer = node.enact(OwnerCommand::Revoke(revocation)).wait();
+    assert!(matches!(answer, Err(CommandError::Rejected(Rejected::DatedAhead))), "{answer:?}");
+}
+
 #[test]
 fn a_newcomer_with_another_worlds_file_is_told_so() {
     let founder = player(&new_world(), None);

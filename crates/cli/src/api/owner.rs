@@ -43,9 +43,9 @@ pub(super) async fn enact(State(api): Shared, body: Body) -> Result<StatusCode, 
 impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
         let status = match error {
-            CommandError::Rejected(Rejected::Forged | Rejected::NoCertificates) => {
-                StatusCode::BAD_REQUEST
-            }
+            CommandError::Rejected(
+                Rejected::Forged | Rejected::NoCertificates | Rejected::DatedAhead,
+            ) => StatusCode::BAD_REQUEST,
             CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
             CommandError::Rejected(_) => StatusCode::CONFLICT,
             CommandError::Unknown => StatusCode::GATEWAY_TIMEOUT,

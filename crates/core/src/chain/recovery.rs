@@ -55,6 +55,12 @@ pub enum Rejected {
     /// The peer has no history to go on from.
     #[error("this peer has no history; use the data directory of one that has been a member")]
     NoHistory,
+    /// It would move the world's date far ahead, and expire certificates before their time.
+    #[error(
+        "this, or this peer's certificate, is dated over a day ahead of its clock; \
+         check that clock and the owner's, and sign again"
+    )]
+    DatedAhead,
 }
 
 /// A recovery and an application, in a parcel that the peer which both name has signed.

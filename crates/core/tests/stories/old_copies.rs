@@ -365,6 +365,26 @@ fn an_old_disk_that_was_the_only_seat_still_holds_once_the_friends_that_are_ahea
     assert_eq!(status(&mut village, 0).cause, Cause::FolderIsBehind);
 }
 
+/// Such a friend has only what a liar could make up. It has no abdication if the seat went down before it signed one.
+#[test]
+fn it_holds_for_a_friend_that_cannot_show_its_abdication_too() {
+    let mut village = Village::of(1);
+    let old = backup(&village, 0);
+    let friend = village.add(0);
+    village.settle();
+    assert!(village.accepts(friend, "accepted"));
+    village.houses[friend].retains_from = Round(u64::MAX);
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram).any(|it| matches!(it, Ok(Frame::Message(Message::Abdication(_)))))
+    }));
+    village.swap_disk(0, old);
+    village.start(0, friend);
+    village.run(180.0);
+    village.cut_power(friend);
+    village.run(180.0);
+    assert!(!village.accepts(0, "in its place"));
+}
+
 #[test]
 fn it_remembers_those_friends_when_it_is_restarted_and_goes_on_when_they_serve_it() {
     let mut village = Village::of(1);

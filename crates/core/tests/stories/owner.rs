@@ -428,11 +428,47 @@ fn seats_whose_certificates_have_run_out_can_restart_and_vote_until_they_are_off
 }
 
 #[test]
-#[should_panic(expected = "Expired")]
-fn known_issue_a_certificate_that_was_signed_on_a_clock_far_ahead_expires_all_others() {
+fn a_certificate_that_was_signed_on_a_clock_far_ahead_expires_no_others() {
     let mut village = certified(&[HOUR, HOUR]);
     certify(&mut village, 2, 1000 + 365 * 24 * 3600, HOUR);
     village.add(0);
     village.run(5.0);
+    assert_eq!(standing(&mut village, 1), Ok(()));
+}
+
+const NEXT_YEAR_S: u64 = 1000 + 365 * 24 * 3600;
+
+#[test]
+fn nor_does_such_a_renewal_revocation_or_recovery() {
+    let mut village = certified(&[HOUR; 3]);
+    village.cut_power(2);
+    certify(&mut village, 2, NEXT_YEAR_S, HOUR);
+    village.start(2, 0);
+    village.run(10.0);
+    assert!(village.accepts(2, "with its old certificate"));
+    assert_eq!(standing(&mut village, 1), Ok(()));
+    assert!(village.reason(2).contains("over a day ahead"));
+
+    let (player, issued) = (identity(2).id(), Date(NEXT_YEAR_S * 1000));
+    let revocation = Revocation::sign(&village.world, &identity(OWNER), player, issued);
+    let refusal = Err(Rejected::DatedAhead);
+    assert_eq!(enact(&mut village, 0, &OwnerCommand::Revoke(revocation)), refusal);
+
+    (0..2).for_each(|index| village.cut_power(index));
+    let roll = call_roll(&mut village, 2);
+    let recovery = recovery_by(&village, OWNER, &roll);
+    assert_eq!(enact(&mut village, 2, &recovery), refusal);
+}
+
+/// The peers cannot tell this from a world that has stood still for a year.
+#[test]
+#[should_panic(expected = "Expired")]
+fn known_issue_a_member_that_shares_the_owners_wrong_clock_expires_all_certificates() {
+    let mut village = certified(&[HOUR, HOUR]);
+    village.cut_power(0);
+    certify(&mut village, 0, NEXT_YEAR_S, HOUR);
+    village.start(0, 1);
+    village.with(0, |peer, _| peer.set_date(Date(NEXT_YEAR_S * 1000)));
+    village.run(10.0);
     assert_eq!(standing(&mut village, 1), Ok(()));
 }

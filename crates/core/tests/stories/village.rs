@@ -224,6 +224,8 @@ impl Village {
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
             peer.check_log(watermark);
         }
+        // Certificates in these stories are issued at about second 1,000.
+        house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);

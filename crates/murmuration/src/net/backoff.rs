@@ -38,6 +38,8 @@ pub struct Target {
 #[derive(Clone, Copy, Default)]
 struct Record {
     next_knock: Option<Instant>,
+    /// When a host's last knock was due, which may be after it was sent.
+    borrowed: Option<Instant>,
     unanswered: u32,
     has_answered: bool,
 }
@@ -89,13 +91,17 @@ impl<Hasher: BuildHasher> Backoff<Hasher> {
         }
         let (key, host) = (self.get(target.key_at_host), self.get(target.host));
         let host_counts = !host.has_answered && !target.is_given;
-        if !key.is_due(now) || (host_counts && !host.is_due(now)) {
+        // A key's first knock may take the host's next turn early, so keys that had theirs cannot keep it out.
+        let may_borrow = key.unanswered == 0 && host.borrowed.is_none_or(|turn| turn <= now);
+        if !key.is_due(now) || (host_counts && !host.is_due(now) && !may_borrow) {
             return false;
         }
         let patience = if target.is_given { GIVEN_PATIENCE } else { 1 };
         self.put(target.key_at_host, key.after_knock(now, 0, patience));
         if host_counts {
-            self.put(target.host, host.after_knock(now, HOST_BURST, HOST_PATIENCE));
+            let turn = host.next_knock.map_or(now, |next| next.max(now));
+            let host = Record { borrowed: Some(turn), ..host };
+            self.put(target.host, host.after_knock(turn, HOST_BURST, HOST_PATIENCE));
         }
         true
     }

@@ -25,6 +25,17 @@ use crate::owner::SharedFounding;
 /// version is refused as promptly as another world.
 const PROTOCOL: &[u8] = b"murmuration/8";
 
+/// The number in [`PROTOCOL`].
+pub fn own_version() -> u32 {
+    let number = PROTOCOL.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    String::from_utf8_lossy(number).parse().expect("the protocol's name ends with a number")
+}
+
+/// The versions that a peer which refuses a knock is asked for. Their knocks differ only in the codes.
+pub fn other_versions() -> [u32; 3] {
+    [own_version() - 2, own_version() - 1, own_version() + 1]
+}
+
 /// What tells one knock from another.
 pub type Nonce = [u8; 8];
 /// The first bytes of a hash that is keyed by the invite.
@@ -43,15 +54,28 @@ pub struct Invite(pub [u8; 32]);
 
 impl Invite {
     fn code(&self, parts: &[&[u8]]) -> blake3::Hash {
+        self.code_of(PROTOCOL, parts)
+    }
+
+    fn code_of(&self, protocol: &[u8], parts: &[&[u8]]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        parts.iter().fold(hasher.update(PROTOCOL), |hasher, part| hasher.update(part)).finalize()
+        parts.iter().fold(hasher.update(protocol), |hasher, part| hasher.update(part)).finalize()
     }
 
     /// The codes for a knock and for its answer.
     pub fn codes(&self, nonce: Nonce, purpose: Purpose) -> (Code, Code) {
+        self.codes_of(PROTOCOL, nonce, purpose)
+    }
+
+    /// The same in another version.
+    pub fn codes_in(&self, version: u32, nonce: Nonce, purpose: Purpose) -> (Code, Code) {
+        self.codes_of(format!("murmuration/{version}").as_bytes(), nonce, purpose)
+    }
+
+    fn codes_of(&self, protocol: &[u8], nonce: Nonce, purpose: Purpose) -> (Code, Code) {
         let hash = match purpose {
-            Purpose::Reach(id) => self.code(&[b"reach", &nonce, &id.0]),
-            Purpose::UseRelay => self.code(&[b"relay", &nonce]),
+            Purpose::Reach(id) => self.code_of(protocol, &[b"reach", &nonce, &id.0]),
+            Purpose::UseRelay => self.code_of(protocol, &[b"relay", &nonce]),
         };
         let (codes, _) = hash.as_bytes().as_chunks();
         (codes[0], codes[1])

@@ -60,6 +60,8 @@ pub struct Homes {
     pub listed: Vec<SocketAddr>,
     /// Where the witnesses last agreed that we are.
     seen_at: Option<SocketAddr>,
+    /// Whether `own` is public, and any witness has seen us there.
+    is_own_seen: bool,
     /// The outside address that our router says it forwards to us.
     mapped: Option<SocketAddr>,
     /// When a member last got in unasked, which shows that the mapping works.
@@ -93,6 +95,7 @@ impl Homes {
             given,
             listed: Vec::new(),
             seen_at: last.map(|last| last.addr),
+            is_own_seen: false,
             mapped: None,
             reached: None,
             met_on: Vec::new(),
@@ -120,6 +123,8 @@ impl Homes {
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         match (self.sighting(), self.mapped) {
             (None, _) => (self.own, None),
+            // Either side may lie. If the majority does then the address works, and otherwise the relay does.
+            (Some(seen), _) if self.is_own_seen => (self.own, Some(seen.relay)),
             // A router behind a second one grants an address that the witnesses do not see.
             (Some(seen), Some(mapped)) if mapped.ip() == seen.addr.ip() => {
                 (mapped, self.reached.is_none().then_some(seen.relay))
@@ -193,7 +198,7 @@ impl Homes {
         if own != self.own {
             self.seen_at.take_if(|seen| *seen == self.own);
             self.met_on.clear();
-            self.own = own;
+            (self.own, self.is_own_seen) = (own, false);
         }
     }
 
@@ -211,6 +216,9 @@ impl Homes {
             }
         }
         if !self.is_fixed {
+            let is_outside = |it: &&Witness| Scope::of(it.at) == Some(Scope::Public);
+            self.is_own_seen |= Scope::of(self.own) == Some(Scope::Public)
+                && witnesses.iter().filter(is_outside).any(|it| it.sees_us_at == Some(self.own));
             let agreed = agreed_address(self.own, self.seen_at, &self.given, witnesses);
             self.seen_at = agreed.or(self.seen_at);
         }

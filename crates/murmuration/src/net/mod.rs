@@ -46,6 +46,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 use murmuration_core::PeerId;
 
+pub(crate) use self::credentials::own_version;
 pub(crate) use self::socket::Socket;
 #[cfg(feature = "lab")]
 pub use self::{

@@ -277,13 +277,19 @@ impl Router {
                 News::Witness if !self.homes.knows_its_address() => self.ask_homes(now),
                 News::Reached => self.homes.reached = Some(now),
                 News::Refused(Far::Peer(by)) => self.incoming.push_back(Incoming::Refused(by)),
+                News::Answered(Far::Peer(by)) => self.incoming.push_back(Incoming::Answered(by)),
+                News::OtherVersion(its) => self.incoming.push_back(Incoming::OtherVersion(its)),
                 News::OtherFounding(Far::Peer(by)) => {
                     self.incoming.push_back(Incoming::OtherFounding(by))
                 }
                 News::Barred(Far::Peer(by), why) => {
                     self.incoming.push_back(Incoming::Barred(by, why))
                 }
-                News::Witness | News::Refused(_) | News::OtherFounding(_) | News::Barred(..) => {}
+                News::Witness
+                | News::Refused(_)
+                | News::Answered(_)
+                | News::OtherFounding(_)
+                | News::Barred(..) => {}
             }
         }
     }

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use constant_time_eq::constant_time_eq;
 
-use super::{Links, MAX_CONNECTIONS, News, ROOM_FOR_DIALS};
+use super::{Link, Links, MAX_CONNECTIONS, News, ROOM_FOR_DIALS};
 use crate::net::backoff::Target;
 use crate::net::connection::{Connection, UNANSWERED_DIAL};
-use crate::net::credentials::{Nonce, Purpose};
+use crate::net::credentials::{Nonce, Purpose, other_versions};
 use crate::net::knock::Greeting;
 use crate::net::scope::Scope;
 use crate::net::{Far, Packet, Path};
@@ -28,6 +28,8 @@ pub(super) struct Attempt {
     began: Instant,
     nonce: Nonce,
     is_answered: bool,
+    /// Whoever sees a knock can forge its refusal, so that does not end the attempt.
+    is_refused: bool,
 }
 
 impl Far {
@@ -58,7 +60,8 @@ impl Links {
         let (target, nonce) = (self.target(far, path, is_given), random());
         let link = self.links.entry(far).or_default();
         link.dialled = Some(now);
-        link.attempts.push(Attempt { path, target, began: now, nonce, is_answered: false });
+        let (is_answered, is_refused) = (false, false);
+        link.attempts.push(Attempt { path, target, began: now, nonce, is_answered, is_refused });
         self.knocks.insert(nonce, far);
         self.knock(now, far, (path, target, nonce));
     }
@@ -117,9 +120,12 @@ impl Links {
                 self.packets.push_back(Packet { path, source: local, bytes });
             }
             Greeting::Answer { nonce, code, pass, addr } => {
-                let is_genuine = |far: &Far| code == invite.codes(nonce, far.purpose()).1;
-                if self.knocks.get(&nonce).is_some_and(is_genuine)
-                    && let Some((far, target)) = self.end_knock(nonce, path)
+                let Some(&far) = self.knocks.get(&nonce) else { return };
+                if code != invite.codes(nonce, far.purpose()).1 {
+                    let is_its = |&it: &u32| code == invite.codes_in(it, nonce, far.purpose()).1;
+                    self.news
+                        .extend(other_versions().into_iter().find(is_its).map(News::OtherVersion));
+                } else if let Some(target) = self.end_knock(far, nonce, path)
                     && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
                     && let config = self.settings.dialling(far.purpose(), pass)
                     && let Ok((handle, quic)) =
@@ -135,14 +141,25 @@ impl Links {
                     self.follow_up(now, handle);
                 }
             }
-            Greeting::Refusal(nonce) => {
-                if let Some((far, _)) = self.end_knock(nonce, path) {
-                    self.news.push_back(News::Refused(far));
-                    // Another path may still lead to the right peer, so the datagrams stay held.
-                    self.links.entry(far).or_default().failed = true;
-                }
+            Greeting::Refusal(nonce) => self.on_refusal(nonce, path),
+        }
+    }
+
+    /// Passes a refusal on as hearsay. It names no reason, so the first of an attempt is followed by knocks of other versions.
+    fn on_refusal(&mut self, nonce: Nonce, path: Path) {
+        let Some(&far) = self.knocks.get(&nonce) else { return };
+        let Some(link) = self.links.get_mut(&far) else { return };
+        let Some(attempt) = link.attempt(nonce, path) else { return };
+        if !std::mem::replace(&mut attempt.is_refused, true) {
+            for version in other_versions() {
+                let (code, _) = self.settings.invite.codes_in(version, nonce, far.purpose());
+                let bytes = Greeting::Knock(nonce, code, None).encode();
+                self.packets.push_back(Packet { path, source: None, bytes });
             }
         }
+        // Another path may still lead to the right peer, so the datagrams stay held.
+        link.failed = true;
+        self.news.push_back(News::Refused(far));
     }
 
     fn is_unasked(&mut self, path: Path) -> bool {
@@ -162,13 +179,20 @@ impl Links {
         self.own_ipv6.and_then(|_| self.links.get(&far)?.ipv6)
     }
 
-    /// Finds the unanswered knock that a reply along `path` is for, and marks it answered.
-    fn end_knock(&mut self, nonce: Nonce, path: Path) -> Option<(Far, Target)> {
-        let far = *self.knocks.get(&nonce)?;
-        let attempts = &mut self.links.get_mut(&far)?.attempts;
-        let attempt = attempts.iter_mut().find(|it| it.nonce == nonce && it.path == path)?;
+    /// Finds the unanswered knock that an answer along `path` is for, and marks it answered.
+    fn end_knock(&mut self, far: Far, nonce: Nonce, path: Path) -> Option<Target> {
+        let link = self.links.get_mut(&far)?;
+        let has_failed = link.failed;
+        let attempt = link.attempt(nonce, path)?;
         attempt.is_answered = true;
         self.knocks.remove(&nonce);
-        Some((far, attempt.target))
+        self.news.extend(has_failed.then_some(News::Answered(far)));
+        Some(attempt.target)
+    }
+}
+
+impl Link {
+    fn attempt(&mut self, nonce: Nonce, path: Path) -> Option<&mut Attempt> {
+        self.attempts.iter_mut().find(|it| it.nonce == nonce && it.path == path)
     }
 }

@@ -52,6 +52,9 @@ pub enum News {
     /// A member has knocked from a public IPv4 host that we never sent to, so no hole was punched for it.
     Reached,
     Refused(Far),
+    /// A link whose dial had failed has had a true answer.
+    Answered(Far),
+    OtherVersion(u32),
     OtherFounding(Far),
     Barred(Far, Barred),
 }

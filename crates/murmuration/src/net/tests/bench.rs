@@ -195,6 +195,8 @@ impl Internet {
                 Incoming::Refused(by) | Incoming::OtherFounding(by) => {
                     host.refused_by.insert(by);
                 }
+                Incoming::Answered(by) => _ = host.refused_by.remove(&by),
+                Incoming::OtherVersion(_) => {}
                 Incoming::Barred(_, why) => host.barred = Some(why),
                 Incoming::Moved { .. } => host.moves += 1,
             }

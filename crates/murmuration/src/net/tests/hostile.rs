@@ -362,8 +362,7 @@ fn knocks_through_a_relay_cannot_use_up_their_targets_share_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "the forged refusal is believed")]
-fn known_issue_whoever_sees_a_knock_can_forge_its_refusal() {
+fn a_forged_refusal_does_not_end_a_dial() {
     let mut net = Internet::new(&[Public, Public]);
     net.send(0, net.contact(1), 100);
     net.run(1);
@@ -373,11 +372,12 @@ fn known_issue_whoever_sees_a_knock_can_forge_its_refusal() {
     net.arrive(net.hosts[1].outside, net.hosts[0].outside, &Greeting::Refusal(nonce).encode());
     net.run(100);
     assert!(net.hosts[0].refused_by.is_empty(), "the forged refusal is believed");
+    net.run(200);
+    assert_eq!(net.hosts[1].received.len(), 1);
 }
 
 #[test]
-#[should_panic(expected = "it takes a false address")]
-fn known_issue_members_on_two_hosts_mislead_a_peer_that_has_one_honest_witness() {
+fn members_on_two_hosts_cannot_take_the_address_of_a_public_peer_that_has_one_honest_witness() {
     let mut net = Internet::new(&[Public; 4]);
     (1..3).for_each(|liar| net.hosts[liar].lie = Some(bystander(1)));
     for _ in 0..8 {
@@ -387,18 +387,44 @@ fn known_issue_members_on_two_hosts_mislead_a_peer_that_has_one_honest_witness()
     assert_eq!(net.contact(0).addr, net.hosts[0].outside, "it takes a false address");
 }
 
+/// Some providers use public addresses behind NAT.
 #[test]
-#[should_panic(expected = "the honest host is not dialled")]
-fn known_issue_several_keys_that_name_an_honest_host_keep_others_from_dialling_it() {
+fn a_liar_that_confirms_the_inside_address_of_a_peer_behind_nat_leaves_it_its_relay() {
+    let mut net = Internet::new(&[Nat, Relay, Public, Public, Public]);
+    net.hosts[0].options.listen = bystander(7000);
+    net.restart(0);
+    net.hosts[2].lie = Some(bystander(7000));
+    for _ in 0..8 {
+        (1..4).for_each(|to| net.send(0, net.contact(to), 100));
+        net.run(500);
+    }
+    net.send(4, net.contact(0), 100);
+    net.run(1000);
+    assert!(net.hosts[0].received.iter().any(|(from, _)| *from == id(4)));
+}
+
+/// For a minute, the keys that `liars` gives for each turn name an honest host. Then it is dialled for 3 s.
+fn dial_a_host_that_liars_name(liars: fn(usize) -> std::ops::Range<usize>) {
     let mut net = Internet::new(&[Public, Public]);
     let honest = net.contact(1);
     for turn in 1..630 {
         let addr = SocketAddr::new(honest.addr.ip(), 1);
-        (9..15).for_each(|liar| net.send(0, Contact { id: id(liar), addr, relay: None }, 100));
+        liars(turn).for_each(|liar| net.send(0, Contact { id: id(liar), addr, relay: None }, 100));
         if turn >= 600 {
             net.send(0, honest, 100);
         }
         net.run(100);
     }
     assert!(!net.hosts[1].received.is_empty(), "the honest host is not dialled");
+}
+
+#[test]
+fn several_keys_that_name_an_honest_host_do_not_keep_others_from_dialling_it() {
+    dial_a_host_that_liars_name(|_| 9..15);
+}
+
+#[test]
+#[should_panic(expected = "the honest host is not dialled")]
+fn known_issue_ever_new_keys_that_name_an_honest_host_keep_others_from_dialling_it() {
+    dial_a_host_that_liars_name(|turn| 9 + turn / 3..10 + turn / 3);
 }
