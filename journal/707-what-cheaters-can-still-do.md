@@ -2,7 +2,7 @@
 
 [92](92-attacking-catch-up-and-evictions.md#what-is-left), [99](99-attacking-the-council.md#what-is-left) and [security.md](../docs/security.md) admitted these, mostly from reading. Each was checked against the code.
 
-**Open.** No cure was tried. None changes what is delivered once it is sealed.
+**Open.** None changes what is delivered once it is sealed.
 
 | Fault | What a cure needs | Test |
 |---|---|---|
@@ -11,6 +11,21 @@
 | Two cheaters have a world throttled, with one parcel a round each | To go by the bytes that have come, and not by what a parcel's index claims. But in a true flood most never come | `known_issue_two_cheaters…` in [`stories/gangs.rs`](../crates/core/tests/stories/gangs.rs) |
 | Liars grind the lot for suggesters | A beacon | `known_issue_whoever_publishes_last_in_a_term…` in [`suggestion.rs`](../crates/core/src/order/suggestion.rs) |
 | A server that drips true rounds keeps a peer from skipping | A limit on how slow a server may be. An honest one on a bad line looks the same, so that would lose events that are retained | `known_issue_a_server_that_drips…` in [`stories/sources.rs`](../crates/core/tests/stories/sources.rs) |
+
+**Two cures for the throttle were tried, and dropped.** Both ended it in the test. Each was simulated with `sim scenarios/cheaters.toml --cheat flood_events --peers 400 --seconds 8 --seed 1`.
+
+| A round counts as holding | Calls accepted | Hung | Misses | p99 (ms) |
+|---|---|---|---|---|
+| What its parcels claim, as now | All | 0 | 0 | 2,334 |
+| Only the bytes that have come | 31% | 2,429 | 333 | 9,355 |
+| What they claim, up to eight times those bytes | All | 0 | 0 | 2,334 |
+
+The first fails in a true flood. The second does no harm here, but is no cure: the cheaters need only fill an eighth of a round, and in a busy world honest publishers do that for them.
+
+**No design cures the dripping server and keeps what is retained.** An honest server on a line that is slow enough sends the same messages at the same times, so a peer must skip past both or past neither.
+To skip would make a slow line cost events, where it may only cost time.
+
+No cure was tried for the other three.
 
 **Cured earlier.**
 
