@@ -367,3 +367,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [843](843-lines-that-cannot-carry-the-votes.md) Lines that cannot carry the votes
 - [844](844-a-crowd-at-one-server.md) A crowd of newcomers at one server
 - [845](845-a-search-of-every-family.md) A search of every family, and the old stuck seeds
+- [880](880-a-forged-refusal.md) One forged refusal stopped a newcomer
+- [881](881-liars-take-a-public-address.md) Two liars took a public peer's address away
+- [882](882-old-keys-use-up-a-hosts-knocks.md) A few keys used up the knocks at an honest host
+- [883](883-a-member-that-was-upgraded-alone.md) A member that was upgraded alone did not say so
