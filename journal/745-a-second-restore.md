@@ -15,5 +15,5 @@ Tests that resumed at the trusted end with no checksum made the very request tha
 **Cost.** After a trusted start, even a mere move, a game that saves no checksum must go back to a snapshot or the beginning. Before, it could still use saves from before the move.
 `murmuration tail` with no start then reads the whole log before it prints. With the liars' help, one seat's move has that effect at every peer.
 
-**What is left.** A guest's event can be sealed in the few rounds before the hellos are, and a guest's own peer passes a stale reader in that time. `known_issue_a_guest_delivers_an_event_before_it_knows…` shows that.
+**What was left.** A guest's event could be sealed in the few rounds before the hellos were, and a guest's own peer passed a stale reader in that time. See [902](902-events-before-the-trusted-hello.md).
 [802](802-a-snapshot-with-no-checksum.md) has since given that refusal its own error.

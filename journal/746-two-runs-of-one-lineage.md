@@ -13,4 +13,4 @@ Earlier segments that end with another are damage, and are set aside. A hole hol
 
 **Cost.** 16 bytes a segment.
 
-**What is left.** Segments that earlier versions wrote have no link, as `known_issue_segments_of_two_runs_that_have_no_links_make_one_log` shows.
+**What was left.** Segments that earlier versions wrote have no link. See [903](903-segments-with-no-link.md).

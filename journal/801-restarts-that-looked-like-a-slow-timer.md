@@ -14,4 +14,4 @@ The records hold no timer's rate. But a simulation with those restart times meas
 
 **Test.** `quick_restarts_of_its_neighbours_do_not_slow_a_peers_timer`, in the stories' `calls.rs`. A dev build with the fix kept every promise in that trial with that seed, in one run. The seed does not fix how processes are scheduled.
 
-**Cost.** After 16 lost heartbeats in a row, a link measures no pace for a second.
+**Cost.** After 16 lost heartbeats in a row, a link measures no pace for a second. [900](900-a-slow-timer-on-a-line-that-reorders.md) has since narrowed the rule for overtaken heartbeats.

@@ -4,7 +4,7 @@ All three were left by [253](253-a-bookmark-in-other-events.md) and [745](745-a-
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A reader of a lost run resumed among other events, at the position of a snapshot that had just been loaded | A snapshot had no checksum, so its position was exempt | It has one, made of its position and its hash, and nothing is exempt |
+| A reader of a lost run resumed among other events, at the position of a snapshot that had just been loaded | A snapshot had no checksum, so its position was exempt | It has one, made of its position and its hash, and is [exempt only without one](901-a-game-that-loaded-its-snapshot-too-early.md) |
 | A client that connected again after a `lost` gap was refused, and `tail --cursor` failed there | A gap had no checksum | It has one, made of its position. Such a reader knows that it lacks events, so any run may serve it |
 | After a mere move, a reader with no checksum was told that its events were given up | One error stood for both | The error is `checksum_needed`, and says why |
 

@@ -354,3 +354,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [800](800-a-resumed-follower-denied-its-calls.md) A resumed follower said `never` of calls that it had had accepted
 - [801](801-restarts-that-looked-like-a-slow-timer.md) Quick restarts looked like a slow timer, and the world crawled
 - [802](802-a-snapshot-with-no-checksum.md) A stale reader resumed at a snapshot, and others were told falsely that events were given up
+- [900](900-a-slow-timer-on-a-line-that-reorders.md) A slow timer stayed slow on a line that reorders
+- [901](901-a-game-that-loaded-its-snapshot-too-early.md) A guest's game was refused at the snapshot that it had just loaded
+- [902](902-events-before-the-trusted-hello.md) Events were sealed before a trusted seat's hello
+- [903](903-segments-with-no-link.md) Segments of two runs made one log, if they had no links
+- [904](904-a-cut-that-left-format-7.md) A repair's cut could leave a log that said format 7
+- [905](905-a-machine-that-goes-back-by-a-moment.md) A machine that goes back by a moment is barred

@@ -125,6 +125,7 @@ pub trait Disk: Send {
 
     /// Durably writes bytes over the same ones in a segment, which a failed sync may have left only in a
     /// cache. Called at the start only. The default suits a disk whose syncs cannot fail that way.
+    /// A repair, which works on the real files, also replaces a header with this.
     fn rewrite(&mut self, _segment: u64, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
         Ok(())
     }

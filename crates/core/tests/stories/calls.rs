@@ -141,3 +141,26 @@ fn quick_restarts_of_its_neighbours_do_not_slow_a_peers_timer() {
         assert!(village.accepts(0, "on we go"));
     }
 }
+
+#[test]
+fn a_slow_timer_is_corrected_on_a_line_that_reorders_heartbeats() {
+    let mut village = Village::of(4);
+    village.houses[0].expired = Some(Vec::new());
+    let is_corrected = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = is_corrected.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if from == 1 && matches!(frame, Frame::Heartbeat(it) if it.flags.timer_corrected) {
+            seen.set(true);
+        }
+    }));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for ms in 0..10_000 {
+        village.far.insert(1, Duration::from_millis(rng.u64(..=300)));
+        village.houses[1].timer_lag += Duration::from_micros(150);
+        if ms % 50 == 0 {
+            _ = village.publish(0, "move");
+        }
+        village.run(0.001);
+    }
+    assert!(is_corrected.get());
+}

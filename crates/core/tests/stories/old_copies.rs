@@ -88,8 +88,7 @@ fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
 
 /// The host's word is in its hello, which need not be in the first round that it seals.
 #[test]
-#[should_panic(expected = "it delivers before it knows")]
-fn known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_start() {
+fn a_guest_delivers_no_event_before_it_knows_of_its_hosts_trusted_start() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     village.houses[1].expired = Some(Vec::new());
     village.cut_power(0);
@@ -100,6 +99,36 @@ fn known_issue_a_guest_delivers_an_event_before_it_knows_of_its_hosts_trusted_st
         village.run(0.001);
     }
     assert!(village.with(1, |peer, _| peer.may_reuse_positions()), "it delivers before it knows");
+}
+
+/// A seat that was not trusted holds no event back, and may have its way in a contested round.
+#[test]
+#[should_panic(expected = "it delivers before it knows")]
+fn known_issue_a_guest_delivers_an_event_before_it_knows_that_one_of_its_hosts_was_trusted() {
+    for turn in 0..40 {
+        let mut village = Village::with_settings(4, |it| it.followers.extend([2, 3]));
+        village.houses[2].expired = Some(Vec::new());
+        village.run(0.037 * f64::from(turn));
+        (0..2).for_each(|seat| village.cut_power(seat));
+        for _ in 0..[0, 3, 10, 60][turn as usize % 4] {
+            _ = village.publish(2, "early");
+            village.run(0.1);
+        }
+        village.start(0, 0);
+        village.with(0, |peer, _| peer.note_trust());
+        village.start(1, 0);
+        for ms in 0.. {
+            if ms % 50 == 0 {
+                _ = village.publish(2, "early");
+            }
+            village.run(0.001);
+            if !village.story(2).is_empty() {
+                break;
+            }
+        }
+        let knows = village.with(2, |peer, _| peer.may_reuse_positions());
+        assert!(knows, "it delivers before it knows");
+    }
 }
 
 #[test]
@@ -329,6 +358,22 @@ fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_t
     assert!(matches!(fate(&mut village, 7), KeyFate::Delivered(_)));
     village.houses[1] = std::mem::take(&mut earlier.houses[1]);
     assert_ne!(fate(&mut village, 7), KeyFate::Never, "it denies a delivered call");
+}
+
+/// It takes that for a pause, and signs other parcels for rounds in which it has published.
+#[test]
+#[should_panic(expected = "it is barred")]
+fn known_issue_a_machine_that_goes_back_by_a_moment_is_barred_from_publishing() {
+    let [mut village, mut earlier] = [3, 3].map(Village::of);
+    for village in [&mut village, &mut earlier] {
+        village.houses[1].expired = Some(Vec::new());
+        (0..30).for_each(|key| _ = call(village, key));
+    }
+    village.run(0.3);
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.run(15.0);
+    assert_eq!(village.phase(1), Phase::Live);
+    assert!(village.accepts(1, "on we go"), "it is barred");
 }
 
 /// A cut looks like a resume, which is no cause to give a call up.

@@ -422,6 +422,7 @@ impl Village {
                         .insert((self.now + DELAY + far, self.serial), (index, to, datagram));
                 }
                 Output::Append(record) => {
+                    house.check_follows(&record);
                     house.unsynced.push(record);
                     house.appended += 1;
                     house.sync_at.get_or_insert(self.now + SYNC);
@@ -467,6 +468,20 @@ fn rewrite(datagram: &[u8], mut change: impl FnMut(&mut Frame)) -> Bytes {
 }
 
 impl House {
+    /// A log with no links relies on this to tell its own segments from another run's.
+    fn check_follows(&self, record: &Record) {
+        let Record::Checkpoint(checkpoint) = record else { return };
+        let mut earlier = self.disk.iter().chain(&self.unsynced).rev();
+        let last = earlier.find(|it| matches!(it, Record::Block(_) | Record::Checkpoint(_)));
+        match last {
+            Some(Record::Block(it)) if it.round() == checkpoint.round() => {
+                assert_eq!(it.chain(), checkpoint.chain())
+            }
+            Some(Record::Block(_)) => assert!(checkpoint.may_end_a_skip()),
+            _ => {}
+        }
+    }
+
     fn read(&self, read: Read) -> Vec<Record> {
         let is_dropped = |round| self.holes.iter().any(|hole| hole.contains(&round));
         let records = self.disk.iter().filter(|record| match record {

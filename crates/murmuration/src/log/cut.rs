@@ -2,7 +2,7 @@
 
 use murmuration_core::Round;
 
-use super::frame::{FRAME_BYTES, HEADER_BYTES, Kind, Label, Place};
+use super::frame::{FORMAT, FRAME_BYTES, HEADER_BYTES, Header, Kind, Label, Place};
 use super::scan::Scan;
 use crate::LogError;
 use crate::seam::Disk;
@@ -30,14 +30,20 @@ pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
         kept += FRAME_BYTES + body.len();
         has_record |= !body.is_empty();
     }
+    // A segment with no record left goes too, since only a checkpoint may follow a hole. The first stays.
+    let earlier = scan.segments.iter().rfind(|it| it.number < segment.number);
+    let last = earlier.filter(|_| !has_record).unwrap_or(segment);
+    if last.header.format != FORMAT {
+        // Earlier programs must refuse the log at every step. A header lies within one sector.
+        disk.rewrite(last.number, 0, &Header { format: FORMAT, ..last.header }.encode())?;
+    }
     let mut files = disk.segments()?;
     files.sort_unstable();
-    // A segment with no record left goes too, since only a checkpoint may follow a hole.
-    let first_gone = segment.number + u64::from(has_record);
-    for (number, _) in files.into_iter().rev().take_while(|&(number, _)| number >= first_gone) {
+    for (number, _) in files.into_iter().rev().take_while(|&(number, _)| number > last.number) {
         disk.remove(number)?;
     }
-    if has_record {
+    if last.number == segment.number {
+        let kept = if has_record { kept } else { HEADER_BYTES };
         disk.truncate(segment.number, kept as u64)?;
     }
     Ok(())

@@ -23,7 +23,8 @@
 //! frame with no body is a *mark*, written after each sync for this purpose alone.
 //!
 //! A mark that comes straight after the header is a *link*. In place of `synced` it has the body checksum of the
-//! log's last block with an event, or zero, and so shows earlier segments that are of another run. Older logs have none.
+//! log's last block with an event, or zero, and so shows earlier segments that are of another run. Older logs have none,
+//! and are judged by their records.
 //!
 //! A frame's own checksum starts from the segment's random salt and the frame's offset, so neither
 //! a payload nor a stale disk block can pass for a frame.

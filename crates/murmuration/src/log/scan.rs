@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::frame::Writer;
+use murmuration_core::{Record, Round};
+
+use super::frame::{Kind, Label, Writer};
 use super::retention;
 use super::segment::{Head, Segment, damage};
 use crate::LogError;
@@ -101,6 +103,7 @@ impl Scan {
             link = segment.spans.last().map_or(segment.link, |span| span.head.link).or(link);
             if (next.number == segment.number + 1 && !next.header.may_follow(segment.header))
                 || link.zip(next.link).is_some_and(|(own, named)| own != named)
+                || (next.link.is_none() && parts_from(disk, &segments[..=index], next))
             {
                 return Err(damage(segment.number, 0, "it is of another run than the next"));
             }
@@ -114,4 +117,29 @@ impl Scan {
         let foreign = self.segments.iter().find(is_foreign);
         foreign.map_or(Ok(()), |it| Err(LogError::OtherPeer { segment: it.number }))
     }
+}
+
+/// Whether the records show that a segment does not go on from the `earlier` ones. This stands in for the link
+/// that earlier versions did not write, and shows nothing across a hole or a skip.
+fn parts_from(disk: &mut dyn Disk, earlier: &[Segment], next: &Segment) -> bool {
+    let numbers = (0..next.number).rev();
+    let adjacent =
+        earlier.iter().rev().zip(numbers).take_while(|(it, number)| it.number == *number);
+    let has_round = |it: &&Segment| it.first_block.is_some() || it.start().is_some();
+    let last = adjacent.map(|(it, _)| it).find(has_round).filter(|it| it.first_block.is_some());
+    let end = |last: &Segment| last.spans.last()?.head.round;
+    let Some((last, end)) = last.zip(last.and_then(end)) else { return false };
+    let is_cut_short = |round: Round| round > end + 1;
+    let jumps = next.first_block.is_some_and(|it| is_cut_short(it.round));
+    let Some(at) = next.checkpoints.first() else { return jumps };
+    // Damage is for the read that needs the record to report.
+    let read = next.read(disk, at.bytes.clone(), &mut |_, _| true);
+    let Ok([Record::Checkpoint(checkpoint)]) = read.as_deref() else { return false };
+    if at.round != end {
+        return (jumps || is_cut_short(at.round + 1)) && !checkpoint.may_end_a_skip();
+    }
+    let Some(span) = last.spans.iter().find(|it| it.head.round == Some(end)) else { return false };
+    let mut is_end = |label: &Label, _| label.kind == Kind::Block && label.round == end;
+    let read = last.read(disk, span.bytes.clone(), &mut is_end);
+    matches!(read.as_deref(), Ok([Record::Block(block)]) if block.chain() != checkpoint.chain())
 }

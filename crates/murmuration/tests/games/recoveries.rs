@@ -196,18 +196,23 @@ fn a_place_without_its_checksum_is_refused_there_too_and_also_after_a_restart() 
     resume_in_a_restored_backup(|bookmark| bookmark.position.into(), restart);
 }
 
-/// The payload of the next event, or the code of the error.
-fn read(stream: &mut Subscription) -> Result<String, ErrorCode> {
-    loop {
-        match stream.next_timeout(PATIENCE).map_err(|it| it.code())?.unwrap() {
-            Delivery::Event(event) => return Ok(String::from_utf8_lossy(&event.payload).into()),
-            other => assert!(matches!(other, Delivery::Gap(Gap::Late { .. })), "{other:?}"),
-        }
-    }
+/// What a reader gets if the peer runs on, and needs no repair.
+#[derive(Debug, PartialEq)]
+enum Refusal {
+    GivenUpAfter(u64),
+    ChecksumNeeded(u64),
 }
 
-fn is_refused(outcome: &Result<String, ErrorCode>) -> bool {
-    matches!(outcome, Err(ErrorCode::GivenUp | ErrorCode::ChecksumNeeded))
+/// The payload of the next event.
+fn read(stream: &mut Subscription) -> Result<String, Refusal> {
+    match next_item(stream) {
+        Ok(Delivery::Event(event)) => Ok(String::from_utf8_lossy(&event.payload).into()),
+        Err(Stopped::GivenUp(GivenUp { stands, needs_repair: false })) => {
+            Err(Refusal::GivenUpAfter(stands.0))
+        }
+        Err(Stopped::ChecksumNeeded(position)) => Err(Refusal::ChecksumNeeded(position.0)),
+        other => panic!("{other:?}"),
+    }
 }
 
 /// Moves a lone host, which has one event, and publishes two more.
@@ -226,7 +231,7 @@ fn trusted_host(game: &Game) -> Node {
 fn after_a_trusted_start_positions_need_their_checksums_for_good() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
-    let told = Err(ErrorCode::ChecksumNeeded);
+    let told = Err(Refusal::ChecksumNeeded(2));
     assert_eq!(read(&mut ann.subscribe(Position(2))), told);
     let mut stream = after_the_first(&ann);
     assert_eq!(next(&mut stream).unwrap(), "moved");
@@ -249,7 +254,7 @@ fn known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
     };
     let early = read(&mut ann.subscribe(Position(2)));
     assert_eq!(after(&ann, 1), "moved");
-    assert!(is_refused(&early));
+    assert_eq!(early, Err(Refusal::ChecksumNeeded(2)));
     assert_eq!(after(&ann, 2), "on we go");
     ann.stop().wait();
     assert_eq!(after(&game.start("ann", None), 2), "on we go");
@@ -267,7 +272,8 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     bob.live().wait().unwrap();
     publish(&bob, &["later"]);
     let told = Err(GivenUp { stands: Position(0), needs_repair: false });
-    assert_eq!(read(&mut bob.subscribe(start.position)), Err(ErrorCode::ChecksumNeeded));
+    let bare = read(&mut bob.subscribe(start.position));
+    assert_eq!(bare, Err(Refusal::ChecksumNeeded(start.position.0)));
     // Its log has no checksum for the position at which it begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
     assert_eq!(next(&mut bob.subscribe(other)), told);
@@ -343,7 +349,35 @@ fn a_snapshot_of_a_trusted_folder_resumes_while_the_peer_has_that_very_snapshot(
     let ann = game.start("ann", None);
     assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
     assert_ne!(load(&ann, "another state"), loaded);
-    assert_eq!(read(&mut ann.subscribe(loaded)), Err(ErrorCode::GivenUp));
+    assert_eq!(read(&mut ann.subscribe(loaded)), Err(Refusal::GivenUpAfter(0)));
+}
+
+/// The snapshot comes with no checksum, since the guest has yet to hear that one is needed.
+#[test]
+fn a_guests_game_goes_on_from_the_snapshot_that_it_loaded_before_its_hosts_trusted_start() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    let guest = |host: Option<&Node>| {
+        let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+        options.join.extend(host.map(|it| it.status().contact.into()));
+        options.follow_only = true;
+        game.run(options)
+    };
+    let bob = guest(Some(&ann));
+    publish(&ann, &["before"]);
+    bob.put_snapshot(after_the_first(&bob).bookmark(), "state").wait().unwrap();
+    ann.stop().wait();
+    bob.stop().wait();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
+    options.trust_folder = true;
+    let bob = guest(None);
+    let loaded = bob.snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
+    let mut stream = bob.subscribe(loaded);
+    options.join.push(bob.status().contact.into());
+    let ann = game.run(options);
+    publish(&ann, &["moved", "on we go"]);
+    assert_eq!(read(&mut stream).unwrap(), "moved");
+    assert_eq!(read(&mut bob.subscribe(Position(2))), Err(Refusal::ChecksumNeeded(2)));
 }
 
 /// Games resume at a snapshot's bare position wherever no checksum is needed, which is the same request.
@@ -358,13 +392,14 @@ fn known_issue_a_bare_position_that_was_given_up_resumes_at_a_snapshot_that_was_
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["Ann's island", "Ann's ship"]);
     let cat = game.enter("cat", Some(&ann));
-    assert!(is_refused(&read(&mut cat.subscribe(Position(2)))));
+    let told = Err(Refusal::GivenUpAfter(0));
+    assert_eq!(read(&mut cat.subscribe(Position(2))), told);
     let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
     next(&mut stream).unwrap();
     cat.put_snapshot(stream.bookmark(), "Ann's world").wait().unwrap();
     cat.snapshot(Position(0)).wait().unwrap().unwrap();
     let resumed = read(&mut cat.subscribe(Position(2)));
-    assert!(is_refused(&resumed), "after Bob's island it reads {resumed:?}");
+    assert_eq!(resumed, told, "after Bob's island it reads {resumed:?}");
 }
 
 /// The longer backup knows nothing of the run that went on from the shorter.
@@ -379,7 +414,8 @@ fn a_place_without_its_checksum_is_refused_when_a_second_restore_brings_back_the
         let first = game.run(options);
         publish(&first, &["spent the money"]);
         let resumed = read(&mut first.subscribe(stream.position()));
-        assert!(is_refused(&resumed), "after \"kept the island\" it reads {resumed:?}");
+        let told = Err(Refusal::ChecksumNeeded(2));
+        assert_eq!(resumed, told, "after \"kept the island\" it reads {resumed:?}");
         first.stop().wait();
         game.start("backup", None)
     };
@@ -425,8 +461,10 @@ fn resume_in_a_restored_backup(
     let ann = game.run(options);
     publish(&ann, &["kept the island", "built on the island"]);
     let ann = meanwhile(&game, ann);
-    let resumed = read(&mut ann.subscribe(save(stream.bookmark())));
-    assert!(is_refused(&resumed), "after \"sold the island\" it reads {resumed:?}");
+    let place = save(stream.bookmark());
+    let told = place.checksum.map_or(Refusal::ChecksumNeeded(2), |_| Refusal::GivenUpAfter(0));
+    let resumed = read(&mut ann.subscribe(place));
+    assert_eq!(resumed, Err(told), "after \"sold the island\" it reads {resumed:?}");
 }
 
 #[test]

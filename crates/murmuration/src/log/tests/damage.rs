@@ -252,15 +252,68 @@ fn unlink(segment: &mut Vec<u8>) {
 }
 
 #[test]
+fn segments_of_another_run_that_have_no_links_are_set_aside() {
+    pour_segments_without_links(0, 30);
+}
+
+/// The rounds that would tell are gone.
+#[test]
 #[should_panic(expected = "it reads the other run's event")]
-fn known_issue_segments_of_two_runs_that_have_no_links_make_one_log() {
+fn known_issue_segments_of_two_runs_that_have_no_links_make_one_log_across_a_hole() {
+    pour_segments_without_links(7, 1000);
+}
+
+/// What a lone founder with one event writes, up to its second checkpoint.
+fn a_stretch_with(event: &'static str) -> Vec<Record> {
+    let (mut peer, mut records, mut is_published) = (founder(), Vec::new(), false);
+    for now in (0..).map(|step| Time(step * 10_000)) {
+        peer.handle_synced(now, LogIndex(records.len() as u64));
+        peer.handle_timeout(now);
+        is_published = is_published || peer.broadcast(now, event.into(), None).is_ok();
+        while let Some(output) = peer.poll_output() {
+            let Output::Append(record) = output else { continue };
+            records.push(record);
+            if matches!(records[..], [_, .., Record::Checkpoint(_)]) {
+                return records;
+            }
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_checkpoint_with_no_link_shows_whether_it_follows_the_rounds_before_it() {
+    let [own, other] = ["kept", "sold"].map(a_stretch_with);
+    let (Record::Checkpoint(next), own) = own.split_last().unwrap() else { unreachable!() };
+    let other = &other[..other.len() - 1];
+    let skip = Arc::new(next.superseded());
+    let (own_half, other_half) = (&own[..own.len() / 2], &other[..other.len() / 2]);
+    let cases = [
+        (own, next, true),
+        (own_half, &skip, true),
+        (other, next, false),
+        (other_half, next, false),
+    ];
+    for (case, (earlier, next, stays)) in cases.into_iter().enumerate() {
+        let disk = Memory::default();
+        let (mut log, _) = Log::open(Box::new(disk.clone()), ME, 1 << 30).unwrap();
+        log.commit(&[earlier, &[Record::Checkpoint(next.clone())]].concat()).unwrap();
+        let disk = disk.altered(|_, segment, _| unlink(segment));
+        let stream = disk.open().unwrap().0.deliveries(Cursor::default()).unwrap();
+        assert_eq!(stream[0].0 != lost(1), stays, "case {case}");
+    }
+}
+
+fn pour_segments_without_links(first_quiet: u64, second_quiet: u64) {
     let (mut first, mut second) = (Growing::new(), Growing::new());
     first.grow(2, 1);
     second.disk = first.disk.altered(|_, _, _| {});
     (second.log, second.round) = (second.disk.open().unwrap().0, 3);
     first.log.commit(&[block_of(3, 2, 1, b"sold")]).unwrap();
+    first.round = 3;
+    first.grow(first_quiet, 0);
     second.log.commit(&[block_of(3, 2, 1, b"kept")]).unwrap();
-    second.grow(30, 0);
+    second.grow(second_quiet, 0);
     second.grow(1, 1);
     lock(&second.disk.0).files.extend(lock(&first.disk.0).files.clone());
     second.disk = second.disk.altered(|_, segment, _| unlink(segment));

@@ -28,6 +28,8 @@ struct Platter {
     files: BTreeMap<u64, (Vec<u8>, usize)>,
     /// The disk is full after this many more bytes.
     room: Option<usize>,
+    /// The power fails after so many more removals.
+    removals: Option<usize>,
     /// The segments that were set aside.
     aside: Vec<u64>,
     /// The next read of this segment gives a wrong byte at this offset.
@@ -84,8 +86,18 @@ impl Disk for Memory {
         self.sync(segment)
     }
 
+    fn rewrite(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let files = &mut lock(&self.0).files;
+        files.get_mut(&segment).unwrap().0[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
     fn remove(&mut self, segment: u64) -> io::Result<()> {
-        lock(&self.0).files.remove(&segment);
+        let platter = &mut *lock(&self.0);
+        if let Some(left) = &mut platter.removals {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        platter.files.remove(&segment);
         Ok(())
     }
 
@@ -263,8 +275,7 @@ fn a_crash_at_any_byte_of_an_upgrade_loses_nothing_and_hides_no_copy() {
 
 /// A repair begins a segment of format 8 after its cut, and a crash can come between the two.
 #[test]
-#[should_panic(expected = "an earlier program opens it")]
-fn known_issue_a_cut_can_leave_a_log_that_says_format_7() {
+fn a_cut_leaves_no_log_that_says_format_7() {
     let old = written(&[block(1), block(2)]).0.altered(|_, bytes, _| {
         let header = frame::Header::decode(bytes).unwrap().unwrap();
         bytes[..super::HEADER_BYTES]
@@ -274,6 +285,31 @@ fn known_issue_a_cut_can_leave_a_log_that_says_format_7() {
     let mut disk = old.altered(|_, _, _| {});
     super::cut::cut_after(&mut disk, Round(1)).unwrap();
     assert_eq!(disk.open().unwrap().0.last().header.format, 8, "an earlier program opens it");
+}
+
+/// The cut may fall within a segment, between two, or before them all.
+#[test]
+fn a_crash_at_any_step_of_a_cut_leaves_a_segment_of_format_8() {
+    let records = Vec::from_iter((1..=12).map(block));
+    for (last, removals) in (0..12).flat_map(|last| (0..8).map(move |it| (last, it))) {
+        let mut disk = written(&records).0.altered(|_, bytes, _| {
+            let header = frame::Header::decode(bytes).unwrap().unwrap();
+            bytes[..super::HEADER_BYTES]
+                .copy_from_slice(&frame::Header { format: 7, ..header }.encode());
+        });
+        disk.open().unwrap().0.upgrade(true).unwrap();
+        lock(&disk.0).removals = Some(removals);
+        _ = cut_after(&mut disk, Round(last));
+        let format = |bytes: &[u8]| frame::Header::decode(bytes).unwrap().unwrap().format;
+        assert!(lock(&disk.0).files.values().any(|it| format(&it.0) == 8), "{last}, {removals}");
+        lock(&disk.0).removals = None;
+        cut_after(&mut disk, Round(last)).unwrap();
+        let (mut log, kept) = disk.open().unwrap();
+        assert_eq!(encoded(&kept), encoded(&records[..last as usize]));
+        log.branch().unwrap();
+        log.commit(&records[last as usize..]).unwrap();
+        assert_eq!(encoded(&disk.open().unwrap().1), encoded(&records));
+    }
 }
 
 #[test]
