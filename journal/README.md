@@ -371,3 +371,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [881](881-liars-take-a-public-address.md) Two liars took a public peer's address away
 - [882](882-old-keys-use-up-a-hosts-knocks.md) A few keys used up the knocks at an honest host
 - [883](883-a-member-that-was-upgraded-alone.md) A member that was upgraded alone did not say so
+- [900](900-a-slow-timer-on-a-line-that-reorders.md) A slow timer stayed slow on a line that reorders
+- [901](901-a-game-that-loaded-its-snapshot-too-early.md) A guest's game was refused at the snapshot that it had just loaded
+- [902](902-events-before-the-trusted-hello.md) Events were sealed before a trusted seat's hello
+- [903](903-segments-with-no-link.md) Segments of two runs made one log, if they had no links
+- [904](904-a-cut-that-left-format-7.md) A repair's cut could leave a log that said format 7
+- [905](905-a-machine-that-goes-back-by-a-moment.md) A machine that goes back by a moment is barred
