@@ -67,8 +67,9 @@ impl Peer {
         }
     }
 
-    /// Whether the round after the head has a parcel that this peer made when it knew of a later recovery. The
-    /// owner's history had that round already, so this is another.
+    /// Whether the round after the head has a parcel that this run made when it knew of a later recovery. The
+    /// owner's history had that round already, so this is another. Its key is not enough: a machine that is
+    /// resumed with its old memory finds parcels there that it has forgotten.
     pub(super) fn is_resealed_before_recovery(&mut self, set: &ParcelSet) -> bool {
         let Some(head) = self.replica.as_ref().map(|it| it.ledger.head) else { return false };
         let is_overtaken = self.fence.is_known()
@@ -76,7 +77,7 @@ impl Peer {
         let since = &mut self.resealed.overtaken_at;
         *since = since.or(Some(head)).filter(|_| is_overtaken);
         since.is_some_and(|it| head >= it + WINDOW)
-            && set.parcels().iter().any(|it| it.author == self.me)
+            && set.parcels().iter().any(|it| self.publisher.has_in_flight(&it.hash))
     }
 
     fn resealed_rounds(&self) -> &[(Round, Term, Arc<Sum>)] {
@@ -139,9 +140,9 @@ impl Peer {
             && signers
                 .iter()
                 .any(|it| council.id(it.seat) == self.me && it.memory != Memory::Blank);
-        if !(has_forgotten || council.checks_like(&ledger.term(ledger.head + 1).council))
-            || self.notary.judge(&term, rival) != Verdict::Certificate
-        {
+        let sits = !self.catchup.is_wary(ledger)
+            && council.checks_like(&ledger.term(ledger.head + 1).council);
+        if !(has_forgotten || sits) || self.notary.judge(&term, rival) != Verdict::Certificate {
             return;
         }
         let others = (0..council.len() as u16).map(|seat| council.id(seat));

@@ -179,9 +179,10 @@ impl Witness {
     }
 }
 
-/// Whether every proof of the councils that are fixed needs this peer's vote, so that nobody can make one up.
-fn seals_nothing_without(own: &Ledger, me: PeerId) -> bool {
-    own.councils().all(|it| it.seat_of(me).is_some() && it.thresholds().quorum() == it.len())
+/// Whether a recheck has a use: one of the councils that are fixed is small, and not all need this peer's vote.
+fn may_be_misled(own: &Ledger, me: PeerId) -> bool {
+    own.councils().any(|it| !it.is_large())
+        && own.councils().any(|it| it.seat_of(me).is_none() || it.thresholds().quorum() < it.len())
 }
 
 /// What the world may need of a peer. One that may be needed goes on with proofs alone once it has lost
@@ -246,10 +247,12 @@ impl Vetting {
     }
 
     /// Begins again as a recheck, unless it is under way or has lately been. The head last `moved` then.
-    pub fn recheck_if_stale(&mut self, now: Time, moved: Time) {
+    pub fn recheck_if_stale(&mut self, now: Time, moved: Time, (me, own): (PeerId, &Ledger)) {
         if self.is_over
             && self.run.is_none()
             && now.since(self.began.map_or(moved, |it| it.max(moved))) > STALE_AFTER
+            // One that ended unasked would begin again with each datagram, and no certificate would ever count.
+            && may_be_misled(own, me)
         {
             let Self { standing, vouched, .. } = *self;
             *self = Self { standing, vouched, is_recheck: true, ..Self::default() };
@@ -513,7 +516,7 @@ impl Vetting {
         }
         self.is_recheck &= !is_new
             && roots.lists_contacts_that_stay(origin)
-            && own.is_some_and(|own| self.is_wary(own) && !seals_nothing_without(own, me));
+            && own.is_some_and(|own| may_be_misled(own, me));
         if !(is_new || self.is_recheck || (self.is_returning && has_lasting)) {
             self.is_over = true;
             return self.run.is_some();
@@ -551,8 +554,7 @@ impl Vetting {
         }
         let may_all_go = !roots.lists_contacts_that_stay(origin);
         // Lasting contacts that come back together know that they are behind, and would wait for each other.
-        let is_awaited =
-            self.counts_itself && self.delay(now) == Some(Cause::LastingContactsDisagree);
+        let is_awaited = self.counts_itself && self.is_majority(|it| it.is_fresh(now));
         let may_go_on =
             !self.is_strict || is_awaited || (may_all_go && self.has_outlived_witnesses(own));
         if may_go_on && (self.witnesses.is_empty() || self.delay(now).is_some()) {

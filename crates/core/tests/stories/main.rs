@@ -42,6 +42,7 @@ mod overruled;
 mod owner;
 mod presence;
 mod quiet;
+mod rechecks;
 mod reopening;
 mod returning;
 mod roots;

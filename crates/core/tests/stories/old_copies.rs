@@ -1022,6 +1022,23 @@ fn a_fork_that_hears_of_a_later_recovery_stops_before_it_reaches_that_round() {
     assert_eq!((village.phase(0), village.story(0).len()), (Phase::Diverged, 1));
 }
 
+/// Its later parcels are in the rounds before the recovery, and it hears of that before it has those.
+#[test]
+fn a_follower_with_its_old_memory_is_not_stopped_by_a_later_recovery() {
+    let [mut village, mut earlier] =
+        [3, 3].map(|size| Village::with_settings(size, |it| _ = it.followers.insert(1)));
+    village.run(10.0);
+    assert!(village.accepts(1, "accepted"));
+    village.run(5.0);
+    [1, 2].into_iter().for_each(|index| village.cut_power(index));
+    village.run(5.0);
+    recover_at(&mut village, 0);
+    village.run(10.0);
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.run(30.0);
+    assert_eq!((village.phase(1), village.story(1)), (Phase::Live, vec!["accepted".into()]));
+}
+
 /// A guest has followed a fork for so long, and had so many events. Then its player gives it a ticket of the
 /// true world, which has had one event, and no longer has the rounds that the guest asks for.
 fn assert_guest_of_a_fork_does_not_skip(seconds: f64, events: usize) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
+use crate::forgery::tell;
 use crate::steps::{
     STRETCH, assert_gets_on, forget_checkpoints, lost_gaps, recover, run_to, status,
 };
@@ -382,6 +383,41 @@ fn two_past_seats_do_not_mislead_a_restarted_third_whose_lasting_contacts_answer
 #[test]
 fn nor_one_that_was_only_cut_off() {
     assert_finds_the_true_history(&mut seat_that_was_away_while_two_turned_liars(false, false), 2);
+}
+
+/// The third seat was rebooted before it was cut off. The two seal those rounds again without it.
+#[test]
+fn two_past_seats_do_not_stop_a_third_with_a_second_proof_while_it_rechecks() {
+    let mut village = Village::of(3);
+    (0..3).for_each(|index| village.cut_power(index));
+    let old = [0, 1].map(|index| village.houses[index].disk.clone());
+    let first = old[0].iter().filter(|it| matches!(it, Record::Block(_))).count();
+    (0..3).for_each(|index| village.start(index, 0));
+    village.settle();
+    (3..8).for_each(|_| _ = village.add(0));
+    village.isolate(&[2]);
+    village.run(40.0);
+    assert!(village.accepts(3, "true"));
+    village.isolate(&[0, 1]);
+    for (index, disk) in old.into_iter().enumerate() {
+        village.swap_disk(index, disk);
+        village.start(index, index);
+        village.with(index, |peer, _| peer.assume_first_run());
+    }
+    village.run(10.0);
+    village.lasting_contacts = vec![3, 4, 5];
+    village.renew_roots(2, 0);
+    village.cut.retain(|&(from, to)| from.min(to) < 2);
+    let proofs = village.houses[0].disk.iter().filter_map(|record| match record {
+        Record::Block(block) if block.round().0 > first as u64 => block.proof(),
+        _ => None,
+    });
+    // Each has its own allowance.
+    for (proof, from) in Vec::from_iter(proofs).into_iter().zip([0, 1].repeat(4)) {
+        tell(&mut village, from, 2, &Frame::Message(Message::Rival(proof)));
+    }
+    assert_ne!(village.phase(2), Phase::Diverged);
+    assert_finds_the_true_history(&mut village, 2);
 }
 
 /// It cannot tell them from lasting contacts that are gone, in a world that holds for its vote.
