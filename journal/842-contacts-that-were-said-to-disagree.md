@@ -10,4 +10,4 @@
 
 **Test.** `contacts_that_have_not_joined_are_not_said_to_disagree` in [`stories/old_councils.rs`](../crates/core/tests/stories/old_councils.rs).
 
-**Cost.** None. Only the status changes.
+**Cost.** None. Only the status changes, once [921](921-lasting-contacts-that-waited-for-each-other.md) is fixed.

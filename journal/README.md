@@ -367,3 +367,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [843](843-lines-that-cannot-carry-the-votes.md) Lines that cannot carry the votes
 - [844](844-a-crowd-at-one-server.md) A crowd of newcomers at one server
 - [845](845-a-search-of-every-family.md) A search of every family, and the old stuck seeds
+- [920](920-two-seats-that-took-no-certificate.md) Two seats took no certificate after a long stall
+- [921](921-lasting-contacts-that-waited-for-each-other.md) Lasting contacts that came back together waited for each other
+- [922](922-a-replay-that-was-vetted-twice.md) A seat that had lost its log was vetted twice
+- [923](923-a-resumed-follower-that-stopped.md) A resumed follower took its own old parcel for a fork
+- [924](924-a-second-proof-during-a-recheck.md) A second proof stopped a seat that was rechecking
+- [925](925-a-search-for-false-stops.md) A search for false stops and new waits
