@@ -377,3 +377,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [903](903-segments-with-no-link.md) Segments of two runs made one log, if they had no links
 - [904](904-a-cut-that-left-format-7.md) A repair's cut could leave a log that said format 7
 - [905](905-a-machine-that-goes-back-by-a-moment.md) A machine that goes back by a moment is barred
+- [920](920-two-seats-that-took-no-certificate.md) Two seats took no certificate after a long stall
+- [921](921-lasting-contacts-that-waited-for-each-other.md) Lasting contacts that came back together waited for each other
+- [922](922-a-replay-that-was-vetted-twice.md) A seat that had lost its log was vetted twice
+- [923](923-a-resumed-follower-that-stopped.md) A resumed follower took its own old parcel for a fork
+- [924](924-a-second-proof-during-a-recheck.md) A second proof stopped a seat that was rechecking
+- [925](925-a-search-for-false-stops.md) A search for false stops and new waits
