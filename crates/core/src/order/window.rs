@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::chain::block::Block;
 use crate::chain::council::Term;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelId, ParcelSet};
+use crate::chain::parcel::{Header, Parcel, ParcelId, ParcelSet};
 use crate::chain::sum::Sum;
 use crate::net::Net;
 use crate::order::round::OpenRound;
@@ -113,7 +113,12 @@ impl Window {
         // A parcel is void behind one that was left out, which may hold the start of its first event.
         let is_cut_off =
             |ParcelId { slot, index }| (0..index).any(|index| left_out(ParcelId { slot, index }));
-        let void = block.set.parcels().iter().zip(&*block.counted).filter(|it| !it.1);
+        // It has lost nothing if another parcel has counted for its sequence number.
+        let is_repeated = |it: &Header| {
+            it.sequence.wrapping_sub(ledger.account(it.name.slot).sequence).cast_signed() < 0
+        };
+        let void = block.set.parcels().iter().zip(&*block.counted);
+        let void = void.filter(|it| !it.1 && !is_repeated(&it.0.header));
         let void = void.map(|it| (it.0.header.name, it.0)).filter(|&(name, _)| {
             name.is_ordinary() && done.pool.versions(name).next().is_some() && is_cut_off(name)
         });

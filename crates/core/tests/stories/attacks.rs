@@ -6,6 +6,7 @@ use std::rc::Rc;
 use murmuration_core::wire::{Application, Change, Frame, Header, Message, Signer, Signers, Sum};
 use murmuration_core::{Phase, Round, Scheme};
 
+use crate::forgery::tell;
 use crate::owner::{begin_recovery, enact, recover};
 use crate::village::{Village, identity};
 
@@ -80,6 +81,20 @@ fn a_parcel_from_the_history_that_the_owner_gave_up_is_not_delivered_in_the_reco
     replay(&mut village, &Vec::from_iter(balls));
     assert_eq!(village.story(HOST), [""; 0]);
     assert!(village.with(HOST, |peer, now| peer.status(now).counters.dropped_forged) > 0);
+}
+
+/// Late parcels are checked by the anchors of their own rounds, which may be from before the recovery.
+#[test]
+fn nor_is_it_delivered_or_reported_if_it_comes_again_and_again_until_its_round_is_long_past() {
+    let (mut village, kept) = recovered_from_a_backup();
+    let frames = kept.iter().flat_map(|it| Frame::parse(it).flatten());
+    let balls = Vec::from_iter(frames.filter(|it| matches!(it, Frame::Ball(..))));
+    assert!(!balls.is_empty());
+    for _ in 0..90 {
+        balls.iter().for_each(|ball| tell(&mut village, LIAR, HOST, ball));
+        village.run(1.0);
+    }
+    assert_eq!((village.story(HOST), &village.houses[HOST].gaps), (vec![], &vec![]));
 }
 
 #[test]

@@ -190,3 +190,21 @@ fn a_large_event_is_reported_once_whichever_of_its_pieces_are_late() {
         assert_eq!((village.story(HOST).len(), late_events(&village, HOST)), (0, 1), "{late:?}");
     }
 }
+
+/// A publisher whose first parcel seems lost stamps both again, here for the same round.
+#[test]
+fn a_void_parcel_is_not_reported_if_its_round_has_delivered_a_repeat_of_it() {
+    let mut village = Village::of(3);
+    let first = Header::peek(&intercept(&mut village, BOB, "one")).unwrap();
+    village.kill(BOB);
+    for (index, place, payload) in [(1, 1, b"two"), (2, 0, b"one"), (3, 1, b"two")] {
+        let (name, mut items) = (ParcelId { index, ..first.name }, Vec::new());
+        Item::Event(payload, None).write(&mut items);
+        let header = Header { name, sequence: first.sequence + place, ..first };
+        let parcel = Parcel::sign(&village.world.id(), &identity(BOB), header, &items);
+        hand_over(&mut village, BOB, &[HOST, CAT], &parcel);
+    }
+    village.run(3.0);
+    assert_eq!(village.story(HOST), ["one", "two"]);
+    assert_eq!(late_events(&village, HOST), 0);
+}
