@@ -6,7 +6,7 @@ Two holes in the fix of [733](733-a-restart-before-the-join.md). **Fixed.**
 
 **Cause.** `way-in` was read only if there was a log. And it was written only if there was none, so a fresh ticket at a second start was forgotten at the third.
 
-**Fix.** Until the log shows that the peer has been a member, every start with contacts writes the file, and every start with none reads it. With no log, it does so only if there is no `way-back`.
+**Fix.** Until the log shows that the peer has been a member, every start with contacts writes the file, and every start with none reads it. With no log, it did so only if there was no `way-back`, until [910](910-roots-of-another-world-or-an-older-time.md).
 
 **A first version** also used the file after a repair, and in a world of another founding, where it named a given-up checkpoint or the wrong friends. Two older tests showed that. A repair now removes it.
 

@@ -358,3 +358,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [821](821-a-ticket-that-lost-its-mark.md) A ticket lost its mark on the way to a running peer
 - [822](822-a-restart-before-the-first-answer.md) A restarted newcomer forgot its ticket, or went back to an older one
 - [823](823-two-more-late-events-with-no-gap.md) Two more kinds of late event were dropped with no gap
+- [910](910-roots-of-another-world-or-an-older-time.md) A restart with no log took the wrong roots
+- [911](911-a-late-gap-for-a-delivered-repeat.md) A `late` gap for an event that its round delivered

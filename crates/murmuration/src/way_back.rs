@@ -18,6 +18,7 @@ use crate::{CheckpointId, NamedContact, Options, Phase};
 /// A line for the world and its founding, one for the checkpoint, and one for each member.
 pub(crate) const FILE: &str = "way-back";
 /// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
+/// Then the world that they were for, and what `way-back` said at that time.
 pub(crate) const GIVEN_FILE: &str = "way-in";
 /// How often a peer looks whether it has other members to name. It writes at once if it has, and else
 /// only so often, since a busy world has a checkpoint every few seconds.
@@ -32,22 +33,36 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
         return None;
     }
     let path = options.data_dir.join(GIVEN_FILE);
-    let kept = || postcard::from_bytes(&std::fs::read(&path).ok()?).ok();
-    let is_bare = options.join.is_empty() && options.trust.is_none();
-    if has_log && is_bare {
-        (options.trust, options.mark, options.join) = kept()?;
-        return take(options);
-    }
-    let given = (options.trust, options.mark, &options.join);
-    let given = postcard::to_stdvec(&given).expect("plain data always encodes");
-    // A `way-back` that is of no use, as in another world, shows that these roots are stale too.
-    let (noted, has_joined) = (take(options), options.data_dir.join(FILE).exists());
-    if !options.join.is_empty() {
-        if let Err(error) = write_whole(&path, &given, true) {
-            tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
+    let world = world_name(&options.world.world, options.world.founding);
+    let way_back = std::fs::read(options.data_dir.join(FILE)).unwrap_or_default();
+    let kept = || {
+        let bytes = std::fs::read(&path).ok()?;
+        let (roots, rest) = postcard::take_from_bytes(&bytes).ok()?;
+        // An earlier version wrote only the roots, and read them only if there was a log.
+        let is_current = postcard::from_bytes::<(&str, &[u8])>(rest).map_or(has_log, |it| {
+            let is_of_world = it.0.starts_with(&world) || world.starts_with(it.0);
+            // A peer that has rewritten `way-back` has got in with these roots, and knows better ones.
+            is_of_world && (has_log || it.1 == way_back)
+        });
+        is_current.then_some(roots)
+    };
+    // Only a host that is known to have founded its world looks for it.
+    let founds = options.found && (options.world.founding.is_none() || options.world.is_guests());
+    if options.join.is_empty() && options.trust.is_none() && (has_log || !founds) {
+        match kept() {
+            Some(roots) => (options.trust, options.mark, options.join) = roots,
+            None if has_log => return None,
+            None => {}
         }
-    } else if let Some(kept) = kept().filter(|_| is_bare && !options.found && !has_joined) {
-        (options.trust, options.mark, options.join) = kept;
+        options.found &= options.join.is_empty();
+    }
+    let given = ((options.trust, options.mark, &options.join), (&world, &way_back));
+    let given = postcard::to_stdvec(&given).expect("plain data always encodes");
+    let noted = take(options);
+    if !options.join.is_empty()
+        && let Err(error) = write_whole(&path, &given, true)
+    {
+        tracing::warn!(%error, "cannot note the contacts, so give them again if this peer stops before it has joined");
     }
     noted
 }
@@ -96,5 +111,80 @@ pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
 fn write(data_dir: &Path, text: &str) {
     if let Err(error) = write_whole(&data_dir.join(FILE), text.as_bytes(), true) {
         tracing::warn!(%error, "cannot note where the world is, so this peer would need a ticket if it lost its log");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use murmuration_core::Founding;
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::{Gap, PeerId, Position, WorldFile};
+
+    /// A folder with no peer in it. A contact is known by the byte that its key repeats.
+    struct Folder(TempDir, WorldFile);
+
+    fn contact(key: u8) -> NamedContact {
+        format!("{}@127.0.0.1:1", PeerId([key; 32])).parse().unwrap()
+    }
+
+    impl Folder {
+        fn new() -> Self {
+            let mut world = WorldFile::generate().0;
+            world.founding = Some(Founding(Default::default()));
+            Self(TempDir::new().unwrap(), world)
+        }
+
+        fn note(&self, key: u8) {
+            let name = world_name(&self.1.world, self.1.founding);
+            write(
+                self.0.path(),
+                &format!("{name}\n{}\n{}\n", CheckpointId::default(), contact(key)),
+            );
+        }
+
+        /// The contact that a start goes by.
+        fn start(&self, is_host: bool, log: &[Record], given: Option<u8>) -> u8 {
+            let mut options = Options::new(self.1.clone(), self.0.path());
+            options.join.extend(given.map(contact));
+            options.found = is_host && given.is_none();
+            recall(&mut options, log);
+            assert!(!options.found);
+            options.join[0].id().0[0]
+        }
+    }
+
+    fn some_log() -> [Record; 1] {
+        [Record::Gap(Gap::Late { after: Position(0), count: 1 })]
+    }
+
+    #[test]
+    fn a_host_or_guest_with_no_log_goes_by_its_last_ticket_until_it_has_noted_other_members() {
+        for is_host in [false, true] {
+            let folder = Folder::new();
+            let start = |given| folder.start(is_host, &[], given);
+            folder.note(1);
+            assert_eq!([None, Some(2), None, None].map(start), [1, 2, 2, 2]);
+            folder.note(3);
+            assert_eq!([None, None].map(start), [3, 3]);
+        }
+    }
+
+    #[test]
+    fn a_newcomer_with_a_log_goes_by_its_last_ticket() {
+        let folder = Folder::new();
+        folder.start(false, &[], Some(1));
+        let start = |given| folder.start(false, &some_log(), given);
+        assert_eq!([None, Some(2), None].map(start), [1, 2, 2]);
+    }
+
+    #[test]
+    fn the_roots_that_an_earlier_version_kept_are_read() {
+        let folder = Folder::new();
+        let roots = (None::<CheckpointId>, None::<crate::Mark>, vec![contact(1)]);
+        let bytes = postcard::to_stdvec(&roots).unwrap();
+        std::fs::write(folder.0.path().join(GIVEN_FILE), bytes).unwrap();
+        assert_eq!(folder.start(false, &some_log(), None), 1);
     }
 }

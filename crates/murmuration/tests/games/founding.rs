@@ -234,3 +234,21 @@ fn a_folder_that_has_lost_its_log_does_not_look_for_its_friends_of_another_found
     options.found = false;
     answer(game.run(options).live()).unwrap();
 }
+
+/// Nobody answers its first run, so it has no log.
+#[test]
+fn a_first_run_in_the_wrong_world_leaves_no_roots_for_the_right_one() {
+    let (game, _ann, eve) = founded_twice();
+    let other = Game::new(20);
+    let stranger = other.start("ann", None);
+    for (name, wrong) in [("bob", eve), ("cat", stranger)] {
+        let ticket = wrong.ticket();
+        wrong.stop().wait();
+        let mut first = options(&game, ticket.world, name, None);
+        (first.trust, first.mark, first.join) = (ticket.checkpoint, ticket.mark, ticket.contacts);
+        Node::start(first).unwrap().stop().wait();
+        let mut second = options(&game, file(&game, "world"), name, None);
+        second.found = false;
+        assert_eq!(refusal(second), ErrorCode::NowhereToStart);
+    }
+}
