@@ -360,3 +360,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [823](823-two-more-late-events-with-no-gap.md) Two more kinds of late event were dropped with no gap
 - [910](910-roots-of-another-world-or-an-older-time.md) A restart with no log took the wrong roots
 - [911](911-a-late-gap-for-a-delivered-repeat.md) A `late` gap for an event that its round delivered
+- [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut

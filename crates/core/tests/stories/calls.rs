@@ -141,3 +141,20 @@ fn quick_restarts_of_its_neighbours_do_not_slow_a_peers_timer() {
         assert!(village.accepts(0, "on we go"));
     }
 }
+
+/// Its parcels are lost for 1.5 s, and the round for which it is then stamped takes 2.6 s to seal.
+#[test]
+#[should_panic(expected = "the call hangs")]
+fn known_issue_a_call_that_is_stamped_again_just_before_a_short_stall_takes_over_40_rounds() {
+    let mut village = Village::of(4);
+    village.houses[0].expired = Some(Vec::new());
+    let has_event = |datagram: &[u8]| datagram.windows(EVENT.len()).any(|it| it == EVENT);
+    village.censor = Some(Box::new(move |_, _, datagram| has_event(datagram)));
+    let ticket = village.publish(0, EVENT).unwrap();
+    village.run(1.5);
+    village.censor = Some(Box::new(|_, _, _| true));
+    village.run(2.6);
+    let house = &village.houses[0];
+    let has_ended = house.answers.contains_key(&ticket) || house.expired != Some(Vec::new());
+    assert!(has_ended, "the call hangs");
+}

@@ -1,0 +1,26 @@
+# 912. Calls hung on the large side of a flapping cut
+
+**Open.** No answer was wrong, and every such call was accepted in the end.
+
+**How it showed.** `murmuration-lab suite --seed 77 --max-peers 400 scenarios/partitions.toml` had 25 hung calls among 185,282 at healthy peers, at `b5b0f19`. At `7dbe54a` the same seed has none, by chance: nothing in between was meant to cure it.
+
+All 25 were made at two peers, within 0.6 s of the first heal of the fault `flapping`. That cuts 35% of the peers off for every other second. They were accepted after 4.0 to 4.6 s.
+
+| Time (s) | What happened |
+|---|---|
+| 113 to 114 | The first cut. The head goes from round 1125 to 1126 |
+| 113.9 to 114.4 | The calls are made. About half of all calls of that time are delivered in rounds 1139 to 1145 |
+| 115 to 116 | The second cut. The head reaches 1139, and stays there until after 117 |
+| About 115.8 | The calls are stamped for round 1158, the oldest of them just before it would expire |
+| 117 to 118 | The third cut |
+| 118.5 | Round 1158 is sealed, and they are accepted |
+
+**Cause.** A call may be stamped until it is 20 rounds old, which leaves 20 for the seal. After that it cannot be refused, since its parcel may still count. Here the seal took about 27.
+The record does not show why those two peers had not had the calls sealed sooner. A parcel that went to hubs behind the cut would explain it, as in [541](541-hubs-and-standbys-at-once.md).
+
+**No cure was tried.** A peer cannot know that the next cut is coming. An earlier expiry would refuse more calls, and a slightly longer stall would hang them all the same.
+
+**Smaller cases.** 88 simulated runs of 20 to 140 peers, with flapping cuts of random peers or of the hubs, had no hung call.
+One of them failed otherwise: with hubs and standbys cut off for every other second, 80 peers stopped for 4.5 s, where 4 are allowed.
+
+**Test.** `known_issue_a_call_that_is_stamped_again_just_before_a_short_stall…` in [`stories/calls.rs`](../crates/core/tests/stories/calls.rs). It stages the lost parcels and the stall among four peers, and has no flapping cut.
