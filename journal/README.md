@@ -383,3 +383,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [923](923-a-resumed-follower-that-stopped.md) A resumed follower took its own old parcel for a fork
 - [924](924-a-second-proof-during-a-recheck.md) A second proof stopped a seat that was rechecking
 - [925](925-a-search-for-false-stops.md) A search for false stops and new waits
+- [910](910-roots-of-another-world-or-an-older-time.md) A restart with no log took the wrong roots
+- [911](911-a-late-gap-for-a-delivered-repeat.md) A `late` gap for an event that its round delivered
+- [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut
