@@ -408,7 +408,7 @@ impl Vetting {
     /// Whether most witnesses have not answered in time, or else have long confirmed nothing.
     fn delay(&self, now: Time) -> Option<Cause> {
         let waited = now.since(self.progress?.1);
-        // One that has not joined answers, but has nothing to disagree with.
+        // One that has not joined, or is behind, answers, but has nothing to disagree with.
         let cause = match self.is_majority(|it| it.settled.is_some()) {
             true => Cause::LastingContactsDisagree,
             false => Cause::LastingContactsSilent,
@@ -551,8 +551,7 @@ impl Vetting {
         }
         let may_all_go = !roots.lists_contacts_that_stay(origin);
         // Lasting contacts that come back together know that they are behind, and would wait for each other.
-        let is_awaited =
-            self.counts_itself && self.delay(now) == Some(Cause::LastingContactsDisagree);
+        let is_awaited = self.counts_itself && self.is_majority(|it| it.is_fresh(now));
         let may_go_on =
             !self.is_strict || is_awaited || (may_all_go && self.has_outlived_witnesses(own));
         if may_go_on && (self.witnesses.is_empty() || self.delay(now).is_some()) {

@@ -270,6 +270,22 @@ fn lasting_contacts_that_come_back_together_do_not_wait_for_each_other() {
     village.settle();
 }
 
+/// The same with three, after an absence so long that each says that it is behind.
+#[test]
+fn nor_do_they_wait_while_each_says_that_it_is_behind() {
+    let village = Village::with_settings(4, |it| it.followers.extend(1..4));
+    let mut village = village.listing(&[1, 2, 3]);
+    (1..4).for_each(|index| village.cut_power(index));
+    assert!(village.accepts(0, "meanwhile"));
+    village.run(60.0);
+    censor(&mut village, is_about_marks);
+    (1..4).for_each(|index| village.start(index, index));
+    village.run(2.0);
+    village.censor = None;
+    village.settle();
+    assert_eq!(village.story(3), ["meanwhile"]);
+}
+
 /// Its log ends when it is on the roster, and has no seat yet.
 #[test]
 fn a_voter_that_the_world_needs_does_not_wait_for_lasting_contacts_that_are_gone() {
