@@ -10,6 +10,6 @@
 
 **Tests.** `members_on_two_hosts_cannot_take_the_address…` and `a_liar_that_confirms_the_inside_address…` in [`net/tests/hostile.rs`](../crates/murmuration/src/net/tests/hostile.rs).
 
-**Cost.** One liar can make a peer that has a public address behind NAT give that out, until it restarts. Other peers behind NAT then reach it only through its relay.
+**Cost.** One liar can make a peer that has a public address behind NAT give that out, until it restarts. So can an honest member behind the same NAT. Other peers behind NAT then reach it only through its relay.
 
 **A limit.** A peer behind NAT, or one that has met only liars, still goes by the majority, and is reached through its relay. To test an address would not help: liars can forward all that comes to it, just as a router does, and stop later.

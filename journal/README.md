@@ -371,3 +371,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [881](881-liars-take-a-public-address.md) Two liars took a public peer's address away
 - [882](882-old-keys-use-up-a-hosts-knocks.md) A few keys used up the knocks at an honest host
 - [883](883-a-member-that-was-upgraded-alone.md) A member that was upgraded alone did not say so
+- [930](930-lasting-contacts-that-were-all-behind.md) Lasting contacts that were all behind waited for each other
+- [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions

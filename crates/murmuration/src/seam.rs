@@ -69,8 +69,9 @@ pub enum Incoming {
     Refused(PeerId),
     /// A peer has proved that it takes our invite, so its refusals so far were forged or are out of date.
     Answered(PeerId),
-    /// A holder of our invite that we dialled has this other version of the link protocol.
-    OtherVersion(u32),
+    /// A holder of our invite that we dialled has this other version of the link protocol. With none, all
+    /// that had one have since made a link.
+    OtherVersion(Option<u32>),
     /// A peer that we dialled is in a world of the same file, and of another founding.
     OtherFounding(PeerId),
     /// A peer closed our link because of our certificate.

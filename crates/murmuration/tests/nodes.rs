@@ -1,6 +1,7 @@
 //! Real peers on loopback, through the public API.
 
 use std::net::UdpSocket;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use murmuration::*;
@@ -226,6 +227,21 @@ fn known_issue_forged_refusals_stop_a_newcomer_whose_contact_never_answers() {
     join_past_forged_refusals(usize::MAX);
 }
 
+/// Answers a knock for `id` as a peer of the world would that has these link versions.
+fn answer_as(versions: &[u32], world: &WorldFile, id: PeerId, packet: &[u8]) -> Option<Vec<u8>> {
+    let nonce = knock_nonce(packet)?;
+    let file: toml::Table = world.to_text().parse().unwrap();
+    let invite = hex::FromHex::from_hex(file["invite"].as_str().unwrap()).unwrap();
+    let key = blake3::derive_key("murmuration link", &[invite, world.world.id()].concat());
+    let answer = versions.iter().find_map(|version| {
+        let purpose = format!("murmuration/{version}reach");
+        let codes = blake3::keyed_hash(&key, &[purpose.as_bytes(), nonce, &id.0].concat());
+        let (code, rest) = codes.as_bytes().split_at(8);
+        (*code == packet[9..17]).then(|| greeting(&[&[1], nonce, &rest[..8]]))
+    });
+    answer.or_else(|| Some(greeting(&[&[2], nonce])))
+}
+
 #[test]
 fn a_member_that_was_upgraded_alone_names_the_version_of_the_others() {
     let founder = player(&new_world(), None);
@@ -235,20 +251,91 @@ fn a_member_that_was_upgraded_alone_names_the_version_of_the_others() {
     founder.node.stop().wait();
 
     let old = UdpSocket::bind(contact.addr).unwrap();
-    let file: toml::Table = world.to_text().parse().unwrap();
-    let invite = hex::FromHex::from_hex(file["invite"].as_str().unwrap()).unwrap();
-    let key = blake3::derive_key("murmuration link", &[invite, world.world.id()].concat());
     let answer = |packet: &[u8], from| {
-        let Some(nonce) = knock_nonce(packet) else { return };
-        let codes =
-            blake3::keyed_hash(&key, &[b"murmuration/7reach", nonce, &contact.id.0].concat());
-        let reply = match codes.as_bytes().split_at(8) {
-            (code, rest) if *code == packet[9..17] => greeting(&[&[1], nonce, &rest[..8]]),
-            _ => greeting(&[&[2], nonce]),
-        };
-        old.send_to(&reply, from).unwrap();
+        if let Some(reply) = answer_as(&[7], world, contact.id, packet) {
+            old.send_to(&reply, from).unwrap();
+        }
     };
     serve_until(&old, answer, || friend.node.status().reason.contains("speaks murmuration/7"));
+}
+
+/// Counts the warnings that name the version after this one.
+struct VersionWarnings;
+static VERSION_WARNINGS: AtomicUsize = AtomicUsize::new(0);
+
+impl tracing::Subscriber for VersionWarnings {
+    fn enabled(&self, metadata: &tracing::Metadata) -> bool {
+        *metadata.level() == tracing::Level::WARN
+    }
+    fn event(&self, event: &tracing::Event) {
+        event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
+            let names_it = format!("{value:?}").contains("speaks murmuration/10");
+            VERSION_WARNINGS.fetch_add(names_it.into(), Ordering::Relaxed);
+        });
+    }
+    fn new_span(&self, _: &tracing::span::Attributes) -> tracing::Id {
+        tracing::Id::from_u64(1)
+    }
+    fn record(&self, _: &tracing::Id, _: &tracing::span::Record) {}
+    fn record_follows_from(&self, _: &tracing::Id, _: &tracing::Id) {}
+    fn enter(&self, _: &tracing::Id) {}
+    fn exit(&self, _: &tracing::Id) {}
+}
+
+#[test]
+fn a_holder_of_the_invite_that_claims_two_versions_by_turns_does_not_flood_the_log() {
+    tracing::subscriber::set_global_default(VersionWarnings).unwrap();
+    let (world, dir, id) = (new_world(), TempDir::new().unwrap(), PeerId([1; 32]));
+    let (liar, mut options) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), options(&world, &dir, None));
+    options.found = false;
+    options.join = vec![Contact { id, addr: liar.local_addr().unwrap(), relay: None }.into()];
+    let (newcomer, mut said) = (Node::start(options).unwrap(), Vec::new());
+    let answer = |packet: &[u8], from| {
+        said.extend(answer_as(&[8, 10], &world, id, packet));
+        said.iter().for_each(|it| _ = liar.send_to(it, from));
+    };
+    serve_until(&liar, answer, || newcomer.status().phase == Phase::Stopped);
+    assert_eq!(VERSION_WARNINGS.load(Ordering::Relaxed), 1);
+}
+
+/// Its other contact is off, so it is never live.
+#[test]
+fn a_peer_stops_naming_the_version_of_one_that_has_since_been_upgraded() {
+    let (world, dirs) = (new_world(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let [old, off] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let at = |id, it: &UdpSocket| Contact { id, addr: it.local_addr().unwrap(), relay: None };
+    let contact = at(peer_id(dirs[0].path()).unwrap(), &old);
+    let [mut upgraded, mut waiting] = [0, 1].map(|index| options(&world, &dirs[index], None));
+    waiting.found = false;
+    waiting.join = vec![contact.into(), at(PeerId([1; 32]), &off).into()];
+    let newcomer = Node::start(waiting).unwrap();
+    let names_it = || newcomer.status().reason.contains("speaks murmuration/7");
+    let answer = |packet: &[u8], from| {
+        if let Some(reply) = answer_as(&[7], &world, contact.id, packet) {
+            old.send_to(&reply, from).unwrap();
+        }
+    };
+    serve_until(&old, answer, names_it);
+    drop(old);
+    upgraded.listen = contact.addr;
+    let _upgraded = Node::start(upgraded).unwrap();
+    until(|| !names_it());
+    assert_ne!(newcomer.status().phase, Phase::Live);
+}
+
+/// As when its contact's name has two addresses, and each look-up gives the other.
+#[test]
+fn a_newcomer_with_another_worlds_file_is_told_so_although_its_contacts_keep_changing() {
+    let (founders, dir) = ([(); 2].map(|()| player(&new_world(), None)), TempDir::new().unwrap());
+    let stranger = Node::start(options(&new_world(), &dir, Some(&founders[0]))).unwrap();
+    let (mut stopped, began) = (stranger.stopped(), Instant::now());
+    until(|| {
+        let addr = founders[began.elapsed().as_secs() as usize % 2].node.status().contact.addr;
+        let join = Some(vec![Contact { addr, ..founders[0].node.status().contact }.into()]);
+        stranger.set_roots(NewRoots { join, ..NewRoots::default() });
+        matches!(stopped.try_take(), Some(Stopped::WrongWorld(_)))
+    });
 }
 
 #[test]

@@ -123,8 +123,11 @@ impl Links {
                 let Some(&far) = self.knocks.get(&nonce) else { return };
                 if code != invite.codes(nonce, far.purpose()).1 {
                     let is_its = |&it: &u32| code == invite.codes_in(it, nonce, far.purpose()).1;
-                    self.news
-                        .extend(other_versions().into_iter().find(is_its).map(News::OtherVersion));
+                    let Some(its) = other_versions().into_iter().find(is_its) else { return };
+                    if self.of_other_version.len() < MAX_CONNECTIONS {
+                        self.of_other_version.insert(far);
+                    }
+                    self.news.push_back(News::OtherVersion(Some(its)));
                 } else if let Some(target) = self.end_knock(far, nonce, path)
                     && self.connections.len() < MAX_CONNECTIONS + ROOM_FOR_DIALS
                     && let config = self.settings.dialling(far.purpose(), pass)

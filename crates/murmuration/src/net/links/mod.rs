@@ -7,7 +7,7 @@
 
 mod dials;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::RandomState;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
@@ -54,7 +54,7 @@ pub enum News {
     Refused(Far),
     /// A link whose dial had failed has had a true answer.
     Answered(Far),
-    OtherVersion(u32),
+    OtherVersion(Option<u32>),
     OtherFounding(Far),
     Barred(Far, Barred),
 }
@@ -112,6 +112,8 @@ pub struct Links {
     backoff: Backoff<RandomState>,
     /// The link that each unanswered knock is for.
     knocks: HashMap<Nonce, Far>,
+    /// Those that have answered as another version, and have made no link since.
+    of_other_version: HashSet<Far>,
     /// This machine's public IPv6 address, and those of the latest relayed knocks and answers.
     pub own_ipv6: Option<SocketAddr>,
     ipv6_hints: VecDeque<(Path, SocketAddr)>,
@@ -150,6 +152,7 @@ impl Links {
             passes: Passes::new(now),
             backoff: Backoff::default(),
             knocks: HashMap::new(),
+            of_other_version: HashSet::new(),
             own_ipv6: None,
             ipv6_hints: VecDeque::new(),
             is_relay,
@@ -372,6 +375,9 @@ impl Links {
             self.close(now, stalest.expect("there are several"));
         }
         self.backoff.answered(self.target(far, path, false));
+        if self.of_other_version.remove(&far) && self.of_other_version.is_empty() {
+            self.news.push_back(News::OtherVersion(None));
+        }
         self.news.extend(matches!(path, Path::Direct(_)).then_some(News::Witness));
     }
 
