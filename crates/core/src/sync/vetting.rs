@@ -411,7 +411,7 @@ impl Vetting {
     /// Whether most witnesses have not answered in time, or else have long confirmed nothing.
     fn delay(&self, now: Time) -> Option<Cause> {
         let waited = now.since(self.progress?.1);
-        // One that has not joined answers, but has nothing to disagree with.
+        // One that has not joined, or is behind, answers, but has nothing to disagree with.
         let cause = match self.is_majority(|it| it.settled.is_some()) {
             true => Cause::LastingContactsDisagree,
             false => Cause::LastingContactsSilent,
