@@ -8,6 +8,10 @@ All others stood at round 169 for some ten seconds while they asked it for them.
 **A join is slow.** In `shrink` at 30 peers, a newcomer arrives every 0.7 s at the one member that is left. On seed 2, one took 1.1 s to connect, 1 s to fetch the roster, and then waited over 3 s for its first piece of history.
 Its first event came after 5.9 s, where the scenario allows 5. The other seeds from 0 to 15 pass.
 
+**Events are late too.** Of seeds 42 to 141, eight fail, the same ones before and after the fixes of `murmuration/9`. Two have only a slow join, and one has 10 hung calls. In five the joins take 10 to 19 s, and four of those have 5 to 142 late deliveries.
+There the member that is left has an uplink of 1 Mbit/s, and it alone can send each newcomer the history and every new event. At `b5b0f19`, seed 126 also ended before 73 deliveries had come.
+This was found when the search for a slow join met such a seed. That test now names its seeds, and the late events have their own.
+
 **Not tried.** A server already gives three chunks in four to one peer, so that it can help with the rest.
 
-**Tests.** `known_issue_calls_hang_while_hundreds_of_newcomers_fetch_from_a_lone_seat` in the lab's `fuzz.rs`, and `known_issue_a_join_is_slow_when_a_wave_of_newcomers_has_one_server` in `deadline.rs`.
+**Tests.** `known_issue_calls_hang_while_hundreds_of_newcomers_fetch_from_a_lone_seat` in the lab's `fuzz.rs`, and `known_issue_a_join_is_slow_when_a_wave_of_newcomers_has_one_server` and `known_issue_events_are_late_when_a_wave…` in `deadline.rs`.

@@ -9,6 +9,6 @@ Each change was right without the other.
 
 **Fix.** It asks whether most have answered, and not what the status says.
 
-**Test.** `lasting_contacts_that_come_back_together_do_not_wait_for_each_other` in [`rechecks.rs`](../crates/core/tests/stories/rechecks.rs). It fails without the fix.
+**Test.** `lasting_contacts_that_come_back_together_do_not_wait_for_each_other` in [`rechecks.rs`](../crates/core/tests/stories/rechecks.rs), and `nor_do_they_wait…` in [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs). Both fail without the fix.
 
 **Cost.** None.

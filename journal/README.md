@@ -386,5 +386,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [910](910-roots-of-another-world-or-an-older-time.md) A restart with no log took the wrong roots
 - [911](911-a-late-gap-for-a-delivered-repeat.md) A `late` gap for an event that its round delivered
 - [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut
-- [930](930-lasting-contacts-that-were-all-behind.md) Lasting contacts that were all behind waited for each other
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
