@@ -377,3 +377,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [903](903-segments-with-no-link.md) Segments of two runs made one log, if they had no links
 - [904](904-a-cut-that-left-format-7.md) A repair's cut could leave a log that said format 7
 - [905](905-a-machine-that-goes-back-by-a-moment.md) A machine that goes back by a moment is barred
+- [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
