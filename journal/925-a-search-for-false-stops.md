@@ -20,3 +20,8 @@ Eleven others came back over 4.5 s later than before, and the slowest took 24.5 
 `the_owner_can_go_on_from_a_trusted_folder…` withholds the second proof only to get the third peer stopped too. It asserts all that it did.
 
 **Loading a disk with `Resealed`.** This was read, not run. It has at most 128 rounds read, within the log's bound on one read's bytes, and at most eight reads wait. `AskMark` gets 256 rounds read for the same charge.
+
+**The fuzzer.** `--every-family --from 920000 --seeds 400 --max-peers 16 --lasting-contacts 3` ran 354 seeds before 860 and now. None was stuck or gave a wrong answer within the bound, and the same five were late.
+Nor was any of `--old-disks --from 92000000 --seeds 300 --lasting-contacts 3`, which ran only now.
+
+**An older fault.** The wave of newcomers of [844](844-a-crowd-at-one-server.md) can be worse than that entry says. On seed 61 a join takes 17 s, and five deliveries miss the deadline. Before 860 it was 15 s and four, and 8 of 133 seeds failed, with joins of up to 22 s. This was not traced.
