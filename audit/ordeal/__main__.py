@@ -17,8 +17,10 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import checks
+import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
 import machines  # noqa: F401, for its trials
+import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
 import packages  # noqa: F401, for its trials
 import pasts  # noqa: F401, for its trials

@@ -392,6 +392,8 @@ def readers_get_everything(f):
         for reader in ("witness", "second"):
             if (got := reached.get((last["peer"], reader), 0)) < last["position"]:
                 yield f"the {reader} reader at {last['peer']} stopped at {got} of {last['position']}"
+    for reading in (it for it in f["reading"] if it.get("error") == "checksum_needed"):
+        yield f"{at(reading)} refused the {reading['reader']} reader at {reading['after']}, for want of a checksum"
 
 
 @promise(21, "a reader of a given-up event is told")
@@ -413,6 +415,7 @@ def given_up_is_told(f):
         stands = (f.status_before(reading) or {}).get("stands_through")
         if stands is not None and any(has_position(it) and it["position"] > stands for it in items):
             yield f"{at(reading)} served events after {stands}, having said that they were given up"
+    yield from direct(f, "P21")
 
 
 @promise(22, "cursors are durable")

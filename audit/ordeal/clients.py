@@ -46,6 +46,7 @@ class Clients:
         self.places = {}  # Each witness's last position, by peer.
         self.positions = defaultdict(set)  # Those that receipts have named, by tag.
         self.poll_s = 0.25
+        self.gives_checksums = False  # Whether a reader's place has a third part.
 
     def dice(self, *purpose):
         return random.Random(f"{self.world.seed} {purpose}")
@@ -124,6 +125,7 @@ class Clients:
 
     async def put_snapshot(self, peer, snapshot):
         path = f"/v1/snapshots/{snapshot['position']}?history={snapshot['history']}"
+        path += f"&checksum={snapshot['checksum']}" if "checksum" in snapshot else ""
         began, run = self.now(), peer.run
         reply = await peer.api.request("PUT", path, json.dumps(snapshot).encode().ljust(70_000))
         row = dict(t0=began, peer=peer.name, run=run, status=reply.status)
@@ -138,6 +140,8 @@ class Clients:
             at_least=at_least, snapshot=snapshot,
             position=int(reply.headers.get("murmuration-position", 0)),
         )  # fmt: skip
+        if snapshot and self.gives_checksums:
+            snapshot = {**snapshot, "checksum": int(reply.headers.get("murmuration-checksum", 0))}
         return reply.status, snapshot
 
     async def probe(self, peer, limit):
@@ -268,12 +272,17 @@ class Clients:
 
     # Readers.
 
+    def place(self, item):
+        checksum = self.gives_checksums and item.get("checksum")
+        return (*place_of(item), checksum) if checksum else place_of(item)
+
     async def read(self, peer, reader, place, how="after"):
         """One reading. It yields the rows of the items that have a place, and of a `given_up`."""
-        (after, history), reading = place, next(self.numbers)
+        (after, history, *checksum), reading = place, next(self.numbers)
         query, headers = f"after={after}&history={history}", None
+        query += f"&checksum={checksum[0]}" if checksum else ""
         if how == "sse":
-            last = f"{after}@{history}" if history else after
+            last = f"{after}@{history}:{checksum[0]}" if checksum else f"{after}@{history}" if history else after
             query, headers = "after=0&clock=true", {"Accept": "text/event-stream", "Last-Event-ID": last}
         elif how == "cursor":
             query = f"cursor={reader}"
@@ -283,7 +292,7 @@ class Clients:
             return
         self.write(
             "reading", t0=began, reading=reading, reader=reader, peer=peer.name, run=run,
-            after=after, history=history, status=reply.status,
+            after=after, history=history, status=reply.status, error=reply.json.get("error"),
         )  # fmt: skip
         if reply.json.get("error") == "given_up":
             gap = dict(type="gap", reason="given_up", stands=reply.json["stands"])
@@ -317,7 +326,7 @@ class Clients:
                                     trail.pop()
                                 await sleep(0.5)
                             elif row["type"] != "desync":
-                                trail.append(place_of(row))
+                                trail.append(self.place(row))
                             if reader == "witness":
                                 self.places[peer.name] = trail[-1][0]
             except TimeoutError:
@@ -346,7 +355,7 @@ class Clients:
         dice, path = self.dice("cursor", peer.name), "/v1/cursors/ordeal"
 
         async def ask(method, place=None):
-            body = json.dumps(dict(zip(("position", "history"), place))).encode() if place else b""
+            body = json.dumps(dict(zip(("position", "history", "checksum"), place))).encode() if place else b""
             began, reply = self.now(), await peer.api.request(method, path, body)
             row = dict(t0=began, peer=peer.name, method=method, status=reply.status, sent=place)
             self.write("cursor", **row, position=reply.json.get("position", 0))
@@ -354,14 +363,14 @@ class Clients:
 
         while await peer.up.wait():
             if (reply := await ask("GET")).status in (200, 404):
-                start = (reply.json.get("position", 0), reply.json.get("history") or 0)
+                start = self.place({"position": 0, **reply.json, "history": reply.json.get("history") or 0})
                 async with aclosing(self.read(peer, "ordeal", start, "cursor")) as rows:
                     async for row in rows:
                         if row.get("reason") == "given_up":
                             await ask("DELETE")
                             await sleep(1)
                         elif row["type"] != "desync" and dice.random() < 0.02:
-                            await ask("PUT", place_of(row))
+                            await ask("PUT", self.place(row))
                             await ask("PUT", start)  # A call that was held up on its way.
             await sleep(0.1)
 
@@ -376,13 +385,13 @@ class Clients:
                 await sleep(1)
                 continue
             at_least = 0
-            async with aclosing(self.read(peer, "game", (game["position"], game["history"]))) as rows:
+            async with aclosing(self.read(peer, "game", self.place(game))) as rows:
                 async for row in rows:
                     if row["type"] in ("gap", "desync"):
                         at_least = row.get("through") or row.get("position", 0)
                         break
                     state = next_state(game["state"], row["position"], name_of(row))
-                    game = dict(position=row["position"], history=row["history"], state=state)
+                    game = dict(zip(("position", "history", "checksum"), self.place(row)), state=state)
                     if game["position"] % every == 0:
                         await self.put_snapshot(peer, game)
             await sleep(0.5)

@@ -101,6 +101,13 @@ async def old_heirs(w):
     await w.settle("P30", "a rollback of two to before their friends came")
 
 
+@trial(cores=3, seconds=110)
+async def old_nine(w):
+    """The first nine of 22 go back to when they were the only seats: too many to have signed that they ended."""
+    await start_all(w, await outgrow(w, 9, 22))
+    await w.settle("P30", "a rollback of nine to before their friends came")
+
+
 @trial(cores=1, seconds=130)
 async def old_founder_late(w):
     """The founder of `old_founder` comes back half a minute after its friends were restarted."""
