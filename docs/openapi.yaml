@@ -152,7 +152,7 @@ paths:
           description: |
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
             peer's world has not heard of that history. `checksum_needed`: the world has gone on from a
-            trusted folder, so every position but 0 needs its checksum.
+            trusted folder, so every position but 0 needs its checksum, and must be one that this peer can compare.
           content: *error
         "503": { $ref: "#/components/responses/CursorsUnknown" }
 

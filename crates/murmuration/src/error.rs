@@ -250,11 +250,12 @@ pub enum Stopped {
          none, go back to a snapshot and read on from there"
     )]
     UnknownHistory(HistoryId),
-    /// A place has no checksum, and a seat or this peer was once started on a trusted folder. If that was only
-    /// moved, nothing was lost, but no peer can tell a move from a restored backup. The peer is still running.
+    /// A place has no checksum, or this peer's log begins just after it, and a seat or this peer was once
+    /// started on a trusted folder. If that was only moved, nothing was lost, but no peer can tell a move from
+    /// a restored backup. The peer is still running.
     #[error(
-        "position {0} needs its checksum, since a trusted folder of this world may have been a backup; \
-         give the one that came with that item or snapshot, or else start from a snapshot or from 0"
+        "position {0} needs a checksum that this peer can compare, since a trusted folder of this world may have \
+         been a backup; give the one that came with that item or snapshot, or else start from a snapshot or from 0"
     )]
     ChecksumNeeded(Position),
     /// It has seen two proofs that conflict, so it will not be live again.

@@ -93,13 +93,15 @@ impl Source {
             }
             for (delivery, _, own) in deliveries {
                 cursor.pass(&delivery);
+                if cursor.position != place.position {
+                    continue;
+                }
                 // A log that begins just after the place has no checksum for it, and the reader would not
                 // even be told of a gap.
-                let differs = match delivery {
-                    Delivery::Gap(Gap::Lost { .. }) => lock(&self.judge).needs_checksums,
-                    _ => own.is_some_and(|own| own != checksum),
-                };
-                if cursor.position == place.position && differs {
+                let is_lost = matches!(delivery, Delivery::Gap(Gap::Lost { .. }));
+                if is_lost && lock(&self.judge).needs_checksums {
+                    return Err(Stopped::ChecksumNeeded(place.position));
+                } else if !is_lost && own.is_some_and(|own| own != checksum) {
                     // Nothing shows where the two parted.
                     return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
                 }

@@ -271,12 +271,17 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     let bob = game.run(options);
     bob.live().wait().unwrap();
     publish(&bob, &["later"]);
-    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
     let bare = read(&mut bob.subscribe(start.position));
     assert_eq!(bare, Err(Refusal::ChecksumNeeded(start.position.0)));
     // Its log has no checksum for the position at which it begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
-    assert_eq!(next(&mut bob.subscribe(other)), told);
+    assert_eq!(read(&mut bob.subscribe(other)), bare);
+    // So it cannot say that a true one was given up.
+    let mut at_ann = ann.subscribe(Position(0));
+    while at_ann.position() < start.position {
+        next_item(&mut at_ann).unwrap();
+    }
+    assert_eq!(read(&mut bob.subscribe(at_ann.bookmark())), bare);
     let mut stream = bob.subscribe(Position(0));
     let read =
         |stream: &mut Subscription| stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
@@ -338,9 +343,8 @@ fn a_place_without_its_checksum_is_refused_at_the_snapshot_that_another_game_has
 fn a_snapshot_of_a_trusted_folder_resumes_while_the_peer_has_that_very_snapshot() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
-    let place = after_the_first(&ann).bookmark();
     let load = |node: &Node, state: &'static str| {
-        node.put_snapshot(place, state).wait().unwrap();
+        node.put_snapshot(after_the_first(node).bookmark(), state).wait().unwrap();
         node.snapshot(Position(0)).wait().unwrap().unwrap().bookmark()
     };
     let loaded = load(&ann, "one state");
@@ -348,8 +352,26 @@ fn a_snapshot_of_a_trusted_folder_resumes_while_the_peer_has_that_very_snapshot(
     ann.stop().wait();
     let ann = game.start("ann", None);
     assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
-    assert_ne!(load(&ann, "another state"), loaded);
-    assert_eq!(read(&mut ann.subscribe(loaded)), Err(Refusal::GivenUpAfter(0)));
+    // This world may have sealed the first state by now, so the second is stored in another.
+    let elsewhere = Game::new(20);
+    let other = load(&trusted_host(&elsewhere), "another state");
+    assert_eq!(other, Bookmark { checksum: other.checksum, ..loaded });
+    assert_ne!(other, loaded);
+    assert_eq!(read(&mut ann.subscribe(other)), Err(Refusal::GivenUpAfter(0)));
+}
+
+/// The folder was only moved, so no event was given up.
+#[test]
+#[should_panic(expected = "it is told Err(GivenUpAfter(0))")]
+fn known_issue_a_place_at_a_snapshot_that_was_dropped_is_said_to_be_given_up() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    ann.put_snapshot(after_the_first(&ann).bookmark(), "first").wait().unwrap();
+    let loaded = ann.snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
+    ann.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("ann/snapshots")).unwrap();
+    let told = read(&mut game.start("ann", None).subscribe(loaded));
+    assert!(!matches!(told, Err(Refusal::GivenUpAfter(_))), "it is told {told:?}");
 }
 
 /// The snapshot comes with no checksum, since the guest has yet to hear that one is needed.
