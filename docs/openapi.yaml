@@ -125,7 +125,8 @@ paths:
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
         item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
-        A gap's has no checksum, and no history if that is 0.
+        Of the gaps only a `lost` one has an `id`. A place whose checksum is not known has none,
+        and then no history either if that is 0.
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"

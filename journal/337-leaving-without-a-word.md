@@ -15,3 +15,4 @@ The daemon's `a_seat_whose_world_holds_stops_cleanly` shows that. The exit with 
 
 **What is left.** A leaver whose own line dies after its leave was sealed also exits with 1, although the rest may have gone on. It sees just what it would see if their lines had died, so it cannot know, and it errs toward
 asking to be started again. `known_issue_a_leaver_that_is_cut_off_halfway_does_not_know_that_the_rest_went_on` shows that.
+The audit's `lost_leaves` met the other side with real peers: after the leave was sealed, the world did stall for want of other seats, and the leaver exited with 1.

@@ -95,7 +95,7 @@ pub struct PeerArgs {
     #[arg(long, value_name = "FILE", env = "MURMURATION_COUNTER_FILE")]
     pub counter_file: Option<PathBuf>,
 
-    /// How much history to keep on disk; up to twice this, to reach back to the newest snapshot
+    /// How much history to keep on disk; up to twice this, plus what lies between two checkpoints
     #[arg(long, value_name = "MIB", env = "MURMURATION_RETENTION_MIB", default_value_t = 1024)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub retention_mib: u32,

@@ -68,7 +68,8 @@ pub struct Options {
     /// With it the peer also notices when a whole file system has been rolled back to a snapshot.
     pub counter_file: Option<PathBuf>,
     /// How much log to keep. What a restart needs is kept even beyond this, and what follows
-    /// the newest snapshot up to twice this.
+    /// the newest snapshot up to twice this. All that lies between two checkpoints is dropped at
+    /// once, so the log can be larger by that much.
     pub retention_bytes: u64,
     /// How long a call to publish may stay open before it ends as unknown.
     pub publish_timeout: Duration,

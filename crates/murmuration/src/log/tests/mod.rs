@@ -483,6 +483,18 @@ fn known_issue_a_trickle_of_events_with_no_snapshot_takes_a_log_past_its_retenti
     }
 }
 
+/// The game has a snapshot of the whole burst, and two more checkpoints follow it.
+#[test]
+#[should_panic(expected = "the log stays above twice its retention")]
+fn known_issue_a_burst_between_two_checkpoints_keeps_a_log_above_twice_its_retention() {
+    let mut growing = Growing::new();
+    while growing.grow(1, 100).retained_bytes <= 2 * RETENTION {}
+    assert!(growing.round <= 10, "the burst is within one stretch");
+    growing.snapshot = Some(growing.log.head());
+    let bytes = growing.grow(20, 0).retained_bytes;
+    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention");
+}
+
 /// One event in each stretch keeps that from being dropped as quiet.
 #[test]
 fn void_parcels_cannot_take_a_log_past_its_retention() {
