@@ -131,7 +131,7 @@ def test_a_trusted_folder_resumes_at_a_snapshot_with_its_checksum(tmp_path: Path
     with Peer(tmp_path / "world.toml", tmp_path / "game", trust_folder=True, listen=HERE) as peer:
         snapshot = peer.snapshot()
         assert snapshot
-        with pytest.raises(Refused, match="needs its checksum"):
+        with pytest.raises(Refused, match="needs a checksum"):
             next(peer.events(snapshot.position))
         stream = peer.events(snapshot.position, checksum=snapshot.checksum)
         assert events([next(stream)])[0].payload == b"second"

@@ -171,8 +171,11 @@ pub(super) async fn put(
         return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
     }
     let refused = match api.cursors.get(&node, &name)?.filter(|it| position < it.position) {
-        Some(old) if matches!(node.compare(old).await, Err(Stopped::GivenUp(_))) => Some(old),
-        _ => None,
+        Some(old) => match node.compare(old).await {
+            Err(Stopped::GivenUp(_) | Stopped::ChecksumNeeded(_)) => Some(old),
+            _ => None,
+        },
+        None => None,
     };
     change(api, move |table| {
         if table.len() >= MAX_CURSORS && !table.contains_key(&name) {

@@ -284,11 +284,7 @@ fn a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot() {
     let checksum = &host.events(0).next().unwrap()["checksum"];
     host.call(&format!("PUT /v1/snapshots/1?checksum={checksum}"), &[], b"state").ok();
     let snapshot = host.get("/v1/snapshot");
-    host.get("/v1/events?after=1").is_error(
-        409,
-        "checksum_needed",
-        "position 1 needs its checksum",
-    );
+    host.get("/v1/events?after=1").is_error(409, "checksum_needed", "position 1 needs a checksum");
     let checksum = snapshot.headers["murmuration-checksum"].to_str().unwrap();
     let printed = world.succeeds(&format!("tail --data a --after 1 --checksum {checksum} -n 1"));
     assert!(printed.trim_end().ends_with("moved"));

@@ -386,6 +386,7 @@ fn a_guests_game_goes_on_from_the_snapshot_that_it_loaded_before_its_hosts_trust
         game.run(options)
     };
     let bob = guest(Some(&ann));
+    answer(bob.live()).unwrap();
     publish(&ann, &["before"]);
     bob.put_snapshot(after_the_first(&bob).bookmark(), "state").wait().unwrap();
     ann.stop().wait();
