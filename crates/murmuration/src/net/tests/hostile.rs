@@ -423,8 +423,11 @@ fn several_keys_that_name_an_honest_host_do_not_keep_others_from_dialling_it() {
     dial_a_host_that_liars_name(|_| 9..15);
 }
 
+/// Which dial gets the host's next turn depends on the order of a hash map, and about one run in 14 gets through.
 #[test]
 #[should_panic(expected = "the honest host is not dialled")]
 fn known_issue_ever_new_keys_that_name_an_honest_host_keep_others_from_dialling_it() {
-    dial_a_host_that_liars_name(|turn| 9 + turn / 3..10 + turn / 3);
+    for _ in 0..12 {
+        dial_a_host_that_liars_name(|turn| 9 + turn / 3..10 + turn / 3);
+    }
 }
