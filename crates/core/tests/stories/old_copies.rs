@@ -1019,6 +1019,17 @@ fn nine_seats_that_go_back_do_not_go_on_beside_their_later_friends() {
     assert!(village.story(0).first().is_none_or(|it| it == "accepted"), "two worlds go on");
 }
 
+/// They have their friends' rounds in time, and hold those back while they wait for the lasting contact.
+#[test]
+fn nine_seats_do_not_seal_anew_the_rounds_that_they_hold_for_a_silent_witness() {
+    let mut village = nine_with_old_disks();
+    village.lasting_contacts = vec![60];
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    village.assert_one_world(0..22);
+}
+
 /// Has the nine go on by themselves, does something `meanwhile`, and heals the cut.
 fn assert_a_fork_of_nine_stops(meanwhile: fn(&mut Village)) {
     let mut village = nine_with_old_disks();
