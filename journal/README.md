@@ -389,3 +389,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
 - [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
+- [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them

@@ -208,3 +208,29 @@ fn a_void_parcel_is_not_reported_if_its_round_has_delivered_a_repeat_of_it() {
     assert_eq!(village.story(HOST), ["one", "two"]);
     assert_eq!(late_events(&village, HOST), 0);
 }
+
+/// Three parcels are stamped twice in one round, and any of the six may be lost.
+#[test]
+fn an_event_that_came_in_time_is_delivered_or_reported_whichever_repeats_are_lost() {
+    for arrive in 1..64 {
+        let mut village = Village::of(3);
+        let first = Header::peek(&intercept(&mut village, BOB, "one")).unwrap();
+        village.kill(BOB);
+        let mut seen = std::collections::BTreeSet::new();
+        for index in (0..6).filter(|index| arrive >> index & 1 == 1) {
+            let (name, place, mut items) = (ParcelId { index, ..first.name }, index % 3, vec![]);
+            Item::Event(&[b'a' + place as u8], None).write(&mut items);
+            let header = Header { name, sequence: first.sequence + place as u16, ..first };
+            let parcel = Parcel::sign(&village.world.id(), &identity(BOB), header, &items);
+            hand_over(&mut village, BOB, &[HOST, CAT], &parcel);
+            seen.insert(place);
+        }
+        village.run(3.0);
+        let missing = (seen.len() - village.story(HOST).len()) as u64;
+        let late = late_events(&village, HOST);
+        assert!(
+            late >= missing && (late == 0) == (missing == 0),
+            "{arrive:06b}: {late}, {missing}"
+        );
+    }
+}
