@@ -394,6 +394,7 @@ def readers_get_everything(f):
                 yield f"the {reader} reader at {last['peer']} stopped at {got} of {last['position']}"
     for reading in (it for it in f["reading"] if it.get("error") == "checksum_needed"):
         yield f"{at(reading)} refused the {reading['reader']} reader at {reading['after']}, for want of a checksum"
+    yield from direct(f, "P20")
 
 
 @promise(21, "a reader of a given-up event is told")

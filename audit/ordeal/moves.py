@@ -101,7 +101,8 @@ async def moved_saves(w):
     await sleep(3)
     edge = host.status["retained_after"]
     for name, position in [("before", edge - 1), ("at", edge), ("after", edge + 1)]:
-        await read_one(w, host, f"save {name} the log's start", places[position])
+        row = await read_one(w, host, reader := f"save {name} the log's start", places[position])
+        w.write("asked", promise="P20", what=f"whether the {reader} got an item", got=bool(row), want=True)
 
 
 @trial(cores=1, seconds=60)
