@@ -86,8 +86,7 @@ fn main() -> ExitCode {
     };
     let json = program.json;
     // One thread serves both the peer and its API. The disk has a thread of its own.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.expect("a process can always make its first runtime");
+    let runtime = murmuration::runtime().expect("a process can always make its first runtime");
     let outcome = runtime.block_on(execute(program.command, Output { json }));
     // A read of standard input cannot be cancelled, so it is not waited for.
     runtime.shutdown_background();

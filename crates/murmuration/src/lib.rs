@@ -49,6 +49,7 @@ mod pending;
 mod presence;
 mod repair;
 mod roots;
+mod runtime;
 pub mod seam;
 mod secret_file;
 mod showdown;
@@ -88,6 +89,8 @@ pub use pending::Pending;
 pub use presence::{Players, Presence};
 pub use repair::{Repaired, repair};
 pub use roots::{NamedContact, NewRoots};
+#[doc(hidden)]
+pub use runtime::runtime;
 pub use seam::WireStats;
 pub use secret_file::write_secret;
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};

@@ -67,3 +67,23 @@ fn a_replay_goes_on_until_the_peer_is_nearly_level() {
     assert!(fetches_when_behind_by(12) > 0, "it has dropped the replay");
     assert_eq!(fetches_when_behind_by(0), 0);
 }
+
+/// Such requests would use up the rate limit that its replay needs.
+#[test]
+fn a_peer_that_is_far_behind_asks_for_no_proofs_that_nobody_keeps() {
+    let mut village = busy_village();
+    let asks = Rc::new(Cell::new(0));
+    let counted = asks.clone();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if from == SLOW && matches!(frame, Frame::Message(Message::AskProofs(..))) {
+            counted.set(counted.get() + 1);
+        }
+        if to == SLOW && !matches!(frame, Frame::Heartbeat(_)) {
+            blank(frame);
+        }
+    }));
+    play(&mut village, 80);
+    assert!(asks.take() > 0, "it asks while they are kept");
+    play(&mut village, 50);
+    assert_eq!(asks.get(), 0);
+}

@@ -26,7 +26,7 @@ pub fn run(args: &RunArgs) -> anyhow::Result<()> {
         std::io::stdin().lines().next().context("only `swarm` can start this command")??;
     let setup: Setup = serde_json::from_str(&first)?;
     murmuration_cli::init_logging(&args.peer)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = murmuration::runtime()?;
     runtime.block_on(serve(args, setup))
 }
 
