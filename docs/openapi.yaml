@@ -322,7 +322,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_delivered`: the peer has not reached that position. `given_up`. `too_many_cursors`."
+          description: "`not_delivered`: the peer has not reached that position. `given_up`. `checksum_needed`. `too_many_cursors`."
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "507": { $ref: "#/components/responses/Disk" }
@@ -784,7 +784,7 @@ components:
     History:
       type: integer
       minimum: 0
-      description: 0 until the owner recovers the world, and then the date of that in milliseconds, or a greater number.
+      description: 0 until the owner recovers the world, and then a number that grows with the date of the latest recovery.
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
@@ -913,7 +913,7 @@ components:
         message: { type: string }
 
     GivenUp:
-      description: The owner's recovery gave up the events after `stands`. This is the stream's last item.
+      description: The owner's recovery or a restored backup gave up the events after `stands`. This is the stream's last item.
       type: object
       required: [reason, stands, message]
       properties:

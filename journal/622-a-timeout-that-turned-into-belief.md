@@ -30,7 +30,7 @@ An issuer that lies could as well put a false checkpoint in its ticket, so nothi
 | A ticket that pins the replay with the hash of its issuer's head | It says nothing of the councils from then on, and a host's first ticket is from its time alone. The witnesses are needed all the same |
 | New vote keys for each council | A liar keeps the old ones |
 
-**Tests.** [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), simulated: the two `…however_late_they_are`, `…a_returning_guest_whose_lasting_contacts_are_silent`, and those of the panels and the exceptions. Its `known_issue_…` show what is left.
+**Tests.** [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs), simulated: the two `…however_late_they_are`, `…a_returning_guest_whose_lasting_contacts_are_silent`, and those of the panels and the exceptions. `known_issue_a_lying_founder_that_issued_the_ticket_misleads_while_lasting_contacts_are_silent` shows what is left.
 The limits of 550 for witnesses that are behind without knowing it, for councils of over 64 seats, and for a second proof within 48 rounds also stand.
 
 **Cost.** A newcomer needs its contacts until it has caught up, where it needed them only to start. A ticket needs its issuer or most of its contacts, where any one did. A guest with no vote that restarts while most lasting contacts are down holds until they are back or it has a ticket.

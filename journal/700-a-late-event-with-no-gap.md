@@ -1,6 +1,6 @@
 # 700. A late event was dropped with no gap
 
-**How it showed.** By reading, and then in a story. The brief says that an event which arrives too late is dropped and reported as a gap. Three paths dropped one silently.
+**How it showed.** By reading, and then in a story. The requirements say that an event which arrives too late is dropped and reported as a gap. Three paths dropped one silently.
 
 | The parcel | Cause | Fix |
 |---|---|---|

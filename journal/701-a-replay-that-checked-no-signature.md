@@ -2,7 +2,7 @@
 
 **How it showed.** In a story. A lone seat sealed a parcel in a follower's name, signed with its own key. Another follower came back, replayed that round, and delivered the event.
 
-**Cause.** A replay took a round's proof in place of its publishers' signatures, to save time. So the brief's second promise rested on the council.
+**Cause.** A replay took a round's proof in place of its publishers' signatures, to save time. So the second promise rested on the council.
 
 **Fix.** A replay checks every signature, in batches of 64. A round with a false one counts as a lie of its server, whatever proof it has.
 

@@ -5,7 +5,7 @@ Entries are records, and are not rewritten when the code moves on. This index sa
 
 **The protocol has had three forms.** It began as EpTO as published (01, 02). Then each peer sealed rounds by a vote among a private
 sample of 32, its *jury* (10 to 70). That could be split by delays alone (82), and a council replaced it. So in entries up to 70, and in 80 to 84, the latencies and
-costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md) has today's.
+costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md) has the council's.
 
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
 [90](90-layout.md) has the table, and [the core's front page](../crates/core/src/lib.rs) has today's glossary.
@@ -388,6 +388,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
 - [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
+- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention

@@ -200,7 +200,7 @@ namespace Murmuration
         public byte* rules;
         /// <summary>
         ///  The only peers that may vote, with spaces between: public keys in hex, or `host` in the options' `host`.
-        ///  No other can then hold the world up, and they alone decide what each round holds. NULL means everyone.
+        ///  No other's vote is then waited for, and they alone decide what each round holds. NULL means everyone.
         /// </summary>
         public byte* voters;
         /// <summary>

@@ -13,7 +13,7 @@ namespace Murmuration
         public uint RoundMs { get; set; }
         /// <summary>Put joins and leaves in the stream, each at a position of its own.</summary>
         public bool Presence { get; set; }
-        /// <summary>The only peers that may vote: public keys, or "host". No other can hold the world up, and they alone decide its rounds.</summary>
+        /// <summary>The only peers that may vote: public keys, or "host". No other's vote is waited for, and they alone decide its rounds.</summary>
         public string[] Voters { get; set; }
         /// <summary>Admit only players that the owner has certified.</summary>
         public bool Certified { get; set; }

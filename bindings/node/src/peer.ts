@@ -15,7 +15,7 @@ export interface WorldSettings {
   presence?: boolean;
   /** The length of a round: 100, the default, suits the internet, and 10 a LAN. */
   roundMs?: number;
-  /** The only peers that may vote: public keys, or `"host"`. No other can hold the world up, and they alone decide its rounds. */
+  /** The only peers that may vote: public keys, or `"host"`. No other's vote is waited for, and they alone decide its rounds. */
   voters?: string[];
   /** Admit only players that the owner has certified. */
   certified?: boolean;

@@ -6,8 +6,8 @@ use murmuration::{Cause, ErrorCode, Status};
 pub(crate) fn explain(status: &Status) -> String {
     let how = match status.cause {
         Cause::GivenUp => "`murmuration repair`",
-        Cause::ConflictingProofs => "--data and --join, or --trust-folder",
-        Cause::FolderIsCopy | Cause::FolderIsBehind => "--join or --trust-folder",
+        Cause::ConflictingProofs => "a new --data, or --trust-folder",
+        Cause::FolderIsCopy | Cause::FolderIsBehind => "`murmuration roots` or --trust-folder",
         Cause::GivenCheckpointGone
         | Cause::CheckpointNotServed
         | Cause::NoRoot
@@ -28,10 +28,12 @@ pub fn remedy(code: ErrorCode) -> Option<&'static str> {
         ErrorCode::NowhereToStart => {
             Some("use --join CONTACT or --found, or `murmuration join TICKET`")
         }
-        ErrorCode::AlreadyFounded => {
-            Some("pass --join CONTACT in place of --found, or run `murmuration world new`")
+        ErrorCode::AlreadyFounded => Some(
+            "pass --join CONTACT in place of --found, or run `murmuration join TICKET` or `murmuration world new`",
+        ),
+        ErrorCode::LogDamaged | ErrorCode::LogVersion => {
+            Some("to join, use `run --join CONTACT`, or `murmuration join TICKET` with this --data")
         }
-        ErrorCode::LogDamaged | ErrorCode::LogVersion => Some("use --join CONTACT"),
         ErrorCode::AddressInUse => Some("use --listen"),
         ErrorCode::DirectoryInUse | ErrorCode::OtherWorld => Some("use --data"),
         _ => None,

@@ -72,7 +72,7 @@ pub struct PeerArgs {
     #[arg(long, env = "MURMURATION_RELAY", value_parser = BoolishValueParser::new())]
     pub relay: bool,
 
-    /// The most upload that --relay may use; one member gets a quarter of it at most
+    /// The most upload that --relay may use; one machine gets three eighths of it at most
     #[arg(long, value_name = "MBIT", env = "MURMURATION_RELAY_MBIT_S", default_value_t = 100)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub relay_mbit_s: u32,

@@ -378,7 +378,7 @@ typedef struct {
   // The game and the version of its rules, in at most 128 bytes. NULL names none.
   const char *rules;
   // The only peers that may vote, with spaces between: public keys in hex, or `host` in the options' `host`.
-  // No other can then hold the world up, and they alone decide what each round holds. NULL means everyone.
+  // No other's vote is then waited for, and they alone decide what each round holds. NULL means everyone.
   const char *voters;
   // The length of a round. 0 means 100, which suits the internet.
   uint32_t round_ms;

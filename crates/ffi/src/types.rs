@@ -33,7 +33,7 @@ pub struct WorldSettings {
     /// The game and the version of its rules, in at most 128 bytes. NULL names none.
     pub rules: *const c_char,
     /// The only peers that may vote, with spaces between: public keys in hex, or `host` in the options' `host`.
-    /// No other can then hold the world up, and they alone decide what each round holds. NULL means everyone.
+    /// No other's vote is then waited for, and they alone decide what each round holds. NULL means everyone.
     pub voters: *const c_char,
     /// The length of a round. 0 means 100, which suits the internet.
     pub round_ms: u32,

@@ -32,6 +32,6 @@ fn describe(repaired: Option<Repaired>) -> String {
              from no later than that."
         ),
     };
-    let how = if needs_contact { " with --join CONTACT" } else { "" };
+    let how = if needs_contact { ", with a ticket or `run --join CONTACT`" } else { "" };
     format!("{lost} Start the peer again{how}.")
 }

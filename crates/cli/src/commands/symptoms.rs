@@ -91,7 +91,9 @@ impl Watch<'_> {
         })];
         let absent = shortfall.iter().flat_map(|shortfall| &shortfall.absent);
         lines.extend(absent.map(|seat| format!("Absent: {seat}")));
-        lines.push("If they have moved, start this peer with --join and any one's contact.".into());
+        lines.push(
+            "If they have moved, give this peer any one's contact with `murmuration roots`.".into(),
+        );
         lines.push(
             "If they are gone for good, the owner can run `murmuration world recover` here.".into(),
         );

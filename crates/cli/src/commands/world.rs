@@ -65,7 +65,7 @@ pub struct Settings {
     #[arg(long)]
     certified: bool,
 
-    /// Let only these peers vote, so that no guest can hold the world up; they alone then decide what
+    /// Let only these peers vote, so that no guest's vote is waited for; they alone then decide what
     /// each round holds. Each is a key from `murmuration id`, or with `host` the word host
     #[arg(long, value_name = "KEY", value_delimiter = ',')]
     voters: Vec<String>,

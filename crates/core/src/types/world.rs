@@ -30,7 +30,7 @@ pub struct World {
     /// Whether joins and leaves take positions in the stream, as events do.
     #[serde(default)]
     pub presence: bool,
-    /// The only peers that may vote, so that no other can hold the world up. They then decide alone what
+    /// The only peers that may vote, so that no other's vote is waited for. They then decide alone what
     /// each round holds. If it is empty, any member may.
     #[serde(default)]
     pub voters: Vec<PeerId>,
