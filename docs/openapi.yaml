@@ -120,8 +120,9 @@ paths:
 
         Pass that item's `history` and `checksum` too. If the owner's recovery has given up an event that the reader
         has had, the stream ends with a `given_up` gap, and asking again gets 409. It also ends with that gap if the
-        checksum is of other events. If the peer is live for 15 s without hearing of that history, the
-        stream ends, and asking again gets 409.
+        checksum is known to be of other events. If the peer is live for 15 s without hearing of that history, or
+        reaches `after` and cannot compare its checksum, the stream ends with a `refusal`, and asking again gets 409.
+        It also ends with one if the log cannot be read. If the peer stops, it ends with a heartbeat that says `stopped`.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
         item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
@@ -865,6 +866,7 @@ components:
         - $ref: "#/components/schemas/Time"
         - $ref: "#/components/schemas/Desync"
         - $ref: "#/components/schemas/Heartbeat"
+        - $ref: "#/components/schemas/Refusal"
 
     Event:
       type: object
@@ -966,6 +968,16 @@ components:
         type: { const: heartbeat }
         cause: { $ref: "#/components/schemas/Cause" }
         state: { $ref: "#/components/schemas/State" }
+
+    Refusal:
+      description: The stream's last item, if it ends while the peer runs on and nothing was given up.
+      type: object
+      required: [type, error, message]
+      properties:
+        type: { const: refusal }
+        error: { type: string, description: "`checksum_needed`, `unknown_history` or `disk`." }
+        message: { type: string }
+        retry_after_ms: { $ref: "#/components/schemas/Count" }
 
     Cursor:
       type: object

@@ -17,7 +17,7 @@ Snapshots and gaps carry a checksum only where one is needed, so other worlds se
 and the daemon's `a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot`.
 
 **Cost.** In such a world, a game in Rust, Python or Node.js, or over HTTP, that resumes at a snapshot's bare position is refused until it passes the checksum. A snapshot is hashed once more when it is handed out.
-A place that was saved straight after a snapshot holds only at peers that still have that snapshot. Elsewhere it gets `given_up` with `stands` 0, as does any checksum that the peer cannot compare.
+A place that was saved straight after a snapshot holds only at peers that still have that snapshot. Elsewhere it gets `given_up` with `stands` 0, as does any checksum that the peer cannot compare. [981](981-a-snapshots-checksum-that-outlasts-it.md) has since mended that.
 
 **What is left.** After the owner's recovery, the position of the last snapshot needs no history, so a stale reader with a bare position passes there. The two requests are the same.
 To refuse both would shut every newcomer's game that resumes there out of a recovered world. And a folder takes all bare positions anyway once it has served one.

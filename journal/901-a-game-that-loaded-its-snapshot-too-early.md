@@ -10,6 +10,7 @@ The game got `checksum_needed` in place of the next event, although it had passe
 **Why not always give a checksum.** A place that was saved straight after a snapshot would then hold only where that snapshot is, in every world.
 
 **Test.** `a_guests_game_goes_on_from_the_snapshot_that_it_loaded_before_its_hosts_trusted_start`, in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
+That guest is a member. In `a_guests_game_goes_on_from_that_snapshot_too…` it stops before its join is sealed, and goes on just the same.
 The other tests there now name the very refusal that they expect, with its position.
 
 **A lost gap's checksum proves nothing,** and need not. Only a reader that was told of a gap through that position has it, and that reader knows that its state stands for no run.

@@ -75,6 +75,7 @@ export function parsePlace(place: Place): Bookmark {
 /** An item from its JSON, unless this package does not know its kind. It may throw `GivenUp`. */
 export function parseItem(it: any): Item | undefined {
   if (it.reason === "given_up") throw new GivenUp(it.message, it.stands);
+  if (it.type === "refusal") throw new Refused(it.error, it.message, it.retry_after_ms);
   if (it.type === "event") return { ...it, payload: Buffer.from(it.payload, "base64") };
   return ["presence", "time", "desync", "gap"].includes(it.type) ? it : undefined;
 }

@@ -7,6 +7,7 @@ import { dirname } from "node:path";
 import { test } from "node:test";
 
 import { Client, type Event, type Receipt, Unknown } from "../src/index.js";
+import { parseItem } from "../src/types.js";
 import { readmeExample, threePeers, waitUntil } from "./peers.js";
 
 /** Reads up to the event `end`. */
@@ -122,4 +123,9 @@ test("a go-between that can answer the challenge does not get the token", async 
   t.after(() => other.close());
   await new Client(`127.0.0.1:${(other.address() as AddressInfo).port}`, token).status().catch(() => {});
   assert.ok(heard.includes("Authorization") && !heard.join().includes(token));
+});
+
+test("a stream's refusal is thrown, and not skipped", () => {
+  const item = { type: "refusal", error: "disk", message: "cannot read the log" };
+  assert.throws(() => parseItem(item), { name: "Refused", code: "disk" });
 });

@@ -79,7 +79,9 @@ _ITEMS: dict[tuple[str, str | None], type[Item]] = {
 
 
 def parse_item(it: dict[str, Any]) -> Item | None:
-    """An item from its JSON, unless its kind is unknown here. It may raise `GivenUp`."""
+    """An item from its JSON, unless its kind is unknown here. It may raise `Refused`."""
+    if it["type"] == "refusal":
+        raise Refused(it["error"], it["message"])
     if it.get("reason") == "given_up":
         raise GivenUp(it["message"], it["stands"])
     kind = _ITEMS.get((it["type"], it.get("reason")))

@@ -23,6 +23,7 @@ from murmuration_peer import (
     StillPending,
     Unknown,
 )
+from murmuration_peer._types import parse_item
 
 
 def read(client: Client, into: list[Event]) -> list[Event]:
@@ -208,3 +209,8 @@ def test_a_go_between_at_a_given_address_does_not_get_the_token(peers: list[Daem
         pool.submit(relay, listener)
         Client(f"127.0.0.1:{listener.getsockname()[1]}", token).status()
     assert b"GET /v1/status" in heard and token.encode() not in heard
+
+
+def test_a_streams_refusal_is_raised_and_not_skipped() -> None:
+    with pytest.raises(Refused, match="cannot read the log"):
+        parse_item({"type": "refusal", "error": "disk", "message": "cannot read the log"})

@@ -46,6 +46,7 @@ impl Reader {
         Ok(items)
     }
 
+    /// An error is left for the next call, which meets it again.
     fn ready(&mut self) -> Option<Item> {
         let delivery = self.subscription.try_next().ok()??;
         Some(Item::new(delivery, &self.subscription))

@@ -8,6 +8,8 @@ use murmuration::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::Problem;
+
 /// An event's bytes, written as base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payload(pub Bytes);
@@ -88,6 +90,8 @@ pub enum Item {
         /// Why.
         cause: Cause,
     },
+    /// The stream ends here, although the peer runs on.
+    Refusal(Problem),
     /// An item from a newer peer, to be skipped.
     #[serde(other)]
     Unknown,

@@ -28,6 +28,7 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
+    CheckpointAt(Position, oneshot::Sender<bool>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -82,6 +83,13 @@ impl DiskHandle {
         let (reply, batch) = Pending::new(Ok(VecDeque::new()));
         let _ = self.jobs.send(Job::Read(Query::Reader(cursor, reply)));
         batch
+    }
+
+    /// Whether the log has a checkpoint at a position. One that is closed may have.
+    pub fn has_checkpoint_at(&self, position: Position) -> Pending<bool> {
+        let (reply, answer) = Pending::new(true);
+        let _ = self.jobs.send(Job::Read(Query::CheckpointAt(position, reply)));
+        answer
     }
 
     /// Replies once everything that was appended before this call is synced.
@@ -148,6 +156,9 @@ fn serve(
             Some(Query::Reader(cursor, reply)) => {
                 let batch = log.look(|log| log.deliveries(cursor))?;
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
+            }
+            Some(Query::CheckpointAt(position, reply)) => {
+                _ = reply.send(log.has_checkpoint_at(position))
             }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}

@@ -250,7 +250,7 @@ pub enum Stopped {
          none, go back to a snapshot and read on from there"
     )]
     UnknownHistory(HistoryId),
-    /// A place has no checksum, or this peer's log begins just after it, and a seat or this peer was once
+    /// A place has no checksum, or none that this peer can compare, and a peer may once have been
     /// started on a trusted folder. If that was only moved, nothing was lost, but no peer can tell a move from
     /// a restored backup. The peer is still running.
     #[error(

@@ -11,7 +11,7 @@ use crate::clock::Clock;
 use crate::disk_thread::DiskHandle;
 use crate::feed::{Cursor, Deliveries, Feed};
 use crate::snapshot_store::SnapshotStore;
-use crate::{Bookmark, Delivery, Gap, GivenUp, Position, Stopped, lock};
+use crate::{Bookmark, GivenUp, Position, Stopped, lock};
 
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
 /// one that can reach anybody in that history hears within a few heartbeats.
@@ -19,6 +19,15 @@ const TIME_TO_HEAR: Duration = Duration::from_secs(15);
 
 /// Some deliveries, and the recoveries under which they stood when they were read.
 pub(crate) type Batch = (Deliveries, Histories);
+
+/// What a log has at a position.
+pub(crate) enum Logged {
+    Checksum(u32),
+    /// It begins just after it, at a checkpoint.
+    JustMissed,
+    /// It lacks the next position too.
+    Lost,
+}
 
 #[derive(Clone)]
 pub(crate) struct Source {
@@ -43,8 +52,14 @@ impl Source {
             let now = self.clock.borrow_and_update().time();
             let is_judged = self.judge_in_time(place, now, &mut live_since)?;
             if is_judged && (place.checksum.is_none() || place.position <= head) {
-                return self.compare(place).await;
-            } else if let Some(stopped) = stopped {
+                // A peer that is behind may have a checkpoint still to come at its last position.
+                let is_early = place.position == head && live_since.is_none();
+                match self.compare(place).await {
+                    Err(Stopped::GivenUp(_)) if is_early => {}
+                    outcome => return outcome,
+                }
+            }
+            if let Some(stopped) = stopped {
                 return Err(stopped);
             }
             let changed = tokio::select! {
@@ -83,8 +98,27 @@ impl Source {
         if self.is_stand_in(place.position, checksum) {
             return Ok(());
         }
-        let mut cursor = Cursor { position: place.position - 1, late_reports: 0 };
-        while cursor.position < place.position {
+        let logged = self.logged(place.position).await?;
+        let needs_checksums = lock(&self.judge).needs_checksums;
+        match logged {
+            // The reader would not even be told of a gap.
+            Logged::JustMissed if needs_checksums => Err(Stopped::ChecksumNeeded(place.position)),
+            Logged::Checksum(own) if own != checksum => {
+                // Another peer's log may begin there, and if its folder was trusted it gives a snapshot a stand-in.
+                if self.disk.has_checkpoint_at(place.position).await {
+                    return Err(Stopped::ChecksumNeeded(place.position));
+                }
+                // Nothing shows where the two parted.
+                Err(GivenUp { stands: Position(0), needs_repair: false }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What the log has at a position, which must be above zero and one that it reaches.
+    pub async fn logged(&self, position: Position) -> Result<Logged, Stopped> {
+        let mut cursor = Cursor { position: position - 1, late_reports: 0 };
+        loop {
             let recent = self.feed.borrow().read(cursor);
             let deliveries = self.or_from_log(recent, cursor).await?;
             if deliveries.is_empty() {
@@ -93,21 +127,13 @@ impl Source {
             }
             for (delivery, _, own) in deliveries {
                 cursor.pass(&delivery);
-                if cursor.position != place.position {
-                    continue;
-                }
-                // A log that begins just after the place has no checksum for it, and the reader would not
-                // even be told of a gap.
-                let is_lost = matches!(delivery, Delivery::Gap(Gap::Lost { .. }));
-                if is_lost && lock(&self.judge).needs_checksums {
-                    return Err(Stopped::ChecksumNeeded(place.position));
-                } else if !is_lost && own.is_some_and(|own| own != checksum) {
-                    // Nothing shows where the two parted.
-                    return Err(GivenUp { stands: Position(0), needs_repair: false }.into());
+                if cursor.position == position {
+                    return Ok(own.map_or(Logged::JustMissed, Logged::Checksum));
+                } else if cursor.position > position {
+                    return Ok(Logged::Lost);
                 }
             }
         }
-        Ok(())
     }
 
     /// Whether a checksum is that of a lost gap, or of a snapshot that this peer vouches for.

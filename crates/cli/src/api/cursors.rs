@@ -183,7 +183,7 @@ pub(super) async fn put(
             return Err(ApiError::new(StatusCode::CONFLICT, "too_many_cursors", message));
         }
         let stored = table.entry(name.clone()).or_default();
-        // A cursor goes back only from a place that was given up.
+        // A cursor goes back only from a place at which a stream would be refused.
         if position >= stored.position || node.check(*stored).is_err() || refused == Some(*stored) {
             *stored = place;
         }

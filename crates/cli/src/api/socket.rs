@@ -49,8 +49,8 @@ pub(super) async fn upgrade(
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
-    let reader =
-        start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock)).transpose()?;
+    let reader = start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock));
+    let reader = OptionFuture::from(reader).await.transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
         let message = format!("a peer serves at most {MAX_SOCKETS} WebSockets; close one");

@@ -14,12 +14,12 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, GivenUp, HistoryId, Position, States, Stopped};
+use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Phase, Position, States, Stopped};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{Api, ApiError, Shared, cursors, request};
-use crate::Item;
+use crate::{Item, Problem};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 
@@ -52,14 +52,20 @@ pub(super) struct Reader {
     api: Arc<Api>,
     items: murmuration_bridge::Reader,
     states: States,
-    is_given_up: bool,
+    has_ended: bool,
 }
 
 impl Reader {
     /// A stream after a place, unless it could only say that the place was given up. A client that skips
     /// the item which says so thus gets an error when it connects again.
-    pub fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
+    pub async fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
+        // The stream compares too, and tells of any other outcome, or of one that a slow disk holds up.
+        if let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
+            timeout(HEARTBEAT, api.node.compare(after)).await
+        {
+            return Err(refusal.into());
+        }
         let status = api.node.status();
         if after.history > Some(status.history)
             && let Err(unknown @ Stopped::UnknownHistory(_)) = api.node.subscribe(after).try_next()
@@ -73,13 +79,13 @@ impl Reader {
         let items = murmuration_bridge::Reader::new(&api.node, after, clock);
         let mut states = api.node.states();
         states.try_next();
-        Ok(Self { items, states, api, is_given_up: false })
+        Ok(Self { items, states, api, has_ended: false })
     }
 
     /// Waits for the next item and takes those that are ready with it. `None` once the stream has
-    /// ended. Nothing is lost if the future is dropped.
+    /// ended, which its last item explains. Nothing is lost if the future is dropped.
     pub async fn next_items(&mut self) -> Option<Vec<Item>> {
-        if self.is_given_up {
+        if self.has_ended {
             return None;
         }
         let next = tokio::select! {
@@ -92,11 +98,11 @@ impl Reader {
                 let status = self.api.node.status();
                 vec![Item::Heartbeat { state: status.phase, cause: status.cause }]
             }
-            Ok(Err(Stopped::GivenUp(given_up))) => {
-                self.is_given_up = true;
-                return Some(vec![given_up.into()]);
+            Ok(Err(stopped)) => {
+                self.has_ended = true;
+                return Some(vec![last_item(stopped)]);
             }
-            Ok(items) => items.ok()?,
+            Ok(Ok(items)) => items,
         };
         for item in &items {
             if let Item::Gap(gap) = item {
@@ -104,6 +110,19 @@ impl Reader {
             }
         }
         Some(items)
+    }
+}
+
+/// Why a stream ends. Clients wait for a peer that has stopped, and raise a refusal.
+fn last_item(stopped: Stopped) -> Item {
+    if let Stopped::GivenUp(given_up) = stopped {
+        return given_up.into();
+    }
+    match Problem::from(stopped) {
+        Problem { cause: Some(_), .. } => {
+            Item::Heartbeat { state: Phase::Stopped, cause: Cause::Stopped }
+        }
+        problem => Item::Refusal(problem),
     }
 }
 
@@ -121,8 +140,8 @@ pub(super) async fn events(
     let start = request::query::<Start>(&uri)?;
     let after = last_event_id(&headers)?.map_or_else(|| start.place(&api), |it| Ok(Some(it)))?;
     let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
-    let reader =
-        Reader::new(api, after.ok_or_else(|| ApiError::bad_request(advice))?, start.clock)?;
+    let after = after.ok_or_else(|| ApiError::bad_request(advice))?;
+    let reader = Reader::new(api, after, start.clock).await?;
 
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
     let (content_type, write): (_, fn(&Item, &mut Vec<u8>)) =
@@ -179,6 +198,7 @@ fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
         Item::Presence { .. } => "presence",
         Item::Time { .. } => "time",
         Item::Desync { .. } => "desync",
+        Item::Refusal(_) => "refusal",
         Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
     };
     let id = item.resume_after().map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use murmuration::{Bookmark, HistoryId, Position};
-use murmuration_cli::{Client, ClientError, GapItem, Item};
+use murmuration_cli::{Client, ClientError, GapItem, Item, Problem};
 
 use super::{Output, Peer};
 
@@ -98,7 +98,9 @@ impl Args {
         while progress.events_left > 0 {
             let before = progress.after;
             for item in stream.next().await? {
-                if let Item::Gap(GapItem::GivenUp { message, .. }) = item {
+                if let Item::Gap(GapItem::GivenUp { message, .. })
+                | Item::Refusal(Problem { message, .. }) = item
+                {
                     bail!(message);
                 }
                 let position = item.resume_after().map(|it| it.position);
@@ -150,6 +152,7 @@ fn describe(item: &Item) -> Option<String> {
         Item::Gap(GapItem::Late { message, .. }) => format!("     gap  late      {message}"),
         Item::Gap(GapItem::Lost { message, .. }) => format!("     gap  lost      {message}"),
         Item::Gap(GapItem::GivenUp { .. })
+        | Item::Refusal(_)
         | Item::Time { .. }
         | Item::Heartbeat { .. }
         | Item::Unknown => return None,

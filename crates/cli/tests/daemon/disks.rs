@@ -1,11 +1,15 @@
 //! Folders that are emptied, copied, restored or used twice, and the keys that outlast them.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpStream;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, Peer, World, eventually, payload, payloads};
+use crate::harness::{Answer, PATIENCE, Peer, World, eventually, payload, payloads};
+use crate::openapi;
 
 const FAST: &str = "--round-ms 20 --publisher-bytes-per-s 8000000 --capacity-bytes-per-s 8000000";
 
@@ -288,6 +292,60 @@ fn a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot() {
     let checksum = snapshot.headers["murmuration-checksum"].to_str().unwrap();
     let printed = world.succeeds(&format!("tail --data a --after 1 --checksum {checksum} -n 1"));
     assert!(printed.trim_end().ends_with("moved"));
+}
+
+#[test]
+fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_goes_back() {
+    let world = World::with(FAST);
+    let host = world.start("a", "--found --retention-mib 1").live();
+    let (mut stream, mut events) = (host.events(0), BTreeMap::new());
+    eventually("the oldest events are dropped", || {
+        host.publish_all(&payloads(16, 16 * 1024));
+        events.extend(stream.by_ref().take(16).map(|it| (it["position"].as_u64().unwrap(), it)));
+        (host.status()["retained_after"] != 0).then_some(())
+    });
+    drop(host);
+    let host = world.start("a", "--trust-folder").live();
+    let edge = host.status()["retained_after"].as_u64().unwrap();
+    let checksum = &events[&edge]["checksum"];
+    commit(&host, &json!({ "position": edge, "history": 0, "checksum": checksum }));
+    let (place, id) = (format!("after={edge}&checksum={checksum}"), format!("{edge}@0:{checksum}"));
+    for (path, headers) in [
+        (format!("events?{place}"), &[][..]),
+        ("events?cursor=reader".into(), &[]),
+        ("events".into(), &[("accept", "text/event-stream"), ("last-event-id", &id)]),
+        (format!("socket?{place}"), &[]),
+    ] {
+        let answer = host.call(&format!("GET /v1/{path}"), headers, b"");
+        answer.is_error(409, "checksum_needed", "can compare");
+    }
+    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
+}
+
+/// The guest hears of the trusted start only once the streams are open.
+#[test]
+fn a_stream_that_is_refused_after_it_has_opened_says_why_on_every_route() {
+    let world = World::new();
+    world.found("a").publish(b"before").ok();
+    let host = world.start("a", "--trust-folder").live();
+    (0..2).for_each(|_| _ = host.publish(b"moved").ok());
+    host.process.signal("STOP");
+    let guest = world.start("guest", &format!("--join {}", host.contact));
+    let lines = guest.lines("after=2", &[]);
+    let sent = guest.lines("after=2", &[("accept", "text/event-stream")]);
+    let connection = TcpStream::connect(&guest.api).unwrap();
+    connection.set_read_timeout(Some(PATIENCE)).unwrap();
+    let url = format!("ws://{}/v1/socket?after=2&access_token={}", guest.api, guest.token);
+    let (mut socket, _) = tungstenite::client(url, connection).unwrap();
+    host.process.signal("CONT");
+    let messages = std::iter::repeat_with(|| socket.read())
+        .filter(|it| !matches!(it, Err(tungstenite::Error::Io(it)) if it.kind() == ErrorKind::Interrupted))
+        .map_while(|it| Some(it.ok().filter(|it| it.is_text())?.to_string()));
+    let data = sent.filter_map(|it| Some(it.strip_prefix("data: ")?.to_owned()));
+    for last in [lines.last(), data.last(), messages.last()] {
+        let last = openapi::parse("Item", &last.expect("it ended without a word"));
+        assert_eq!([&last["type"], &last["error"]], ["refusal", "checksum_needed"]);
+    }
 }
 
 fn commit(peer: &Peer, place: &serde_json::Value) -> serde_json::Value {

@@ -196,6 +196,7 @@ fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
 fn a_client_from_a_history_that_the_world_does_not_hear_of_gets_an_error_of_its_own() {
     let world = World::new();
     let peer = world.found("a");
-    assert_eq!(peer.items("after=1&history=7").count(), 0);
+    let errors = Vec::from_iter(peer.items("after=1&history=7").map(|it| it["error"].clone()));
+    assert_eq!(errors, ["unknown_history"]);
     peer.get("/v1/events?after=1&history=7").is_error(409, "unknown_history", "history 7");
 }

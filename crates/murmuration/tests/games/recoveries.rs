@@ -362,15 +362,112 @@ fn a_snapshot_of_a_trusted_folder_resumes_while_the_peer_has_that_very_snapshot(
 
 /// The folder was only moved, so no event was given up.
 #[test]
-#[should_panic(expected = "it is told Err(GivenUpAfter(0))")]
-fn known_issue_a_place_at_a_snapshot_that_was_dropped_is_said_to_be_given_up() {
+fn a_place_at_a_snapshot_that_was_dropped_is_served_there_and_at_a_guest() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
     ann.put_snapshot(after_the_first(&ann).bookmark(), "first").wait().unwrap();
     let loaded = ann.snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
     ann.stop().wait();
     fs::remove_dir_all(game.dir.path().join("ann/snapshots")).unwrap();
-    let told = read(&mut game.start("ann", None).subscribe(loaded));
+    let ann = game.start("ann", None);
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
+    assert_eq!(read(&mut game.start("bob", Some(&ann)).subscribe(loaded)).unwrap(), "moved");
+}
+
+/// A guest whose log begins at a checkpoint, and the true place at that checkpoint.
+fn guest_from_a_checkpoint(game: &Game, ann: &Node) -> (Node, Bookmark) {
+    (0..2).for_each(|_| pass_checkpoint(ann));
+    let start = ann.status().checkpoint.unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    (options.join, options.trust) = (vec![ann.status().contact.into()], Some(start));
+    options.follow_only = true;
+    let bob = game.run(options);
+    answer(bob.live()).unwrap();
+    publish(&bob, &["later"]);
+    let mut stream = ann.subscribe(Position(0));
+    while stream.position() < start.position {
+        next_item(&mut stream).unwrap();
+    }
+    (bob, stream.bookmark())
+}
+
+#[test]
+fn a_snapshot_from_before_its_peers_log_is_not_called_given_up_by_a_peer_that_lacks_it() {
+    let game = fast_world(20);
+    let ann = trusted_host(&game);
+    let (bob, start) = guest_from_a_checkpoint(&game, &ann);
+    let load = |position| {
+        let mut gap = bob.subscribe(Position(0));
+        next_item(&mut gap).unwrap();
+        bob.put_snapshot(position, "state").wait().unwrap();
+        bob.snapshot(position).wait().unwrap().unwrap().bookmark()
+    };
+    let in_the_gap = load(Position(1));
+    let item = next_item(&mut bob.subscribe(in_the_gap));
+    assert!(matches!(item, Ok(Delivery::Gap(Gap::Lost { .. }))), "{item:?}");
+    assert_eq!(read(&mut ann.subscribe(in_the_gap)), Err(Refusal::ChecksumNeeded(1)));
+    let at_the_start = load(start.position);
+    assert!(read(&mut bob.subscribe(at_the_start)).is_ok());
+    let told = Err(Refusal::ChecksumNeeded(start.position.0));
+    assert_eq!(read(&mut ann.subscribe(at_the_start)), told);
+}
+
+/// A guest's trusted start is not sealed, so its host knows of none.
+#[test]
+fn nor_is_that_of_a_trusted_guest_called_given_up_by_its_host() {
+    let game = fast_world(20);
+    let ann = game.start("ann", None);
+    let (bob, start) = guest_from_a_checkpoint(&game, &ann);
+    bob.put_snapshot(start, "state").wait().unwrap();
+    bob.stop().wait();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    (options.trust_folder, options.follow_only) = (true, true);
+    let loaded = game.run(options).snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
+    assert!(loaded.checksum.is_some());
+    assert_eq!(read(&mut ann.subscribe(loaded)), Err(Refusal::ChecksumNeeded(start.position.0)));
+}
+
+/// A checkpoint may yet come at its last position, and then the checksum may be a stand-in.
+#[test]
+fn a_peer_that_is_behind_calls_its_last_position_given_up_only_once_it_is_live() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let bob = follower(&game, Some(&ann));
+    answer(bob.live()).unwrap();
+    until(|| bob.status().position == Position(3));
+    ann.stop().wait();
+    bob.stop().wait();
+    let bob = follower(&game, None);
+    let mut stream = bob.subscribe(Bookmark { checksum: Some(1), ..Position(3).into() });
+    let early = stream.next_timeout(Duration::from_millis(300));
+    assert!(matches!(early, Ok(None)), "{early:?}");
+    let _ann = game.start("ann", Some(&bob));
+    assert_eq!(read(&mut stream), Err(Refusal::GivenUpAfter(0)));
+}
+
+#[test]
+#[should_panic(expected = "a true place is refused: ChecksumNeeded")]
+fn known_issue_a_true_checksum_just_before_a_trusted_log_is_served() {
+    let game = fast_world(20);
+    let ann = trusted_host(&game);
+    let (bob, start) = guest_from_a_checkpoint(&game, &ann);
+    read(&mut bob.subscribe(start)).expect("a true place is refused");
+}
+
+/// Earlier versions made every snapshot's checksum of its position and its hash.
+#[test]
+#[should_panic(expected = "it is told Err(GivenUpAfter(0))")]
+fn known_issue_an_earlier_versions_place_at_a_dropped_snapshot_is_said_to_be_given_up() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let offer = ann.put_snapshot(after_the_first(&ann).bookmark(), "first").wait().unwrap();
+    let checksum = crc32fast::hash(&[&1u64.to_le_bytes()[..], &offer.hash].concat());
+    let loaded = Bookmark { checksum: Some(checksum), ..Position(1).into() };
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
+    ann.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("ann/snapshots")).unwrap();
+    let ann = game.start("ann", None);
+    let told = read(&mut ann.subscribe(loaded));
     assert!(!matches!(told, Err(Refusal::GivenUpAfter(_))), "it is told {told:?}");
 }
 
@@ -379,21 +476,41 @@ fn known_issue_a_place_at_a_snapshot_that_was_dropped_is_said_to_be_given_up() {
 fn a_guests_game_goes_on_from_the_snapshot_that_it_loaded_before_its_hosts_trusted_start() {
     let game = Game::new(20);
     let ann = game.start("ann", None);
-    let guest = |host: Option<&Node>| {
-        let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
-        options.join.extend(host.map(|it| it.status().contact.into()));
-        options.follow_only = true;
-        game.run(options)
-    };
-    let bob = guest(Some(&ann));
+    let bob = follower(&game, Some(&ann));
     answer(bob.live()).unwrap();
     publish(&ann, &["before"]);
-    bob.put_snapshot(after_the_first(&bob).bookmark(), "state").wait().unwrap();
+    let place = after_the_first(&bob).bookmark();
+    go_on_after_the_hosts_trusted_start(&game, [ann, bob], place);
+}
+
+#[test]
+fn a_guests_game_goes_on_from_that_snapshot_too_if_its_join_was_not_sealed_yet() {
+    let (game, peers, place) = in_time(|| {
+        let game = Game::new(100);
+        let ann = game.start("ann", None);
+        publish(&ann, &["before"]);
+        let bob = follower(&game, Some(&ann));
+        let place = after_the_first(&bob).bookmark();
+        ann.stop().wait();
+        (ann.status().members == 1).then_some((game, [ann, bob], place))
+    });
+    go_on_after_the_hosts_trusted_start(&game, peers, place);
+}
+
+fn follower(game: &Game, host: Option<&Node>) -> Node {
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    options.join.extend(host.map(|it| it.status().contact.into()));
+    options.follow_only = true;
+    game.run(options)
+}
+
+fn go_on_after_the_hosts_trusted_start(game: &Game, [ann, bob]: [Node; 2], place: Bookmark) {
+    bob.put_snapshot(place, "state").wait().unwrap();
     ann.stop().wait();
     bob.stop().wait();
     let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
     options.trust_folder = true;
-    let bob = guest(None);
+    let bob = follower(game, None);
     let loaded = bob.snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
     let mut stream = bob.subscribe(loaded);
     options.join.push(bob.status().contact.into());
