@@ -32,6 +32,6 @@ A stale reader at a checkpoint's position gets `checksum_needed`, which says les
 **What is left.**
 - A stand-in that an earlier version handed out still holds where the snapshot is. Elsewhere it is 32 bits that differ from the log's, just as a stale reader's are, so one answer must do for both.
   The test is `known_issue_an_earlier_versions_place_at_a_dropped_snapshot_is_said_to_be_given_up`.
-- A log has no checksum for the position just before its start, since a checkpoint has the chain of its own round and not that of the last event. To serve a reader there would serve stale ones too.
+- A log has no checksum for the position just before its start, since a checkpoint has the chain of its own round and not that of the last event. To serve a reader there would serve stale ones too. A peer that has dropped the event could keep its checksum in a new file, which was not built.
   The test is `known_issue_a_true_checksum_just_before_a_trusted_log_is_served`.
 - By reading, not shown: a live peer can be a few rounds short of a checkpoint at which another peer's log has just begun. For those rounds it would call that peer's stand-in given up.
