@@ -9,6 +9,9 @@ The longer log that had been given up was then poured over it, and `log verify` 
 
 **Test.** `a_log_that_was_given_up_by_trusting_an_older_one…` in [`daemon/disks.rs`](../crates/cli/tests/daemon/disks.rs).
 
+**An attack.** A real lone host went back to a random earlier log and was trusted, four times over. Random segments of one run were then poured over another's, 48 times in six worlds.
+It went live on 39 of those, and each time served the events of one run only.
+
 **Cost.** Each such start begins a segment, and the retention keeps that stretch even if it is empty. If the start fails before it has written its stamp, the folder counts as a copy, so the next start needs the flag too.
 
 **An old log that goes on unnoticed** begins no lineage either, as after a snapshot and a reboot, or with `--rollbacks` above 0. The other run's longer log could be poured over it, and the host went on from that.

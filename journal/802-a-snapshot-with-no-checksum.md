@@ -15,6 +15,7 @@ Snapshots and gaps carry a checksum only where one is needed, so other worlds se
 
 **Tests.** `a_place_without_its_checksum_is_refused_at_the_snapshot…`, `a_snapshot_of_a_trusted_folder_resumes…`, `a_guest_that_skips_the_trusted_start…` and `after_a_trusted_start…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs),
 and the daemon's `a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot`.
+With a snapshot's checksum taken out, the daemon's test, `a_snapshot_of_a_trusted_folder_resumes…` and those of Python and Node.js fail.
 
 **Cost.** In such a world, a game in Rust, Python or Node.js, or over HTTP, that resumes at a snapshot's bare position is refused until it passes the checksum. A snapshot is hashed once more when it is handed out.
 A place that was saved straight after a snapshot holds only at peers that still have that snapshot. Elsewhere it gets `given_up` with `stands` 0, as does any checksum that the peer cannot compare. [981](981-a-snapshots-checksum-that-outlasts-it.md) has since mended that.

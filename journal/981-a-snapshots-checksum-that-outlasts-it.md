@@ -25,6 +25,7 @@ A first cure kept both rules to peers that know of a trusted start. But a guest'
 | Never say `given_up` of a checksum in such a world | No reader of a lost run would learn that its events are gone |
 
 **Tests.** `a_place_at_a_snapshot_that_was_dropped…`, `a_snapshot_from_before_its_peers_log…`, `nor_is_that_of_a_trusted_guest…` and `a_peer_that_is_behind_calls…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs).
+Each fails without the fix. `moved_saves` on seed 9404 now keeps P21, with a dev build. It still breaks P20 at the log's start.
 
 **Cost.** One read of the log when a snapshot is handed out, in place of hashing it. So a stopped peer of such a world may give its reason for stopping, and no snapshot.
 A stale reader at a checkpoint's position gets `checksum_needed`, which says less, unless its history shows that a recovery gave it up. A place with the event's own checksum is refused, like any other, by a log that begins just after it.
