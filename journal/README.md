@@ -388,7 +388,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
 - [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
-- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [980](980-streams-that-ended-without-a-word.md) Streams that ended without a word
 - [981](981-a-snapshots-checksum-that-outlasts-it.md) A true place at a snapshot was called given up
@@ -396,3 +395,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
+- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
+- [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
