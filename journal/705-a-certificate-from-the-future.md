@@ -11,5 +11,9 @@ The ledger's rule is unchanged, so old logs replay as before, and no clock decid
 
 **Cost.** A member whose clock is days behind, in a world whose date is as old, sponsors no newcomer with a fresh certificate. The newcomer asks another neighbour, if there is one. Such a member does not renew its own either.
 
+**The newcomer was not told why.** Only the sponsor's status said so, and no message carries a refusal. But a sponsor can refuse only a certificate that is over a day ahead of the world's date, which the newcomer knows.
+While it waits for its place with such a one, its `reason` now says to check the members' clocks if the wait lasts. The first newcomer to a world that has stood still for days also reads that, for the moment that its join takes.
+The test is `a_newcomer_is_told_that_the_clocks_of_its_sponsors_may_be_behind`.
+
 **Open.** The owner's own peer usually has the same wrong clock, and a liar checks nothing: `known_issue_a_member_that_shares_the_owners_wrong_clock…`.
 Waiting for a second signature does not help, since the same clock makes it. A cure needs the seats' wall clocks in the order, or a command by which the owner sets the date back. Both change the ledger, and neither was built.

@@ -460,6 +460,38 @@ fn nor_does_such_a_renewal_revocation_or_recovery() {
     assert_eq!(enact(&mut village, 2, &recovery), refusal);
 }
 
+/// The world has stood still for three days, and so have the members' clocks.
+#[test]
+fn a_newcomer_is_told_that_the_clocks_of_its_sponsors_may_be_behind() {
+    const TODAY_S: u64 = 1000 + 3 * 24 * 3600;
+    let mut village = certified(&[24 * 7 * HOUR; 2]);
+    let set_clock = |village: &mut Village, index| {
+        village.with(index, |peer, _| peer.set_date(Date(TODAY_S * 1000)));
+    };
+    certify(&mut village, 2, TODAY_S, HOUR);
+    village.add(0);
+    set_clock(&mut village, 2);
+    village.run(20.0);
+    assert_eq!(village.phase(2), Phase::Joining);
+    assert!(village.reason(2).contains("check the members' clocks"), "{}", village.reason(2));
+
+    set_clock(&mut village, 1);
+    village.settle();
+    assert!(!village.reason(2).contains("clock"));
+}
+
+#[test]
+fn a_newcomer_whose_certificate_is_hours_ahead_of_the_world_is_told_nothing_of_clocks() {
+    let mut village = certified(&[24 * HOUR; 2]);
+    certify(&mut village, 2, 1000 + 23 * 3600, HOUR);
+    village.add(0);
+    for _ in 0..100 {
+        village.run(0.1);
+        assert!(!village.reason(2).contains("clock"));
+    }
+    assert_eq!(village.phase(2), Phase::Live);
+}
+
 /// The peers cannot tell this from a world that has stood still for a year.
 #[test]
 #[should_panic(expected = "Expired")]
