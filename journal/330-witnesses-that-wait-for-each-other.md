@@ -13,5 +13,6 @@ The status now asks for contacts that have joined, or a checkpoint. Seeds 572005
 The other seat has an old disk and is not among its contacts, so the first waits to join and the second holds for it. Both seeds end the same way in the last release.
 
 **The test.** `two_lasting_contacts_that_were_away_together_come_back` in the lab's `fuzz` tests. `known_issue_two_newcomers_join_that_each_name_the_founder_and_the_other` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs).
+`known_issue_a_world_goes_on_when_a_seat_that_lost_its_log_names_only_a_newcomer`, beside it, shows the world holding, and that a ticket ends that.
 
 **The cost.** None.

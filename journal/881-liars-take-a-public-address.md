@@ -12,4 +12,5 @@
 
 **Cost.** One liar can make a peer that has a public address behind NAT give that out, until it restarts. So can an honest member behind the same NAT. Other peers behind NAT then reach it only through its relay.
 
-**A limit.** A peer behind NAT, or one that has met only liars, still goes by the majority, and is reached through its relay. To test an address would not help: liars can forward all that comes to it, just as a router does, and stop later.
+**Open.** A peer behind NAT, or one that has met only liars, still goes by the majority, and is reached through its relay. To test an address would not help: liars can forward all that comes to it, just as a router does, and stop later.
+`known_issue_a_peer_behind_nat_takes_the_address…` and `known_issue_a_public_peer_that_has_met_only_liars…` show both cases, and that the peer is still reached.

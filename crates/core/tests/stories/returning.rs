@@ -425,6 +425,27 @@ fn known_issue_two_newcomers_join_that_each_name_the_founder_and_the_other() {
     assert_needs_no_ticket(&mut village, 1, HOST);
 }
 
+/// Both seats run and can reach each other. The seat and a newcomer name only each other.
+#[test]
+#[should_panic(expected = "the world held until the seat had a ticket")]
+fn known_issue_a_world_goes_on_when_a_seat_that_lost_its_log_names_only_a_newcomer() {
+    let mut village = Village::of(2);
+    village.swap_disk(BOB, Vec::new());
+    let newcomer = village.add(BOB);
+    village.start(BOB, newcomer);
+    village.run(60.0);
+    let phases = [HOST, BOB].map(|index| village.phase(index));
+    let ticket = status(&mut village, HOST).checkpoint.unwrap();
+    village.trusts.insert(BOB, ticket);
+    village.renew_roots(BOB, HOST);
+    assert_gets_on(&mut village, HOST, BOB, 15.0);
+    assert!(
+        phases != [Phase::Holding, Phase::Joining],
+        "the world held until the seat had a ticket"
+    );
+    assert_eq!(phases, [Phase::Live; 2]);
+}
+
 #[test]
 #[should_panic(expected = "it needed a ticket: it needs the word of more than half")]
 fn known_issue_a_newcomer_joins_although_one_of_its_two_contacts_is_gone() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::Contact;
 
-use super::bench::Site::{Nat, Public, RandomNat, Relay};
+use super::bench::Site::{self, Nat, Public, RandomNat, Relay};
 use super::bench::{Internet, id};
 use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
 use crate::net::certificate_check::CertificateCheck;
@@ -385,6 +385,32 @@ fn members_on_two_hosts_cannot_take_the_address_of_a_public_peer_that_has_one_ho
         net.run(500);
     }
     assert_eq!(net.contact(0).addr, net.hosts[0].outside, "it takes a false address");
+}
+
+/// Members on two hosts lie to host 0, which also has so many `honest` witnesses.
+fn outvote(site: Site, honest: usize) {
+    let mut net = Internet::new(&[site, Relay, Relay, Public, Public]);
+    (1..3).for_each(|liar| net.hosts[liar].lie = Some(bystander(1)));
+    for _ in 0..8 {
+        (1..3 + honest).for_each(|to| net.send(0, net.contact(to), 100));
+        net.run(500);
+    }
+    net.send(4, net.contact(0), 100);
+    net.run(1000);
+    assert!(net.hosts[0].received.iter().any(|(from, _)| *from == id(4)), "it is not reached");
+    assert!(net.contact(0).addr != bystander(1), "it gives out a false address");
+}
+
+#[test]
+#[should_panic(expected = "it gives out a false address")]
+fn known_issue_a_peer_behind_nat_takes_the_address_that_most_witnesses_make_up() {
+    outvote(Nat, 1);
+}
+
+#[test]
+#[should_panic(expected = "it gives out a false address")]
+fn known_issue_a_public_peer_that_has_met_only_liars_takes_the_address_that_they_make_up() {
+    outvote(Public, 0);
 }
 
 /// Some providers use public addresses behind NAT.
