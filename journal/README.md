@@ -391,5 +391,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
+- [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them

@@ -80,9 +80,15 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     }
     log::cut_after(&mut dir.files(), branch.round)?;
     let (mut log, kept) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
+    let needs_contact = !matches!(kept.first(), Some(Record::Checkpoint(_)));
+    // Retention may have taken the checkpoint before these rounds, and no peer starts from rounds alone.
+    if needs_contact && kept.iter().any(|it| !matches!(it, Record::Note(_))) {
+        drop(log);
+        log::cut_all(&mut dir.files())?;
+        (log, _) = dir.open_log(Box::new(dir.files()), u64::MAX)?;
+    }
     log.branch()?;
     log.commit(&notes)?;
     dir.remove(PLAN)?;
-    let needs_contact = !matches!(kept.first(), Some(Record::Checkpoint(_)));
     Ok(Some(Repaired { stands, dropped: head.since(stands), needs_contact }))
 }

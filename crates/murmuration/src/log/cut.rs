@@ -9,14 +9,24 @@ use crate::seam::Disk;
 
 /// Drops the first block or checkpoint that is past `round`, and all after it. It works back from the
 /// end, so a crash leaves a sound log. Empty rounds that share a frame with that block go too.
-pub fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
+pub(crate) fn cut_after(disk: &mut dyn Disk, round: Round) -> Result<(), LogError> {
+    cut(disk, Some(round))
+}
+
+/// Drops every record, in the same way.
+pub(crate) fn cut_all(disk: &mut dyn Disk) -> Result<(), LogError> {
+    cut(disk, None)
+}
+
+fn cut(disk: &mut dyn Disk, round: Option<Round>) -> Result<(), LogError> {
     let scan = Scan::strict(disk)?;
     let is_past = |label: Label| {
-        matches!(label.kind, Kind::Block | Kind::Checkpoint) && label.last_round() > round
+        let is_round = matches!(label.kind, Kind::Block | Kind::Checkpoint);
+        round.is_none_or(|round| is_round && label.last_round() > round)
     };
     let Some(segment) = scan.segments.iter().find(|segment| {
-        segment.spans.last().is_some_and(|span| span.head.round > Some(round))
-            || segment.checkpoints.iter().any(|at| at.round > round)
+        segment.spans.last().is_some_and(|span| round.is_none() || span.head.round > round)
+            || segment.checkpoints.iter().any(|at| Some(at.round) > round)
     }) else {
         return Ok(());
     };

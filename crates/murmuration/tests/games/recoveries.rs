@@ -540,3 +540,43 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
         "Ann's island"
     );
 }
+
+#[test]
+fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoint_before_it() {
+    const RETENTION: u64 = 480 << 10;
+    let mut game = fast_world(20);
+    let ann = game.enter("ann", None);
+    game.retention_bytes = RETENTION;
+    let bob = game.enter("bob", Some(&ann));
+    game.retention_bytes = 1 << 30;
+    let mut position = Position(0);
+    let mut publish_kib = |node: &Node, kib: usize| {
+        for _ in 0..kib / 16 {
+            until(|| {
+                node.publish(vec![0; 16 << 10]).wait().map(|it| position = it.position).is_ok()
+            });
+        }
+        position
+    };
+    let stands = publish_kib(&ann, 800);
+    until(|| bob.status().position == stands);
+    ann.stop().wait();
+    game.recover(&bob);
+    let last = publish_kib(&bob, 320);
+    bob.put_snapshot(last, "Bob's world").wait().unwrap();
+    until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
+    assert!((Position(1)..stands).contains(&bob.stats().log.retained_after));
+    bob.stop().wait();
+
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    bob.stop().wait();
+    let folder = game.dir.path().join("bob");
+    assert!(repair(&folder).unwrap().unwrap().needs_contact);
+    verify_log(&folder).unwrap();
+    let bob = game.enter("bob", Some(&ann));
+    let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}

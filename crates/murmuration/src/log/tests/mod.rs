@@ -485,14 +485,71 @@ fn known_issue_a_trickle_of_events_with_no_snapshot_takes_a_log_past_its_retenti
 
 /// The game has a snapshot of the whole burst, and two more checkpoints follow it.
 #[test]
-#[should_panic(expected = "the log stays above twice its retention")]
-fn known_issue_a_burst_between_two_checkpoints_keeps_a_log_above_twice_its_retention() {
+fn a_burst_between_two_checkpoints_does_not_keep_a_log_above_twice_its_retention() {
     let mut growing = Growing::new();
     while growing.grow(1, 100).retained_bytes <= 2 * RETENTION {}
     assert!(growing.round <= 10, "the burst is within one stretch");
     growing.snapshot = Some(growing.log.head());
     let bytes = growing.grow(20, 0).retained_bytes;
     assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention");
+}
+
+/// A restart needs all of the last stretch.
+#[test]
+#[should_panic(expected = "the log is above twice its retention")]
+fn known_issue_a_burst_takes_a_log_above_twice_its_retention_until_a_checkpoint_follows() {
+    let mut growing = Growing::new();
+    for _ in 0..9 {
+        growing.snapshot = Some(growing.log.head());
+        let bytes = growing.grow(1, 100).retained_bytes;
+        assert!(bytes <= 2 * RETENTION, "the log is above twice its retention");
+    }
+}
+
+/// One stretch of over twice the retention, in which the rounds have so many events each.
+fn burst(events: [u64; 10]) -> Growing {
+    let mut growing = Growing { void_bytes: Some(900), ..Growing::new() };
+    events.into_iter().for_each(|events| _ = growing.grow(1, events));
+    assert!(growing.log.stats().retained_bytes > 2 * RETENTION);
+    Growing { void_bytes: None, ..growing }
+}
+
+#[test]
+fn what_is_left_of_a_burst_fills_the_retention_and_serves_readers_and_members() {
+    // The bits say which of the first six rounds have events.
+    for bits in 0..64 {
+        let events = std::array::from_fn(|round| 30 * ((bits | 0x3c0) >> round & 1));
+        let mut growing = burst(events);
+        let head = growing.log.head();
+        growing.snapshot = Some(head);
+        let LogStats { retained_bytes, retained_after, .. } = growing.grow(20, 0);
+        assert!((RETENTION * 7 / 8..=2 * RETENTION).contains(&retained_bytes), "{events:?}");
+        assert_eq!(verify(&mut growing.disk).unwrap().events, head.since(retained_after));
+        let lost = Gap::Lost { after: Position(0), through: retained_after };
+        assert_eq!(growing.stream()[0], Delivery::Gap(lost));
+        assert_eq!(growing.stream().len() as u64, 1 + head.since(retained_after));
+
+        let (mut log, _) = growing.disk.open().unwrap();
+        for round in 0..10 {
+            let has = Position(events[..round].iter().sum());
+            let next = log.read(Read::Blocks { from: Round(round as u64 + 1), count: 1 }).unwrap();
+            assert_eq!(next.len(), usize::from(has >= retained_after), "{events:?}, {round}");
+        }
+    }
+}
+
+#[test]
+fn a_burst_stays_whole_while_a_newcomer_or_a_seat_may_have_to_start_before_it() {
+    let mut growing = burst([30; 10]);
+    growing.snapshot = Some(growing.log.head() - 1);
+    growing.grow(20, 0);
+    assert_eq!(growing.log.segments[0].start(), Some(Position(0)));
+
+    // Its last checkpoint is too young for a seat to skip to.
+    let mut growing = burst([30; 10]);
+    growing.snapshot = Some(growing.log.head());
+    growing.grow(9, 0);
+    assert_eq!(growing.log.segments[0].start(), Some(Position(0)));
 }
 
 /// One event in each stretch keeps that from being dropped as quiet.
