@@ -516,9 +516,9 @@ fn burst(events: [u64; 10]) -> Growing {
 
 #[test]
 fn what_is_left_of_a_burst_fills_the_retention_and_serves_readers_and_members() {
-    // The bits say which of the first six rounds have events.
-    for bits in 0..64 {
-        let events = std::array::from_fn(|round| 30 * ((bits | 0x3c0) >> round & 1));
+    // The bits say which rounds have events.
+    for bits in (0..1024u64).step_by(11).filter(|it| it.count_ones() >= 4) {
+        let events = std::array::from_fn(|round| 30 * (bits >> round & 1));
         let mut growing = burst(events);
         let head = growing.log.head();
         growing.snapshot = Some(head);
