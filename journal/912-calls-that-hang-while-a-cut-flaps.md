@@ -22,7 +22,7 @@ The record does not show why those two peers had not had the calls sealed sooner
 
 **Smaller cases.** 88 simulated runs of 20 to 140 peers, with flapping cuts of random peers or of the hubs, had no hung call.
 One of them failed otherwise: with hubs and standbys cut off for every other second, 80 peers stopped for 4.5 s, where 4 are allowed.
-[`flapping-hubs`](../scenarios/known/flapping-hubs.toml) repeats that: 2 of 12 seeds stop for 7.1 and 7.4 s, and at half its rate one stopped for 7.6 s. Why the seconds between the cuts seal nothing was not traced.
+[`flapping-hubs`](../scenarios/known/flapping-hubs.toml) repeats that: 2 of 12 seeds stop for 7.1 and 7.4 s. Why the seconds between the cuts seal nothing was not traced.
 
 **Test.** `known_issue_a_call_that_is_stamped_again_just_before_a_short_stall…` in [`stories/calls.rs`](../crates/core/tests/stories/calls.rs). It stages the lost parcels and the stall among four peers, and has no flapping cut.
 `known_issue_a_world_stops_for_over_40_rounds…` in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs) shows the stop.

@@ -541,33 +541,37 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
     );
 }
 
-#[test]
-fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoint_before_it() {
+/// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
+/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon.
+fn part_within_a_burst() -> Option<(Game, Position)> {
     const RETENTION: u64 = 480 << 10;
     let mut game = fast_world(20);
     let ann = game.enter("ann", None);
     game.retention_bytes = RETENTION;
     let bob = game.enter("bob", Some(&ann));
     game.retention_bytes = 1 << 30;
-    let mut position = Position(0);
-    let mut publish_kib = |node: &Node, kib: usize| {
-        for _ in 0..kib / 16 {
-            until(|| {
-                node.publish(vec![0; 16 << 10]).wait().map(|it| position = it.position).is_ok()
-            });
-        }
-        position
+    let publish_kib = |node: &Node, kib: usize| {
+        (0..kib / 16).for_each(|_| until(|| node.publish(vec![0; 16 << 10]).wait().is_ok()));
     };
-    let stands = publish_kib(&ann, 800);
+    let first = bob.status().checkpoint;
+    publish_kib(&ann, 800);
+    let stands = answer(ann.publish("before")).ok()?.position;
     until(|| bob.status().position == stands);
     ann.stop().wait();
     game.recover(&bob);
-    let last = publish_kib(&bob, 320);
-    bob.put_snapshot(last, "Bob's world").wait().unwrap();
+    (bob.status().checkpoint == first).then_some(())?;
+    publish_kib(&bob, 320);
+    until(|| bob.status().checkpoint != first);
+    bob.put_snapshot(bob.status().position, "Bob's world").wait().unwrap();
     until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
-    assert!((Position(1)..stands).contains(&bob.stats().log.retained_after));
+    let kept_after = bob.stats().log.retained_after;
     bob.stop().wait();
+    (Position(1)..stands).contains(&kept_after).then_some((game, stands))
+}
 
+#[test]
+fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoint_before_it() {
+    let (game, stands) = in_time(part_within_a_burst);
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["Ann's island"]);
     let bob = game.start("bob", Some(&ann));
