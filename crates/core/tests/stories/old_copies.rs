@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration_core::vote::{Digest, Memory, Step};
-use murmuration_core::wire::{Abdication, Frame, Message, Statement};
+use murmuration_core::wire::{Abdication, Frame, MarkAnswer, Message, Statement};
 use murmuration_core::{
     Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Refused, Round,
     Status, Ticket, Time,
@@ -1028,6 +1028,107 @@ fn nine_seats_do_not_seal_anew_the_rounds_that_they_hold_for_a_silent_witness() 
     village.run(20.0);
     assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
     village.assert_one_world(0..22);
+}
+
+/// Has friend 9, who is a lasting contact, change each of its answers about marks.
+fn lie_about_marks(village: &mut Village, change: fn(&mut MarkAnswer)) {
+    let world = village.world.id();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let (9, Frame::Message(Message::Mark(answer))) = (from, frame) {
+            change(answer);
+            answer.signature = identity(from).sign(&answer.statement(&world));
+        }
+    }));
+}
+
+/// The other two lasting contacts are gone, so the nine drop their friends' rounds after 3 s.
+fn nine_whose_only_witness_denies_their_rounds() -> Village {
+    let mut village = nine_with_old_disks();
+    village.lasting_contacts = vec![9, 60, 61];
+    lie_about_marks(&mut village, |it| it.mark.hash[0] ^= 1);
+    (0..9).for_each(|index| village.start(index, 0));
+    village
+}
+
+#[test]
+fn nor_rounds_that_they_have_dropped_and_must_fetch_again() {
+    let mut village = nine_whose_only_witness_denies_their_rounds();
+    village.run(20.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    village.assert_one_world(0..22);
+}
+
+/// To the nine, this is a liar that alone had a proof, and has shown it once. They stop if it was not.
+#[test]
+fn rounds_that_nobody_serves_again_hold_rebooted_seats_for_half_a_minute_at_most() {
+    let mut village = nine_whose_only_witness_denies_their_rounds();
+    village.run(2.5);
+    village.isolate(&Vec::from_iter(0..9));
+    village.run(25.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    village.run(15.0);
+    assert!(village.accepts(0, "in its place"), "it is held for ever");
+    village.cut.clear();
+    village.run(10.0);
+    assert!((0..9).all(|index| village.phase(index) == Phase::Diverged), "two worlds go on");
+}
+
+/// Eight have begun to vote when the rounds come, and hold those for 20 s. No friend reaches the ninth.
+#[test]
+fn seats_that_have_begun_to_vote_anew_stop_when_they_hold_those_rounds() {
+    let mut village = nine_with_old_disks();
+    village.lasting_contacts = vec![9];
+    lie_about_marks(&mut village, |it| (it.mark.round, it.settled) = (Round(0), None));
+    village.cut.extend((9..22).flat_map(|friend| [(8, friend), (friend, 8)]));
+    let served_from = village.now + Duration::from_secs(4);
+    village.censor = Some(Box::new(move |now, _, datagram| {
+        let is_piece = |it| matches!(it, Frame::Message(Message::Chunk(_)));
+        now < served_from && Frame::parse(datagram).flatten().any(is_piece)
+    }));
+    (0..8).for_each(|index| village.start(index, 0));
+    village.run(10.0);
+    village.start(8, 0);
+    village.run(15.0);
+    village.cut.clear();
+    village.run(15.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    village.assert_one_world(0..22);
+}
+
+/// Both seats go back to when a third was about to sit: one is rebooted, and the other is resumed with its
+/// memory, so it says that it waits. The friends reach only the first, and its abdication is lost.
+#[test]
+fn one_of_two_seats_does_not_seal_anew_the_rounds_that_it_holds_because_the_other_waits() {
+    let [mut village, mut earlier] = [2, 2].map(Village::of);
+    for village in [&mut village, &mut earlier] {
+        village.add(0);
+        while status(village, 0).members < 3 {
+            village.run(0.01);
+        }
+        village.run(7.0);
+    }
+    let (old, copied) = (backup(&village, 0), village.now);
+    assert!(village.accepts(0, "accepted"));
+    (3..6).for_each(|_| _ = village.add(0));
+    village.settle();
+    village.swap_disk(0, old);
+    village.cut_power(1);
+    village.run(25.0);
+    village.lasting_contacts = vec![60];
+    village.censor = Some(Box::new(|_, _, datagram| {
+        Frame::parse(datagram)
+            .flatten()
+            .any(|it| matches!(it, Frame::Message(Message::Abdication(_))))
+    }));
+    village.start(0, 2);
+    village.run(1.5);
+    village.cut.extend((2..6).flat_map(|friend| [(1, friend), (friend, 1)]));
+    village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village.houses[1].expired = Some(Vec::new());
+    village.houses[1].timer_lag = village.now.since(copied);
+    _ = village.publish(1, "in its place");
+    village.run(20.0);
+    village.assert_one_world(0..6);
 }
 
 /// Has the nine go on by themselves, does something `meanwhile`, and heals the cut.

@@ -452,6 +452,84 @@ fn known_issue_a_lying_founder_misleads_a_returning_guest_that_has_no_lasting_co
     assert_finds_the_true_history(&mut village, GUEST);
 }
 
+/// Two of three lasting contacts leave for good. The third and another voter quit too, and are started again.
+fn players_that_quit_after_most_lasting_contacts() -> Village {
+    let mut village = Village::of(6).listing(&[0, 1, 2]);
+    for index in [0, 1, 2, 5] {
+        village.with(index, |peer, now| peer.leave(now));
+        village.run(10.0);
+    }
+    assert!(village.accepts(3, "true"));
+    [2, 5].into_iter().for_each(|index| village.start(index, 3));
+    village.run(30.0);
+    village
+}
+
+/// They cannot tell this from the story in which two past seats lie, and the lasting contacts are only late.
+#[test]
+#[should_panic(expected = "[LastingContactsSilent, LastingContactsSilent]")]
+fn known_issue_players_that_have_quit_come_back_while_most_lasting_contacts_are_gone() {
+    let mut village = players_that_quit_after_most_lasting_contacts();
+    assert_eq!([2, 5].map(|index| status(&mut village, index).cause), [Cause::Publishing; 2]);
+}
+
+#[test]
+fn a_fresh_ticket_or_a_new_list_brings_such_players_back() {
+    for has_ticket in [true, false] {
+        let mut village = players_that_quit_after_most_lasting_contacts();
+        for index in [2, 5] {
+            match has_ticket {
+                true => issue_ticket(&mut village, 3, index),
+                false => village.lasting_contacts = vec![2, 3, 4],
+            }
+            village.renew_roots(index, 3);
+        }
+        village.settle();
+        assert_eq!([2, 5].map(|index| village.story(index)), [["true"]; 2]);
+    }
+}
+
+/// The same log: it has seen lasting contacts 3 and 4 leave, and then left a council of two. Those two seats
+/// lie. The lasting contacts have come back since, and are out of reach for 30 s.
+#[test]
+fn the_seats_that_a_player_left_behind_do_not_mislead_it_while_lasting_contacts_are_late() {
+    // The third lasting contact is the player itself, or one of the liars.
+    for third in [2, 0] {
+        let mut village = Village::of(5);
+        for index in [3, 4, 2] {
+            village.with(index, |peer, now| peer.leave(now));
+            village.run(10.0);
+        }
+        let old = [0, 1].map(|index| village.houses[index].disk.clone());
+        (3..5).for_each(|index| village.start(index, 0));
+        (5..8).for_each(|_| _ = village.add(0));
+        village.settle();
+        assert!(village.accepts(3, "true"));
+        village.isolate(&[0, 1]);
+        for (index, disk) in old.into_iter().enumerate() {
+            village.swap_disk(index, disk);
+            village.start(index, index);
+            village.with(index, |peer, _| peer.assume_first_run());
+        }
+        village.run(5.0);
+        assert!(village.accepts(0, "made up"));
+        village.run(30.0);
+        village.cut.retain(|&(from, to)| from != 2 && to != 2);
+        village.cut.extend((3..8).flat_map(|index| [(2, index), (index, 2)]));
+        village.censor = Some(Box::new(|_, to, datagram| {
+            let stops = |it| matches!(it, Frame::Message(Message::Abdication(_)));
+            to < 2 && Frame::parse(datagram).flatten().any(stops)
+        }));
+        village.lasting_contacts = vec![third, 3, 4];
+        village.start(2, 0);
+        village.run(30.0);
+        assert_eq!(village.story(2), [""; 0], "a made-up history");
+        assert_eq!(status(&mut village, 2).cause, Cause::LastingContactsSilent);
+        village.cut.retain(|&(from, to)| from != 2 && to != 2);
+        assert_finds_the_true_history(&mut village, 2);
+    }
+}
+
 /// All three seats are needed after a power cut. The only lasting contact is gone, or confirms nothing.
 #[test]
 fn lasting_contacts_delay_restarted_seats_and_cannot_hold_them() {
