@@ -1073,9 +1073,9 @@ fn rounds_that_nobody_serves_again_hold_rebooted_seats_for_half_a_minute_at_most
     assert!((0..9).all(|index| village.phase(index) == Phase::Diverged), "two worlds go on");
 }
 
-/// Eight have begun to vote when the rounds come, and hold those for 20 s. No friend reaches the ninth.
-#[test]
-fn seats_that_have_begun_to_vote_anew_stop_when_they_hold_those_rounds() {
+/// Eight recheck for 20 s, and get their friends' rounds after 4 s. No friend reaches the ninth, which starts so
+/// many seconds after them, until the eight have caught up.
+fn nine_of_which_one_is_out_of_reach(ninth_after_s: f64) -> Village {
     let mut village = nine_with_old_disks();
     village.lasting_contacts = vec![9];
     lie_about_marks(&mut village, |it| (it.mark.round, it.settled) = (Round(0), None));
@@ -1086,11 +1086,25 @@ fn seats_that_have_begun_to_vote_anew_stop_when_they_hold_those_rounds() {
         now < served_from && Frame::parse(datagram).flatten().any(is_piece)
     }));
     (0..8).for_each(|index| village.start(index, 0));
-    village.run(10.0);
+    village.run(ninth_after_s);
     village.start(8, 0);
-    village.run(15.0);
+    village.run(25.0 - ninth_after_s);
     village.cut.clear();
     village.run(15.0);
+    village
+}
+
+/// All nine vote before the rounds come, but only the ninth delivers what they seal. Nobody calls it.
+#[test]
+fn a_seat_that_is_left_alone_in_a_fork_stops_when_it_is_served_the_true_rounds() {
+    let mut village = nine_of_which_one_is_out_of_reach(0.0);
+    assert_eq!(village.phase(8), Phase::Diverged, "it is never told");
+    village.assert_one_world((0..22).filter(|&index| index != 8));
+}
+
+#[test]
+fn seats_that_have_begun_to_vote_anew_break_off_when_they_hold_those_rounds() {
+    let mut village = nine_of_which_one_is_out_of_reach(10.0);
     assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
     village.assert_one_world(0..22);
 }
