@@ -45,6 +45,7 @@ pub(crate) fn contradicts(checkpoint: &Ledger, earlier: &Ledger) -> bool {
     checkpoint.position < earlier.position
         || (lists_all && listed.peek().is_none())
         || listed.any(|it| it != last)
+        || checkpoint.small_councils.contradicts(&earlier.small_councils, earlier.head)
 }
 
 /// The latest marks of a peer's own history, oldest first. A restart finds those since the last checkpoint.

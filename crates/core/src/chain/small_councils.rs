@@ -88,6 +88,14 @@ impl SmallCouncils {
         self.0.iter().filter_map(|it| Some((it, it.until?)))
     }
 
+    /// Whether a council that both know had ended otherwise by `head`, where the `earlier` table is from.
+    pub fn contradicts(&self, earlier: &Self, head: Round) -> bool {
+        earlier.0.iter().any(|then| {
+            let mut same = self.0.iter().filter(|it| it.name == then.name);
+            same.any(|it| it.until.filter(|&until| until <= head) != then.until)
+        })
+    }
+
     /// A council whose end a peer has yet to sign, and the round of that.
     pub fn owed_by(&self, peer: PeerId) -> Option<(CouncilName, Round)> {
         let owes = |it: &Seat| it.contact.id == peer && it.abdication.is_none();

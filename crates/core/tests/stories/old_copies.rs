@@ -624,8 +624,14 @@ fn an_old_log_is_still_known_for_a_copy_after_a_run_that_was_killed_before_it_co
 /// The founder goes back to when it was alone, and is away until its two friends have evicted it. It is
 /// given nobody to ask.
 fn evicted_founder_with_an_old_disk() -> Village {
+    evicted_founder_that_was_alone_for(0.0)
+}
+
+/// The same, if its friends came so many seconds after the backup.
+fn evicted_founder_that_was_alone_for(seconds: f64) -> Village {
     let mut village = Village::of(1);
     let old = backup(&village, 0);
+    village.run(seconds);
     (0..2).for_each(|_| _ = village.add(0));
     village.settle();
     village.run(15.0);
@@ -1232,8 +1238,9 @@ fn a_follower_with_its_old_memory_is_not_stopped_by_a_later_recovery() {
 
 /// A guest has followed a fork for so long, and had so many events. Then its player gives it a ticket of the
 /// true world, which has had one event, and no longer has the rounds that the guest asks for.
-fn assert_guest_of_a_fork_does_not_skip(seconds: f64, events: usize) {
-    let mut village = evicted_founder_with_an_old_disk();
+/// The founder's council ended there about `alone_s` after the place where the fork began.
+fn assert_guest_of_a_fork_does_not_skip(seconds: f64, events: usize, alone_s: f64) {
+    let mut village = evicted_founder_that_was_alone_for(alone_s);
     village.isolate(&[0]);
     village.start(0, 0);
     village.run(8.0);
@@ -1260,19 +1267,28 @@ fn assert_guest_of_a_fork_does_not_skip(seconds: f64, events: usize) {
 
 #[test]
 fn a_guest_of_a_fork_does_not_skip_back_to_positions_that_it_has_had() {
-    assert_guest_of_a_fork_does_not_skip(1.0, 2);
+    for alone_s in [0.0, 60.0] {
+        assert_guest_of_a_fork_does_not_skip(1.0, 2, alone_s);
+    }
 }
 
 #[test]
 fn nor_to_a_history_with_another_checkpoint_than_one_that_it_has_passed() {
-    assert_guest_of_a_fork_does_not_skip(420.0, 1);
+    for alone_s in [0.0, 500.0] {
+        assert_guest_of_a_fork_does_not_skip(420.0, 1, alone_s);
+    }
+}
+
+#[test]
+fn nor_to_one_in_which_its_council_had_ended_by_then() {
+    assert_guest_of_a_fork_does_not_skip(1.0, 1, 0.0);
 }
 
 /// A checkpoint has no hash of the rounds between checkpoints, and no log has those rounds.
 #[test]
 #[should_panic(expected = "it has had events of two histories")]
 fn known_issue_a_guest_of_a_short_fork_skips_into_the_true_history_unawares() {
-    assert_guest_of_a_fork_does_not_skip(1.0, 1);
+    assert_guest_of_a_fork_does_not_skip(1.0, 1, 60.0);
 }
 
 /// It shows the true proofs, its own vote for another set, and the true signatures under that set.
