@@ -39,4 +39,5 @@ Restarted seats that have heard of a recovery, and can get its last rounds from 
 - Each of its seats has been restarted since it began (`known_issue_a_fork_that_has_changed_its_seats_and_been_restarted…`), or it had over 64. Where it has changed its seats too, 510 shows that a rule can only stop both worlds or neither.
 - No caller's log has the round where it began (`known_issue_a_fork_of_nine_goes_on_if_no_log…`). Logs drop old rounds, and stretches with no events.
   Friends that hold nothing which the fork's keys have signed can say only what any liar could say to a true world, so no rule can stop the fork then. They could keep more, but not for every council that ever sat.
-- None of its seats is among the last eight to have gone from a world of up to 48, or is a lasting contact. Nobody then calls it.
+- None of its seats is among the last eight to have gone from a world of up to 48, or is a lasting contact. Nobody then calls it, and only a seat that [fetches the true rounds](991-a-seat-left-alone-in-a-fork.md) is told.
+  A fork that seals its own has no reason to ask, and knows no peer that came after it. The world would have to keep and call every address that a seat ever had.

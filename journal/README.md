@@ -393,3 +393,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
+- [990](990-three-ways-around-a-held-round.md) Seats still sealed anew rounds whose proofs they had seen
+- [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
+- [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone
