@@ -29,7 +29,7 @@ That leaves only the choice of who waits. A voter that waits can stop the world 
 
 **Tests.** In [`old_councils.rs`](../crates/core/tests/stories/old_councils.rs): `two_past_seats_do_not_mislead…`, `nor_one_that_was_only_cut_off`, and the two `…a_returning_lasting_contact…`, which fail without the fix, and `lasting_contacts_delay_restarted_seats_and_cannot_hold_them`.
 What is left: `known_issue_two_past_seats_mislead_a_third_whose_lasting_contacts_are_late` and `known_issue_a_lying_founder_misleads_a_returning_guest_that_has_no_lasting_contacts`.
-A council of over 64 seats, and one that turns within 30 s of the cut, are not rechecked either. No local check is left for those, or for a world that lists no lasting contacts: the liars' proofs are sound, so only a witness can tell, and the table above has what more of those would cost.
+A council of over 64 seats, and one that turns within 30 s of the cut, are not rechecked either. No local check is left for those, or for a world that lists no lasting contacts: the liars' proofs are sound, so only a witness can tell. The table above has what it would cost to ask the contacts, or to ask sooner. To ask in larger councils was not tried.
 
 **Cost.** Three seats are live 5.9 s after a power cut if their only lasting contact is gone, and after 22.7 s if it answers and confirms nothing. They may pay the same at the end of a stall of over 30 s.
 A lasting contact with no vote that restarts while half of the list or more is down holds until they are back or it has a ticket. So does one that had a vote and [quit politely](992-players-that-quit-and-cannot-come-back.md).

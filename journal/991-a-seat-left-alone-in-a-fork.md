@@ -7,8 +7,8 @@ It then took five true rounds on top, since the next term has the same anchor in
 
 **Cause.** A seat named the rounds that it had sealed anew only to callers. With the eight back on the roster, nobody called it.
 
-**Fix.** It also names them to a server whose round does not fit. The server answers as a caller would. The message is the same, and no honest server of a peer's own history causes it.
-Anyone could already ask for it, and answer it, so a liar gains nothing.
+**Fix.** It also names them to a server whose round does not fit. The server answers as a caller would. The messages are the same.
+Anyone could already ask for those rounds and answer, so a liar gains nothing.
 
 **Test.** `a_seat_that_is_left_alone_in_a_fork_stops…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs). It fails without the fix.
 

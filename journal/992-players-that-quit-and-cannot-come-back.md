@@ -18,7 +18,7 @@ A voter that was killed takes that risk because the world may hold for it. Nothi
 | A peer with a vote key goes on after 3 s, whether or not it has left. Built | It delivered a made-up event |
 | Lasting contacts that its own log does not have on the roster do not count. Built | The one that was left lied, and it delivered a made-up event. Nor did it let these two players in, whose logs have none left |
 | More seats of its last council than may lie confirm the replay | Those are the liars of the second world. The bound on liars holds only while a council sits |
-| The same, if that council is recent | A log has no date by which to tell, and the liars choose how long their history is. A stamp from the wall clock would help only a player that is back within seconds |
+| The same, if that council is recent | Nothing in a log says how long ago it ended, and the liars choose how long their history is. A stamp from the wall clock would help only a player that is back within seconds |
 | The lasting contact counts itself | It does. That is one of three |
 
 **What works.** A fresh ticket from any peer that plays, or a world file that lists peers which run.
