@@ -398,3 +398,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
+- [990](990-three-ways-around-a-held-round.md) Seats still sealed anew rounds whose proofs they had seen
+- [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
+- [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone
