@@ -29,6 +29,7 @@ import power  # noqa: F401, for its trials
 import record
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
+import small_print  # noqa: F401, for its trials
 from trials import TRIALS
 from world import Stuck, World
 

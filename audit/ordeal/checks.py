@@ -1,7 +1,7 @@
 """One check for each promise of PROMISES.md. Each yields a sentence for every breach in a record."""
 
 from itertools import pairwise
-from math import inf
+from math import inf, log10
 
 from clients import name_of
 from facts import Facts, group, has_position, is_refusal, is_unknown
@@ -11,6 +11,9 @@ KEY_LIFE_MS = 600_000
 SNAPSHOTS_KEPT = 4
 UPLOAD_RATIO = 3.3  # The limit of scenarios/skyreach.toml, in multiples of the payload stream.
 ACCEPTED_SHARE = 0.99  # That of scenarios/stale-views.toml.
+LINE_SHARE = 0.5  # That of scenarios/skyreach.toml, and of docs/operations.md.
+MISS_CHANCE = 1e-9
+WAVE_ROUNDS = 13  # docs/math.md assumes that nine peers in ten have an accepted event by then.
 SLACK_S = 2  # On top of a promised time, for the way to the daemon and back.
 
 CHECKS = {}
@@ -624,6 +627,42 @@ def presence(f):
 # These trials' records must also pass every check above.
 
 
+def lags(f, span):
+    """For each accepted event, how many rounds after its receipt each peer's reader had it, in rising order."""
+    seen = {}
+    for item in filter(has_position, f["item"]):
+        if (reading := f.readings[item["reading"]])["reader"] == "witness":
+            seen.setdefault((reading["peer"], item["position"]), item["t"])
+    for receipt in (it for it in f.receipts if span["t0"] <= it["t0"] <= span["t"]):
+        times = (seen.get((peer, receipt["position"]), inf) for peer in span["peers"])
+        yield receipt, sorted((time - receipt["t"]) / f.rounds(1) for time in times)
+
+
+@promise(38, "the chance of a miss")
+def misses_are_rare(f):
+    """No run can show such a chance, but each of these would speak against it."""
+    for span in f["timed"]:
+        every = []
+        for receipt, its in lags(f, span):
+            every += its
+            if its[-1] > 40:
+                yield f"{receipt['tag']} missed {sum(it > 40 for it in its)} peers, by up to {its[-1] - 40:.1f} rounds"
+            if (wave := its[len(its) * 9 // 10]) > WAVE_ROUNDS:
+                yield f"{receipt['tag']} took {wave:.1f} rounds to reach nine peers in ten"
+        if len(every) < 30_000:
+            yield f"only {len(every)} deliveries were owed, which is too few to judge"
+            continue
+        # The math has an exponential tail, so each further power of ten should take no longer than these two.
+        every.sort(reverse=True)
+        tenth, thousandth = every[len(every) // 10], every[len(every) // 1000]
+        powers = log10(len(span["peers"]) / MISS_CHANCE) - 3
+        if (needed := thousandth + powers * (thousandth - tenth) / 2) > 40:
+            yield (
+                f"one delivery in ten took {tenth:.1f} rounds, and one in a thousand {thousandth:.1f};"
+                f" at that rate the promised chance takes {needed:.0f}"
+            )
+
+
 @promise(39, "the reference load, in a small world")
 def reference_load(f):
     for it in f["measured"]:
@@ -635,6 +674,9 @@ def reference_load(f):
         stream = it["payload_bytes"] * sum(call["status"] == 200 for call in calls)
         if it["sent_bytes"] / it["peers"] > UPLOAD_RATIO * stream:
             yield f"the mean peer sent {it['sent_bytes'] // it['peers']} bytes for {stream} of payload"
+    for it in f["line"]:
+        if (share := it["sent_bytes"] / 125 / (it["t"] - it["t0"]) / it["kbit_per_s"]) > LINE_SHARE:
+            yield f"{it['peer']} gave {share:.0%} of its {it['kbit_per_s']} kbit/s"
     yield from direct(f, "P39")
     yield from unpaid(f, "P39")
 
@@ -699,3 +741,26 @@ def one_result(f):
 def certificates(f):
     yield from direct(f, "P45")
     yield from unpaid(f, "P45")
+
+
+# Promises that were listed later.
+
+
+@promise(46, "wake-ups")
+def wake_ups(f):
+    return direct(f, "P46")
+
+
+@promise(47, "a desync is told")
+def desyncs(f):
+    return direct(f, "P47")
+
+
+@promise(48, "a wrong start is refused")
+def wrong_starts(f):
+    return direct(f, "P48")
+
+
+@promise(49, "bounds on cursors and sockets")
+def more_bounds(f):
+    return direct(f, "P49")

@@ -364,6 +364,35 @@ def a_revoked_player_gets_in(f, rows):
     first(f["asked"], promise="P45", want=False)["got"] = True
 
 
+def timed_deliveries(f):
+    span = f["timed"][0]
+    is_timed = lambda it: it["type"] == "event" and span["t0"] + 5 < it["t"] < span["t"]
+    return [it for it in f["item"] if is_timed(it) and f.readings[it["reading"]]["reader"] == "witness"]
+
+
+@plant("P38")
+def one_miss(f, rows):
+    timed_deliveries(f)[0]["t"] += 6
+
+
+@plant("P38")
+def a_slow_wave(f, rows):
+    for item in sightings(f, timed_deliveries(f)[0]["tag"]):
+        item["t"] += 2
+
+
+@plant("P38")
+def a_heavy_tail(f, rows):
+    for item in timed_deliveries(f)[::300]:
+        item["t"] += 1.5
+
+
+@plant("P39")
+def a_line_is_filled(f, rows):
+    line = f["line"][0]
+    line["sent_bytes"] = 0.9 * 125 * line["kbit_per_s"] * (line["t"] - line["t0"])
+
+
 @plant("P39")
 def bloat(f, rows):
     f["measured"][0]["sent_bytes"] *= 3
@@ -413,3 +442,23 @@ def a_package_denies_falsely(f, rows):
 @plant("P44")
 def a_package_plays_on_past_a_recovery(f, rows):
     first(f["asked"], promise="P44", what="what c was told stands")["got"] = None
+
+
+@plant("P46")
+def no_wake_up(f, rows):
+    first(f["asked"], promise="P46")["got"] = False
+
+
+@plant("P47")
+def a_game_keeps_its_wrong_state(f, rows):
+    first(f["asked"], promise="P47", want="true")["got"] = "astray"
+
+
+@plant("P48")
+def one_folder_runs_twice(f, rows):
+    first(f["asked"], promise="P48")["got"] = [-9, False]
+
+
+@plant("P49")
+def cursors_have_no_bound(f, rows):
+    first(f["asked"], promise="P49")["got"] = [257, 200]

@@ -1,10 +1,11 @@
-"""The reference load in a world that one machine can run: its rate, churn, loss and stale views, but not its size or distances."""
+"""The reference world, as far as one machine can run it: all but its size."""
 
 import itertools
 import json
 from asyncio import gather, sleep, timeout
 from contextlib import aclosing, suppress
 
+from lines import check_distances, kill_links, lay_lines
 from trials import trial
 from world import Misfire, Peer, is_settled
 
@@ -16,6 +17,11 @@ async def sent_bytes(w):
     """All that peers have sent to each other, with IP headers and what was then dropped, as the kernel counts it."""
     listing = json.loads((await w.command("nft", "-j", "list", "counter", "ip", "ordeal", "sent"))[1])
     return listing["nftables"][-1]["counter"]["bytes"]
+
+
+async def sent_by_each(w):
+    listing = json.loads((await w.command("nft", "-j", "list", "counters"))[1])["nftables"]
+    return {it["counter"]["name"]: it["counter"]["bytes"] for it in listing if "counter" in it}
 
 
 async def publish(w, peers):
@@ -30,9 +36,7 @@ async def publish(w, peers):
         await sleep(began + tick * TICK_S - w.now())
 
 
-@trial(cores=6, seconds=130)
-async def skyreach(w):
-    """24 peers take 2,000 events a second, with 1% loss and a tenth of all pairs cut apart, while some crash, leave and join."""
+async def reference_load(w, uplinks):
     await w.create()
     peers, numbers = await w.found(3, lasting=3), itertools.count(4)
 
@@ -46,14 +50,17 @@ async def skyreach(w):
     await gather(*(join() for _ in range(PEERS - 3)))
     await w.require("all have seats", lambda: all(is_settled(it.status, PEERS, PEERS) for it in peers))
     w.dice.shuffle(peers)
+    if uplinks:
+        peers.sort(key=lambda it: -uplinks[it.name])  # The busiest publishers have the best lines.
+        await check_distances(w, peers)
 
-    # Like loss, dead links excuse nothing.
-    pairs = list(itertools.combinations(peers, 2))
-    dead = [f"{a.host} . {b.host}, {b.host} . {a.host}" for a, b in w.dice.sample(pairs, len(pairs) // 10)]
-    await w.firewall("stale", ["ip saddr . ip daddr { " + ", ".join(dead) + " }"])
+    await kill_links(w, peers)
     await w.lose(1)
     script = "add counter ip ordeal sent\nadd chain ip ordeal upload { type filter hook input priority -1; }\n"
     script += "add rule ip ordeal upload ip protocol udp counter name sent\n"
+    for name in uplinks:
+        script += f"add counter ip ordeal {name}\n"
+        script += f"add rule ip ordeal upload ip saddr 127.0.1.{name[1:]} ip protocol udp counter name {name}\n"
     await w.command("nft", "-f", "-", stdin=script.encode())
 
     async def churn():
@@ -65,10 +72,13 @@ async def skyreach(w):
         await gather(sleep(12), w.owe("P39", "a crash", [crashed]))
         await w.leave(leaver)
 
-    began, before = w.now(), await sent_bytes(w)
+    began, before, each_before = w.now(), await sent_bytes(w), await sent_by_each(w)
     load = w.spawn(publish(w, peers))
     await gather(churn(), sleep(40))
     load.cancel()
+    for name, sent in (await sent_by_each(w)).items():
+        if name in uplinks:
+            w.write("line", t0=began, peer=name, kbit_per_s=uplinks[name], sent_bytes=sent - each_before[name])
     await w.until(lambda: not w.clients.publishers, 15)
     row = dict(t0=began, peers=PEERS, payload_bytes=PAYLOAD_BYTES, sent_bytes=await sent_bytes(w) - before)
     if not w.write("measured", **row)["sent_bytes"]:
@@ -84,3 +94,34 @@ async def skyreach(w):
     for peer in running:
         got, want = checksums.get(peer), checksums.get(w.peers[0]) or "some"
         w.write("asked", promise="P39", what=f"the checksum of {peer.name} at {end}", got=got, want=want)
+
+
+@trial(cores=6, seconds=130)
+async def skyreach(w):
+    """24 peers take 2,000 events a second, with 1% loss and a tenth of all pairs cut apart, while some crash, leave and join."""
+    await reference_load(w, uplinks={})
+
+
+@trial(cores=6, seconds=130)
+async def far_skyreach(w):
+    """The same across five regions, on home uplinks of 1 to 50 Mbit/s."""
+    await reference_load(w, await lay_lines(w, PEERS + 1))
+
+
+@trial(cores=6, seconds=150)
+async def stragglers(w):
+    """64 peers on those lines, too many to all be neighbours, with 5% loss and dead links. Every delivery is timed."""
+    await lay_lines(w, 64)
+    w.clients.poll_s = 1
+    await w.create("--seats", 16, "--liars-percent", 0)
+    peers = await w.found(64, lasting=3, seats=16)
+    await check_distances(w, peers)
+    await kill_links(w, peers)
+    await w.lose(5)
+    began, dice = w.now(), w.clients.dice("stragglers")
+    # About an event in each round: more would only time the same deliveries again.
+    while w.now() < began + 90:
+        peer = dice.choice(peers)
+        w.clients.launch(peer, w.clients.post(peer, w.clients.message(peer, PAYLOAD_BYTES, keyed=False)))
+        await sleep(TICK_S)
+    w.write("timed", t0=began, peers=[peer.name for peer in peers])
