@@ -120,8 +120,9 @@ paths:
 
         Pass that item's `history` and `checksum` too. If the owner's recovery has given up an event that the reader
         has had, the stream ends with a `given_up` gap, and asking again gets 409. It also ends with that gap if the
-        checksum is of other events. If the peer is live for 15 s without hearing of that history, the
-        stream ends, and asking again gets 409.
+        checksum is known to be of other events. If the peer is live for 15 s without hearing of that history, or
+        reaches `after` and cannot compare its checksum, the stream ends with a `refusal`, and asking again gets 409.
+        It also ends with one if the log cannot be read. If the peer stops, it ends with a heartbeat that says `stopped`.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
         item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
@@ -322,7 +323,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_delivered`: the peer has not reached that position. `given_up`. `too_many_cursors`."
+          description: "`not_delivered`: the peer has not reached that position. `given_up`. `checksum_needed`. `too_many_cursors`."
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "507": { $ref: "#/components/responses/Disk" }
@@ -784,7 +785,7 @@ components:
     History:
       type: integer
       minimum: 0
-      description: 0 until the owner recovers the world, and then the date of that in milliseconds, or a greater number.
+      description: 0 until the owner recovers the world, and then a number that grows with the date of the latest recovery.
     CursorName: { type: string, pattern: "^[A-Za-z0-9._-]{1,64}$" }
     State:
       type: string
@@ -865,6 +866,7 @@ components:
         - $ref: "#/components/schemas/Time"
         - $ref: "#/components/schemas/Desync"
         - $ref: "#/components/schemas/Heartbeat"
+        - $ref: "#/components/schemas/Refusal"
 
     Event:
       type: object
@@ -913,7 +915,7 @@ components:
         message: { type: string }
 
     GivenUp:
-      description: The owner's recovery gave up the events after `stands`. This is the stream's last item.
+      description: The owner's recovery or a restored backup gave up the events after `stands`. This is the stream's last item.
       type: object
       required: [reason, stands, message]
       properties:
@@ -966,6 +968,16 @@ components:
         type: { const: heartbeat }
         cause: { $ref: "#/components/schemas/Cause" }
         state: { $ref: "#/components/schemas/State" }
+
+    Refusal:
+      description: The stream's last item, if it ends while the peer runs on and nothing was given up.
+      type: object
+      required: [type, error, message]
+      properties:
+        type: { const: refusal }
+        error: { type: string, description: "`checksum_needed`, `unknown_history` or `disk`." }
+        message: { type: string }
+        retry_after_ms: { $ref: "#/components/schemas/Count" }
 
     Cursor:
       type: object

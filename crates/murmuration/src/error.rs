@@ -64,7 +64,8 @@ pub enum LogError {
     #[error(
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
          move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through; \
-         if no other peer has the history, move away only this segment and the later ones, which loses what they hold, and trust the folder for one start"
+         if no other peer has the history, move away only this segment and the later ones, which loses what they hold, and trust the folder for one start; \
+         if it is the only segment, keep a copy and cut the file off at that byte instead"
     )]
     Damaged {
         /// The segment's number, which is also its file name.
@@ -250,7 +251,7 @@ pub enum Stopped {
          none, go back to a snapshot and read on from there"
     )]
     UnknownHistory(HistoryId),
-    /// A place has no checksum, or this peer's log begins just after it, and a seat or this peer was once
+    /// A place has no checksum, or none that this peer can compare, and a peer may once have been
     /// started on a trusted folder. If that was only moved, nothing was lost, but no peer can tell a move from
     /// a restored backup. The peer is still running.
     #[error(
