@@ -16,7 +16,7 @@ Two others said `holding` before the usual 3 s. A peer does that after 1 s if it
 
 ## A world stalled again just after it had resumed (`forgetful`, seed 9303; `dead_contacts`, seed 9505)
 
-Both are of the first group in [370](370-a-stricter-fuzzer.md). All four seats were needed, and all peers shared one core.
+Both are of the first group in [370](370-the-fuzzer-was-easier-than-it-said.md). All four seats were needed, and all peers shared one core.
 
 | | `forgetful` | `dead_contacts` |
 |---|---|---|
