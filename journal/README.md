@@ -389,6 +389,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
 - [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
+- [1011](1011-reads-that-outlived-their-orders.md) Reads that outlived their orders
+- [1012](1012-rate-limits-that-were-never-reviewed.md) Rate limits that were never reviewed
+- [1013](1013-late-reports-in-a-world-that-holds.md) Late reports filled the log of a peer that holds
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention

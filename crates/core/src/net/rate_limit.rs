@@ -16,6 +16,8 @@ const LEAST_BYTES_PER_S: f64 = 100e3;
 /// How much of its rate limit a peer may use in advance, and how long the greediest has to pause.
 const BURST: Duration = Duration::from_secs(1);
 const MOST_DEBT: Duration = Duration::from_secs(3);
+/// Paid debts are dropped before a table has grown to twice its unpaid ones, and this many more.
+const SPARE_DEBTS: usize = 256;
 
 pub(crate) struct RateLimits {
     /// For all that it asks for but history. A listener may need the whole stream from one source.
@@ -45,12 +47,20 @@ pub(crate) struct RateLimit {
 
 /// When each peer's rate limit will have covered what it asked for.
 #[derive(Default)]
-pub(crate) struct Debts(BTreeMap<PeerId, Time>);
+pub(crate) struct Debts {
+    paid_at: BTreeMap<PeerId, Time>,
+    /// How many were left at the last review.
+    unpaid: usize,
+}
 
 impl Debts {
     /// Charges a peer for something that it may have once in each `cost`, and says whether it may now.
     pub fn covers(&mut self, now: Time, peer: PeerId, cost: Duration) -> bool {
-        let paid_at = self.0.entry(peer).or_insert(now);
+        // Keys cost nothing, and a peer that has no ledger or has stopped does no upkeep.
+        if self.paid_at.len() >= 2 * self.unpaid + SPARE_DEBTS {
+            self.review(now);
+        }
+        let paid_at = self.paid_at.entry(peer).or_insert(now);
         let debt = paid_at.since(now);
         *paid_at = now + (debt + cost).min(MOST_DEBT);
         debt <= BURST && cost <= MOST_DEBT
@@ -58,11 +68,12 @@ impl Debts {
 
     /// Whether a peer has used up its rate limit.
     pub fn is_over(&self, now: Time, peer: PeerId) -> bool {
-        self.0.get(&peer).is_some_and(|paid_at| paid_at.since(now) > BURST)
+        self.paid_at.get(&peer).is_some_and(|paid_at| paid_at.since(now) > BURST)
     }
 
     fn review(&mut self, now: Time) {
-        self.0.retain(|_, &mut paid_at| paid_at > now);
+        self.paid_at.retain(|_, &mut paid_at| paid_at > now);
+        self.unpaid = self.paid_at.len();
     }
 }
 

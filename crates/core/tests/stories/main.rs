@@ -12,6 +12,7 @@
 //! | A restarted peer resumes where it was | `an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher` |
 
 mod attacks;
+mod bounds;
 mod calls;
 mod costs;
 mod council;
