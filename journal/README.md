@@ -400,5 +400,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
-- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
