@@ -388,10 +388,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [912](912-calls-that-hang-while-a-cut-flaps.md) Calls hung on the large side of a flapping cut
 - [931](931-three-faults-of-doubted-refusals.md) Three faults in the cures for forged refusals and other versions
 - [940](940-attacks-on-901-to-904.md) Attacks on 901 to 904, which found no bug
-- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
-- [1011](1011-reads-that-outlived-their-orders.md) Reads that outlived their orders
-- [1012](1012-rate-limits-that-were-never-reviewed.md) Rate limits that were never reviewed
-- [1013](1013-late-reports-in-a-world-that-holds.md) Late reports filled the log of a peer that holds
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [980](980-streams-that-ended-without-a-word.md) Streams that ended without a word
 - [981](981-a-snapshots-checksum-that-outlasts-it.md) A true place at a snapshot was called given up
@@ -400,4 +396,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
+- [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
+- [1011](1011-reads-that-outlived-their-orders.md) Reads that outlived their orders
+- [1012](1012-rate-limits-that-were-never-reviewed.md) Rate limits that were never reviewed
+- [1013](1013-late-reports-in-a-world-that-holds.md) Late reports filled the log of a peer that holds
+- [1014](1014-a-search-for-remote-panics.md) A search for panics that other peers can cause
 - [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
