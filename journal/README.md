@@ -398,6 +398,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
 - [1000](1000-stalls-that-the-checks-had-not-traced.md) Stalls that the checks had seen and not traced
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
+- [1011](1011-reads-that-outlived-their-orders.md) Reads that outlived their orders
+- [1012](1012-rate-limits-that-were-never-reviewed.md) Rate limits that were never reviewed
+- [1013](1013-late-reports-in-a-world-that-holds.md) Late reports filled the log of a peer that holds
+- [1014](1014-a-search-for-remote-panics.md) A search for panics that other peers can cause
 - [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
 - [990](990-three-ways-around-a-held-round.md) Seats still sealed anew rounds whose proofs they had seen
 - [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
