@@ -16,7 +16,7 @@ however large the oldest was. A burst of 750 kB/s had made one of about 4.6 MiB.
 | Seven eighths of the retention remain | Whoever is less far behind gets every event, as before |
 | The last round that goes has an event | A member that lacks only retained events then finds its next round. It could not cross empty rounds without a checkpoint |
 
-The format is the same: a crash in the middle of a drop could always leave such a log. But a repair could not handle one ([1020](1020-a-repair-that-left-no-checkpoint.md)).
+The format is the same: a crash in the middle of a drop could always leave such a log. But a repair could not handle one ([1020](1020-a-repair-that-left-no-checkpoint.md)), and nor could a snapshot's checksum ([1021](1021-a-snapshot-where-a-stretch-was-cut.md)).
 
 **Not built:** dropping the whole stretch early. That could leave 64 empty rounds, and a gap for a reader that was one event behind.
 

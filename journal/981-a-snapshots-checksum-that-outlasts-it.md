@@ -12,6 +12,7 @@
 |---|---|---|
 | Has the event | The event's own | Served |
 | Begins just after it | The stand-in | `checksum_needed`, as is now any checksum that differs at a checkpoint's position |
+| Begins just after it, [within a stretch](1021-a-snapshot-where-a-stretch-was-cut.md) | It is not handed out | |
 | Begins later, so a `lost` gap follows | None | `checksum_needed` |
 
 A peer that is not live may have a checkpoint still to come at its last position. So a stream whose checksum differs there waits until the peer is live, or has a later event.

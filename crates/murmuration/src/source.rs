@@ -23,7 +23,7 @@ pub(crate) type Batch = (Deliveries, Histories);
 /// What a log has at a position.
 pub(crate) enum Logged {
     Checksum(u32),
-    /// It begins just after it, at a checkpoint.
+    /// It begins just after it: at a checkpoint, unless retention has dropped a part of a stretch.
     JustMissed,
     /// It lacks the next position too.
     Lost,

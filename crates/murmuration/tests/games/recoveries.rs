@@ -701,3 +701,30 @@ fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoi
     let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }
+
+/// Ann has the event, and no checkpoint there to tell her that a checksum may be a stand-in.
+#[test]
+fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_called_given_up() {
+    let (game, _) = in_time(part_within_a_burst);
+    fs::remove_dir_all(game.dir.path().join("bob/snapshots")).unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("bob"));
+    options.trust_folder = true;
+    let bob = game.run(options);
+    let start = bob.stats().log.retained_after;
+    let mut stream = bob.subscribe(Position(0));
+    let load = |place: Bookmark| {
+        bob.put_snapshot(place, "state").wait().unwrap();
+        bob.snapshot(place.position).wait().unwrap().map(|it| it.bookmark())
+    };
+    let [at_the_start, after_it] = [start, start + 1].map(|position| {
+        next_item(&mut stream).unwrap();
+        assert_eq!(stream.position(), position);
+        load(stream.bookmark())
+    });
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    for place in at_the_start.into_iter().chain([after_it.unwrap()]) {
+        let told = ann.subscribe(place).next_timeout(Duration::from_millis(300)).err();
+        assert!(told.is_none(), "at {place:?} it is told {told:?}");
+    }
+}
