@@ -11,6 +11,7 @@
 **Cause.** The first advice had been tried only on a log of two segments, and the second only with `run`.
 
 **Fix.** The message says to cut an only segment off at the damaged byte. That leaves what an older backup would be, so the same trusted start follows, with the same cost to readers.
+[1022](1022-a-damaged-first-segment.md) extends it to a first segment that others follow.
 The other advice names `murmuration roots`, which any running peer takes, or `murmuration join TICKET`, which starts a host's folder too.
 
 **Test.** `a_host_whose_only_segment_is_damaged_gets_advice_that_it_can_follow` in [`friends.rs`](../crates/cli/tests/daemon/friends.rs) follows the first, and looks for the second.

@@ -394,6 +394,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
 - [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them
+- [1021](1021-a-snapshot-where-a-stretch-was-cut.md) A snapshot just before what is left of a burst, and other attacks on 960, 1010 and 1020
+- [1022](1022-a-damaged-first-segment.md) The advice for a damaged first segment left no log
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed

@@ -65,7 +65,7 @@ pub enum LogError {
         "the log is damaged in segment {segment} at byte {offset} ({problem}); \
          move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through; \
          if no other peer has the history, move away only this segment and the later ones, which loses what they hold, and trust the folder for one start; \
-         if it is the only segment, keep a copy and cut the file off at that byte instead"
+         if that leaves no checkpoint, as with the first segment, keep a copy of this one and cut the file off at that byte instead"
     )]
     Damaged {
         /// The segment's number, which is also its file name.

@@ -68,12 +68,26 @@ fn a_seat_whose_world_holds_stops_cleanly() {
 /// With its only segment moved away, a lone host would have no history at all.
 #[test]
 fn a_host_whose_only_segment_is_damaged_gets_advice_that_it_can_follow() {
+    follow_the_advice_after_damage(false);
+}
+
+/// A trusted start begins a segment, and writes no checkpoint.
+#[test]
+fn so_does_a_host_that_was_moved_and_whose_first_segment_is_damaged() {
+    follow_the_advice_after_damage(true);
+}
+
+fn follow_the_advice_after_damage(was_moved: bool) {
     let world = World::new();
+    let trusting = || world.command(&format!("{HOST} --trust-folder"));
     let host = world.start_with("murmuration-host", world.command(HOST)).live();
     for event in ["kept", "this one rots", "lost"] {
         host.publish(event.as_bytes()).ok();
     }
     drop(host);
+    if was_moved {
+        world.start_with("murmuration-host", trusting()).live();
+    }
     let segment = world.path("murmuration-host/log/0000000001.seg");
     let mut bytes = fs::read(&segment).unwrap();
     let rotten = bytes.windows(13).position(|it| it == b"this one rots").unwrap();
@@ -82,12 +96,15 @@ fn a_host_whose_only_segment_is_damaged_gets_advice_that_it_can_follow() {
 
     let error = world.run(HOST, b"").unwrap_err();
     assert!(error.contains("cut the file off at that byte"), "{error}");
+    if was_moved {
+        assert!(error.contains("as with the first segment"), "{error}");
+        fs::remove_file(world.path("murmuration-host/log/0000000002.seg")).unwrap();
+    }
     // `host` has no --join.
     assert!(error.contains("`murmuration join TICKET`"), "{error}");
     let offset = error.split("at byte ").nth(1).and_then(|it| it.split(' ').next()).unwrap();
     fs::write(&segment, &bytes[..offset.parse().unwrap()]).unwrap();
-    let trusting = world.command(&format!("{HOST} --trust-folder"));
-    let host = world.start_with("murmuration-host", trusting).live();
+    let host = world.start_with("murmuration-host", trusting()).live();
     assert_eq!(payload(&host.events(0).next().unwrap()), b"kept");
     host.publish(b"next").ok();
 }
