@@ -22,7 +22,23 @@ The record does not show why those two peers had not had the calls sealed sooner
 
 **Smaller cases.** 88 simulated runs of 20 to 140 peers, with flapping cuts of random peers or of the hubs, had no hung call.
 One of them failed otherwise: with hubs and standbys cut off for every other second, 80 peers stopped for 4.5 s, where 4 are allowed.
-[`flapping-hubs`](../scenarios/known/flapping-hubs.toml) repeats that: 2 of 12 seeds stop for 7.1 and 7.4 s. Why the seconds between the cuts seal nothing was not traced.
+[`flapping-hubs`](../scenarios/known/flapping-hubs.toml) repeats that: 2 of 12 seeds stop for 7.1 and 7.4 s.
+
+**Why the seconds between the cuts seal nothing.** One round is contested, and each later attempt at it takes most of a second, so the next cut catches it. This is seed 1, from every seat's votes (`sim --watch`).
+The hubs and standbys are 34 of the 80 seats, and are cut off from each even second to the next odd one.
+
+| Time (s) | Round 111 |
+|---|---|
+| 6.1 | The cut finds the seats divided. 38 are locked on one set, and most of the others are still at round 104 |
+| 7 to 8 | In attempts 1 and 2, up to 38 of those others prevote a second set. Neither has a quorum, so attempt 2 waits for its timeout |
+| 8.1 | Its certificate of timeouts reaches only the small side |
+| 9.1 to 9.6 | The large side enters attempt 3, and waits for a suggestion |
+| 10.1 to 10.9 | It prevotes the locked set, but is cut off again |
+| 11.4 | All 80 have prevoted that set, but the attempt has timed out meanwhile. All enter attempt 4, with no certificate of attempt 3's prevotes |
+| 11.9 | They prevote, after the suggesters' pause. The certificate reaches only the small side, at 12.1 |
+| 13.5 | The last cut is over. The large side precommits, and 31 rounds are sealed at once |
+
+The pause and the timeouts grow with each attempt, so that they outlast any delay. Why the second set was chosen over the locked one in attempt 2 was not traced. No cure was tried, since shorter waits would cost attempts on slow lines.
 
 **Test.** `known_issue_a_call_that_is_stamped_again_just_before_a_short_stall…` in [`stories/calls.rs`](../crates/core/tests/stories/calls.rs). It stages the lost parcels and the stall among four peers, and has no flapping cut.
 `known_issue_a_world_stops_for_over_40_rounds…` in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs) shows the stop.
