@@ -122,7 +122,7 @@ paths:
         has had, the stream ends with a `given_up` gap, and asking again gets 409. It also ends with that gap if the
         checksum is known to be of other events. If the peer is live for 15 s without hearing of that history, or
         reaches `after` and cannot compare its checksum, the stream ends with a `refusal`, and asking again gets 409.
-        It also ends with one if the log cannot be read. If the peer stops, it ends with a heartbeat that says `stopped`.
+        It also ends with one if the log cannot be read for 60 s. If the peer stops, it ends with a heartbeat that says `stopped`.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
         item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
@@ -155,6 +155,7 @@ paths:
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
             peer's world has not heard of that history. `checksum_needed`: the world has gone on from a
             trusted folder, so every position but 0 needs its checksum, and must be one that this peer can compare.
+            In any world, a checksum of other events gets this too at a checkpoint's position.
           content: *error
         "503": { $ref: "#/components/responses/CursorsUnknown" }
 

@@ -1,6 +1,6 @@
 # 980. Streams that ended without a word
 
-**Fixed.**
+**Fixed.** [982](982-attacks-on-980-and-981.md) mends two faults of this fix.
 
 **How it showed.** At a real daemon on a trusted folder. A reader just before the log's start got 200 and an empty body, at every try. [970](970-given-up-where-a-peer-cannot-compare.md) had meant it to get `checksum_needed`.
 

@@ -35,4 +35,4 @@ A stale reader at a checkpoint's position gets `checksum_needed`, which says les
   The test is `known_issue_an_earlier_versions_place_at_a_dropped_snapshot_is_said_to_be_given_up`.
 - A log has no checksum for the position just before its start, since a checkpoint has the chain of its own round and not that of the last event. To serve a reader there would serve stale ones too. A peer that has dropped the event could keep its checksum in a new file, which was not built.
   The test is `known_issue_a_true_checksum_just_before_a_trusted_log_is_served`.
-- By reading, not shown: a live peer can be a few rounds short of a checkpoint at which another peer's log has just begun. For those rounds it would call that peer's stand-in given up.
+- [982](982-attacks-on-980-and-981.md) mends four faults of this fix, and says what it costs a quiet world.

@@ -391,6 +391,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [970](970-given-up-where-a-peer-cannot-compare.md) `given_up` from a peer that could not compare
 - [980](980-streams-that-ended-without-a-word.md) Streams that ended without a word
 - [981](981-a-snapshots-checksum-that-outlasts-it.md) A true place at a snapshot was called given up
+- [982](982-attacks-on-980-and-981.md) Attacks on 980 and 981, which found six faults
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back

@@ -28,7 +28,7 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
-    CheckpointAt(Position, oneshot::Sender<bool>),
+    CheckpointAt(Position, oneshot::Sender<Option<bool>>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -85,9 +85,9 @@ impl DiskHandle {
         batch
     }
 
-    /// Whether the log has a checkpoint at a position. One that is closed may have.
-    pub fn has_checkpoint_at(&self, position: Position) -> Pending<bool> {
-        let (reply, answer) = Pending::new(true);
+    /// Whether the log has a checkpoint at a position, unless it is closed.
+    pub fn has_checkpoint_at(&self, position: Position) -> Pending<Option<bool>> {
+        let (reply, answer) = Pending::new(None);
         let _ = self.jobs.send(Job::Read(Query::CheckpointAt(position, reply)));
         answer
     }
@@ -158,7 +158,7 @@ fn serve(
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
             Some(Query::CheckpointAt(position, reply)) => {
-                _ = reply.send(log.has_checkpoint_at(position))
+                _ = reply.send(Some(log.has_checkpoint_at(position)))
             }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}

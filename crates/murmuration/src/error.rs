@@ -253,10 +253,11 @@ pub enum Stopped {
     UnknownHistory(HistoryId),
     /// A place has no checksum, or none that this peer can compare, and a peer may once have been
     /// started on a trusted folder. If that was only moved, nothing was lost, but no peer can tell a move from
-    /// a restored backup. The peer is still running.
+    /// a restored backup. A checksum of other events gets this too, at a checkpoint's position. The peer is still running.
     #[error(
-        "position {0} needs a checksum that this peer can compare, since a trusted folder of this world may have \
-         been a backup; give the one that came with that item or snapshot, or else start from a snapshot or from 0"
+        "position {0} needs a checksum that this peer can compare, since it may have had other events, as after a \
+         restored backup; if you left out the one that came with that item or snapshot, give it; if not, what you \
+         have read may not stand, so start from a snapshot or from 0"
     )]
     ChecksumNeeded(Position),
     /// It has seen two proofs that conflict, so it will not be live again.

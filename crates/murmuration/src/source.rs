@@ -16,6 +16,8 @@ use crate::{Bookmark, GivenUp, Position, Stopped, lock};
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:
 /// one that can reach anybody in that history hears within a few heartbeats.
 const TIME_TO_HEAR: Duration = Duration::from_secs(15);
+/// A live peer may lack a window of rounds, and those of the time that it takes to say that it holds.
+const LIVE_LAG: (u32, Duration) = (32, Duration::from_secs(3));
 
 /// Some deliveries, and the recoveries under which they stood when they were read.
 pub(crate) type Batch = (Deliveries, Histories);
@@ -49,13 +51,20 @@ impl Source {
                 let feed = self.feed.borrow_and_update();
                 (feed.head, feed.stopped.clone())
             };
-            let now = self.clock.borrow_and_update().time();
+            let clock = *self.clock.borrow_and_update();
+            let (now, round) = (clock.time(), Duration::from_millis(clock.round_ms.into()));
             let is_judged = self.judge_in_time(place, now, &mut live_since)?;
             if is_judged && (place.checksum.is_none() || place.position <= head) {
                 // A peer that is behind may have a checkpoint still to come at its last position.
-                let is_early = place.position == head && live_since.is_none();
+                let lag = round * LIVE_LAG.0 + LIVE_LAG.1;
+                let is_early = place.position == head && live_since.is_none_or(|it| now < it + lag);
                 match self.compare(place).await {
-                    Err(Stopped::GivenUp(_)) if is_early => {}
+                    Err(Stopped::GivenUp(_)) if is_early => {
+                        // One that was overruled gets no further until it is repaired.
+                        if let Some(stands) = lock(&self.judge).log_stands_through {
+                            return Err(GivenUp { stands, needs_repair: true }.into());
+                        }
+                    }
                     outcome => return outcome,
                 }
             }
@@ -66,7 +75,7 @@ impl Source {
                 changed = self.feed.changed() => changed,
                 changed = self.clock.changed() => changed,
             };
-            changed.map_err(|_| self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown))?;
+            changed.map_err(|_| self.why_closed())?;
         }
     }
 
@@ -105,7 +114,7 @@ impl Source {
             Logged::JustMissed if needs_checksums => Err(Stopped::ChecksumNeeded(place.position)),
             Logged::Checksum(own) if own != checksum => {
                 // Another peer's log may begin there, and if its folder was trusted it gives a snapshot a stand-in.
-                if self.disk.has_checkpoint_at(place.position).await {
+                if self.may_have_checkpoint_at(place.position).await? {
                     return Err(Stopped::ChecksumNeeded(place.position));
                 }
                 // Nothing shows where the two parted.
@@ -113,6 +122,18 @@ impl Source {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the log has a checkpoint at a position, or has skipped the rounds that would show one.
+    async fn may_have_checkpoint_at(&self, position: Position) -> Result<bool, Stopped> {
+        let has_one = self.disk.has_checkpoint_at(position).await;
+        let has_one = has_one.ok_or_else(|| self.why_closed())?;
+        let is_last = position >= self.feed.borrow().head;
+        Ok(has_one || !(is_last || matches!(self.logged(position + 1).await?, Logged::Checksum(_))))
+    }
+
+    fn why_closed(&self) -> Stopped {
+        self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown)
     }
 
     /// What the log has at a position, which must be above zero and one that it reaches.
@@ -123,7 +144,7 @@ impl Source {
             let deliveries = self.or_from_log(recent, cursor).await?;
             if deliveries.is_empty() {
                 // Only a log that has closed gives nothing.
-                return Err(self.feed.borrow().stopped.clone().unwrap_or(Stopped::Shutdown));
+                return Err(self.why_closed());
             }
             for (delivery, _, own) in deliveries {
                 cursor.pass(&delivery);

@@ -16,12 +16,15 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
 use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Phase, Position, States, Stopped};
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Api, ApiError, Shared, cursors, request};
 use crate::{Item, Problem};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
+/// A read that fails is repeated for as long as clients repeat a call, and this often.
+const REREAD_FOR: Duration = Duration::from_secs(60);
+const REREAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// Where a stream starts, and whether it follows the clock.
 #[derive(Deserialize)]
@@ -52,6 +55,7 @@ pub(super) struct Reader {
     api: Arc<Api>,
     items: murmuration_bridge::Reader,
     states: States,
+    unreadable_since: Option<Instant>,
     has_ended: bool,
 }
 
@@ -61,8 +65,10 @@ impl Reader {
     pub async fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
         // The stream compares too, and tells of any other outcome, or of one that a slow disk holds up.
-        if let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
-            timeout(HEARTBEAT, api.node.compare(after)).await
+        // In a history of which the peer has yet to hear, the position may have another event.
+        if after.history <= Some(api.node.status().history)
+            && let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
+                timeout(HEARTBEAT, api.node.compare(after)).await
         {
             return Err(refusal.into());
         }
@@ -79,7 +85,7 @@ impl Reader {
         let items = murmuration_bridge::Reader::new(&api.node, after, clock);
         let mut states = api.node.states();
         states.try_next();
-        Ok(Self { items, states, api, has_ended: false })
+        Ok(Self { items, states, api, unreadable_since: None, has_ended: false })
     }
 
     /// Waits for the next item and takes those that are ready with it. `None` once the stream has
@@ -91,7 +97,7 @@ impl Reader {
         let next = tokio::select! {
             biased;
             Some((state, cause)) = self.states.next() => return Some(vec![Item::Heartbeat { state, cause }]),
-            next = timeout(HEARTBEAT, self.items.next_items()) => next,
+            next = timeout(HEARTBEAT, read(&mut self.items, &mut self.unreadable_since)) => next,
         };
         let items = match next {
             Err(_) => {
@@ -110,6 +116,23 @@ impl Reader {
             }
         }
         Some(items)
+    }
+}
+
+/// The next items, even if the log cannot be read for a while.
+async fn read(
+    items: &mut murmuration_bridge::Reader,
+    unreadable_since: &mut Option<Instant>,
+) -> Result<Vec<Item>, Stopped> {
+    loop {
+        let outcome = items.next_items().await;
+        if !matches!(outcome, Err(Stopped::Unreadable(_)))
+            || unreadable_since.get_or_insert_with(Instant::now).elapsed() >= REREAD_FOR
+        {
+            *unreadable_since = None;
+            return outcome;
+        }
+        sleep(REREAD_PAUSE).await;
     }
 }
 

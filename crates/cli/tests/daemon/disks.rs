@@ -5,6 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -320,6 +321,34 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_go
         answer.is_error(409, "checksum_needed", "can compare");
     }
     assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
+}
+
+/// A recovery may have put another event at that position, and then the reader's checksum is true.
+#[test]
+fn a_checksum_is_not_refused_before_the_peer_has_heard_of_its_history() {
+    let world = World::with(FAST);
+    let host = world.found("a");
+    host.publish_all(&payloads(96, 16 * 1024));
+    let ask = |query| host.send(&format!("GET /v1/events?checksum=1&{query}"), &[], b"").unwrap();
+    let checkpoint = eventually("a checkpoint", || {
+        (1..=96).rev().find(|it| ask(format!("after={it}")).status() == 409)
+    });
+    assert_eq!(ask(format!("after={checkpoint}&history=1")).status(), 200);
+}
+
+#[test]
+fn a_stream_outlasts_a_log_that_cannot_be_read_for_a_moment() {
+    let world = World::with(FAST);
+    let host = world.found("a");
+    host.publish_all(&payloads(96, 16 * 1024));
+    eventually("the segment is closed", || world.path("a/log/0000000002.seg").metadata().ok());
+    let [segment, away] = ["a/log/0000000001.seg", "away"].map(|it| world.path(it));
+    fs::rename(&segment, &away).unwrap();
+    let mut items = host.items("after=0");
+    std::thread::sleep(Duration::from_millis(300));
+    fs::rename(&away, &segment).unwrap();
+    let first = items.next().unwrap();
+    assert_eq!(first["position"], 1, "{first}");
 }
 
 /// The guest hears of the trusted start only once the streams are open.

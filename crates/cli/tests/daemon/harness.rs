@@ -181,7 +181,7 @@ impl Peer {
     }
 
     /// Sends `line`, such as `GET /v1/status`, with the token. An empty header value removes it.
-    fn send(
+    pub fn send(
         &self,
         line: &str,
         extra: &[(&'static str, &str)],

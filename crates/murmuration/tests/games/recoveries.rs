@@ -445,6 +445,81 @@ fn a_peer_that_is_behind_calls_its_last_position_given_up_only_once_it_is_live()
     assert_eq!(read(&mut stream), Err(Refusal::GivenUpAfter(0)));
 }
 
+fn with_another_checksum(position: u64) -> Bookmark {
+    Bookmark { checksum: Some(1), ..Position(position).into() }
+}
+
+/// A MiB brings a checkpoint within 64 rounds. A peer that is ahead may have it already.
+#[test]
+fn a_live_peer_does_not_call_its_last_position_given_up_just_before_a_checkpoint_there() {
+    let game = fast_world(20);
+    let ann = game.start("ann", None);
+    until(|| {
+        let calls = Vec::from_iter((0..8).map(|_| ann.publish(vec![0; MAX_PAYLOAD_BYTES])));
+        calls.into_iter().for_each(|it| drop(it.wait()));
+        ann.status().position.0 as usize * MAX_PAYLOAD_BYTES >= 1 << 20
+    });
+    let place = with_another_checksum(ann.status().position.0);
+    let at_once = read(&mut ann.subscribe(place));
+    run_to(&ann, ann.status().round.0 + 70);
+    assert_eq!(at_once, read(&mut ann.subscribe(place)));
+}
+
+#[test]
+fn a_peer_that_skipped_from_a_position_does_not_know_that_it_had_no_checkpoint() {
+    let mut game = fast_world(20);
+    game.retention_bytes = 1 << 20;
+    let ann = trusted_host(&game);
+    let bob = follower(&game, Some(&ann));
+    answer(bob.live()).unwrap();
+    until(|| bob.status().position == Position(3));
+    bob.stop().wait();
+    until(|| (pass_checkpoint(&ann), ann.stats().log.retained_after > Position(3)).1);
+    game.retention_bytes = 1 << 30;
+    let bob = follower(&game, Some(&ann));
+    until(|| bob.status().position > Position(3));
+    assert_eq!(read(&mut bob.subscribe(with_another_checksum(2))), Err(Refusal::GivenUpAfter(0)));
+    assert_eq!(read(&mut bob.subscribe(with_another_checksum(3))), Err(Refusal::ChecksumNeeded(3)));
+}
+
+#[test]
+fn an_overruled_peer_keeps_no_reader_waiting_for_it_to_be_live() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    until(|| bob.status().position == Position(1));
+    ann.stop().wait();
+    game.recover(&bob);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().stands_through == Some(Position(1)));
+    let told = next(&mut bob.subscribe(with_another_checksum(1)));
+    assert_eq!(told, Err(GivenUp { stands: Position(1), needs_repair: true }));
+}
+
+#[test]
+fn a_peer_that_has_stopped_does_not_guess_that_a_position_had_a_checkpoint() {
+    let game = Game::new(20);
+    let ann = game.start("ann", None);
+    publish(&ann, &["one", "two", "three"]);
+    ann.stop().wait();
+    let told = next_item(&mut ann.subscribe(with_another_checksum(2)));
+    assert!(matches!(told, Err(Stopped::Shutdown)), "{told:?}");
+}
+
+/// In a quiet world most positions are a checkpoint's, since one comes every 4,096 rounds.
+#[test]
+#[should_panic(expected = "it is told Err(ChecksumNeeded(")]
+fn known_issue_a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up() {
+    let game = fast_world(20);
+    let ann = game.start("ann", None);
+    (0..2).for_each(|_| pass_checkpoint(&ann));
+    let position = ann.status().checkpoint.unwrap().position;
+    let told = read(&mut ann.subscribe(with_another_checksum(position.0)));
+    assert!(told == Err(Refusal::GivenUpAfter(0)), "it is told {told:?}");
+}
+
 #[test]
 #[should_panic(expected = "a true place is refused: ChecksumNeeded")]
 fn known_issue_a_true_checksum_just_before_a_trusted_log_is_served() {
