@@ -394,7 +394,11 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [982](982-attacks-on-980-and-981.md) Attacks on 980 and 981, which found six faults
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
+- [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [1030](1030-a-busy-peer-that-answered-nobody.md) A peer that was short of processor time answered nobody
+- [990](990-three-ways-around-a-held-round.md) Seats still sealed anew rounds whose proofs they had seen
+- [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
+- [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone

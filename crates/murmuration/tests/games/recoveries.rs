@@ -732,3 +732,47 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
         "Ann's island"
     );
 }
+
+/// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
+/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon.
+fn part_within_a_burst() -> Option<(Game, Position)> {
+    const RETENTION: u64 = 480 << 10;
+    let mut game = fast_world(20);
+    let ann = game.enter("ann", None);
+    game.retention_bytes = RETENTION;
+    let bob = game.enter("bob", Some(&ann));
+    game.retention_bytes = 1 << 30;
+    let publish_kib = |node: &Node, kib: usize| {
+        (0..kib / 16).for_each(|_| until(|| node.publish(vec![0; 16 << 10]).wait().is_ok()));
+    };
+    let first = bob.status().checkpoint;
+    publish_kib(&ann, 800);
+    let stands = answer(ann.publish("before")).ok()?.position;
+    until(|| bob.status().position == stands);
+    ann.stop().wait();
+    game.recover(&bob);
+    (bob.status().checkpoint == first).then_some(())?;
+    publish_kib(&bob, 320);
+    until(|| bob.status().checkpoint != first);
+    bob.put_snapshot(bob.status().position, "Bob's world").wait().unwrap();
+    until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
+    let kept_after = bob.stats().log.retained_after;
+    bob.stop().wait();
+    (Position(1)..stands).contains(&kept_after).then_some((game, stands))
+}
+
+#[test]
+fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoint_before_it() {
+    let (game, stands) = in_time(part_within_a_burst);
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let bob = game.start("bob", Some(&ann));
+    until(|| bob.status().cause == Cause::GivenUp);
+    bob.stop().wait();
+    let folder = game.dir.path().join("bob");
+    assert!(repair(&folder).unwrap().unwrap().needs_contact);
+    verify_log(&folder).unwrap();
+    let bob = game.enter("bob", Some(&ann));
+    let mut stream = bob.subscribe(Bookmark::new(stands, HistoryId(0)));
+    assert_eq!(next(&mut stream).unwrap(), "Ann's island");
+}
