@@ -410,3 +410,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
 - [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone
 - [1031](1031-over-half-of-a-line.md) Some peers give over half of their line
+- [1032](1032-planted-bugs-that-were-missed.md) Planted bugs that were no longer caught
