@@ -2,7 +2,7 @@
 
 **Fixed.** These were faults of the tests, and not of the peer. All runs were simulated.
 
-**How it showed.** `scripts/plant-bugs` had not been run since the fixes of `murmuration/8`. At `3ad5a69` and just after, it caught 21 of its 27 bugs.
+**How it showed.** `scripts/plant-bugs` had not been run since the fixes of `murmuration/8`. At `3ad5a69` and just after, it caught 23 of its 29 bugs.
 [Regressions stop biting as the core changes](110-checks-that-can-fail.md), and two of these six had been known not to.
 
 | Planted bug | Why it was missed | Now caught by |
