@@ -1004,8 +1004,14 @@ fn known_issue_a_fork_that_has_changed_its_seats_and_been_restarted_goes_on() {
 
 /// The first nine are off, and have their disks from before thirteen friends came and evicted them.
 fn nine_with_old_disks() -> Village {
+    nine_with_disks_from_after(|_| {})
+}
+
+/// The same, with disks from just after something has happened.
+fn nine_with_disks_from_after(something: fn(&mut Village)) -> Village {
     let mut village = Village::on_strong_lines(9, 7, |_| {});
     village.settle();
+    something(&mut village);
     let backups = Vec::from_iter((0..9).map(|index| backup(&village, index)));
     (0..13).for_each(|_| _ = village.add(0));
     village.settle();
@@ -1064,6 +1070,34 @@ fn nor_rounds_that_they_have_dropped_and_must_fetch_again() {
     village.assert_one_world(0..22);
 }
 
+/// Their logs have their votes in the first of those rounds, so its proof does not show them to be old.
+#[test]
+fn nor_the_rest_of_those_once_they_have_fetched_the_first_again() {
+    let mut village = nine_with_disks_from_after(|village| {
+        _ = village.publish(0, "early");
+        village.run(0.32);
+    });
+    village.lasting_contacts = vec![9, 60, 61];
+    lie_about_marks(&mut village, |it| it.mark.hash[0] ^= 1);
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(2.5);
+    let first = status(&mut village, 0).round + 1;
+    village.houses[9..].iter_mut().for_each(|it| it.holes.push(first + 1..Round(u64::MAX)));
+    village.run(3.0);
+    for index in 0..9 {
+        let Status { round, is_copy, .. } = status(&mut village, index);
+        assert_eq!((round, is_copy), (first, false), "the story has lost its point");
+    }
+    village.isolate(&Vec::from_iter(0..9));
+    village.run(15.0);
+    village.houses.iter_mut().for_each(|it| it.holes.clear());
+    village.cut.clear();
+    village.run(10.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    assert!((0..9).all(|index| village.story(index) == ["accepted"]));
+    village.assert_one_world(9..22);
+}
+
 /// To the nine, this is a liar that alone had a proof, and has shown it once. They stop if it was not.
 #[test]
 fn rounds_that_nobody_serves_again_hold_rebooted_seats_for_half_a_minute_at_most() {
@@ -1077,6 +1111,29 @@ fn rounds_that_nobody_serves_again_hold_rebooted_seats_for_half_a_minute_at_most
     village.cut.clear();
     village.run(10.0);
     assert!((0..9).all(|index| village.phase(index) == Phase::Diverged), "two worlds go on");
+}
+
+/// Their machines are suspended for longer than a round that was dropped is heeded.
+#[test]
+fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wake() {
+    let mut village = nine_with_old_disks();
+    village.lasting_contacts = vec![9];
+    lie_about_marks(&mut village, |it| (it.mark.round, it.settled) = (Round(0), None));
+    (0..9).for_each(|index| village.start(index, 0));
+    village.run(8.0);
+    let sealed = status(&mut village, 9).round;
+    assert!(status(&mut village, 0).round < sealed);
+    let paused = Vec::from_iter(village.houses[..9].iter_mut().map(|it| it.peer.take()));
+    village.run(31.0);
+    village.houses.iter_mut().zip(paused).for_each(|(house, peer)| house.peer = peer);
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let (..9, Frame::Message(Message::Sum(vote))) = (from, frame) {
+            assert!(vote.statement.round > sealed, "a second vote in a round that it holds");
+        }
+    }));
+    village.run(10.0);
+    assert_eq!(Vec::from_iter((0..9).map(|index| village.phase(index))), [Phase::Live; 9]);
+    village.assert_one_world(0..22);
 }
 
 /// Eight recheck for 20 s, and get their friends' rounds after 4 s. No friend reaches the ninth, which starts so
