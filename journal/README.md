@@ -401,3 +401,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [990](990-three-ways-around-a-held-round.md) Seats still sealed anew rounds whose proofs they had seen
 - [991](991-a-seat-left-alone-in-a-fork.md) A seat that was left alone in a fork was never told
 - [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone
+- [993](993-two-more-ways-around-a-held-round.md) A pause, or one round that was fetched again, ended the wait for held rounds
+- [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
