@@ -411,3 +411,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [992](992-players-that-quit-and-cannot-come-back.md) Players that have quit cannot come back while most lasting contacts are gone
 - [1031](1031-over-half-of-a-line.md) Some peers give over half of their line
 - [1032](1032-planted-bugs-that-were-missed.md) Planted bugs that were no longer caught
+- [993](993-two-more-ways-around-a-held-round.md) A pause, or one round that was fetched again, ended the wait for held rounds
+- [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
