@@ -7,7 +7,7 @@
 **Cause.** A log that lacks a snapshot's last event gives it a stand-in checksum. By 981, other peers allow for that only at a checkpoint's position, since logs began there. Since 960 a log can begin after any round that has an event.
 Retention cuts there only if a later snapshot exists. So this also takes the loss of that snapshot, a desync, or a recovery that gives it up.
 
-**Fix.** Where checksums are needed, a peer does not hand out a snapshot at such a place. It answers that it has none.
+**Fix.** Where checksums are needed, a peer does not hand out a snapshot at such a place. It answered that it had none, and [now looks for a later one](983-a-snapshot-that-hid-the-later-ones.md).
 
 | Other cure | Why not |
 |---|---|

@@ -803,3 +803,25 @@ fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_call
         assert!(told.is_none(), "at {place:?} it is told {told:?}");
     }
 }
+
+/// After the lost gap the game asks for that very position, and it can take no later snapshot itself.
+#[test]
+fn a_snapshot_that_is_not_handed_out_does_not_keep_a_game_from_a_later_one() {
+    let (game, _) = in_time(part_within_a_burst);
+    let folder = game.dir.path().join("bob");
+    let mut options = Options::new(game.world.clone(), &folder);
+    options.trust_folder = true;
+    let bob = game.run(options);
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("cat"));
+    (options.join, options.follow_only) = (vec![bob.status().contact.into()], true);
+    let cat = game.run(options);
+    until(|| cat.snapshot(Position(0)).wait().unwrap().is_some());
+    bob.stop().wait();
+
+    fs::remove_dir_all(folder.join("snapshots")).unwrap();
+    let bob = game.enter("bob", Some(&cat));
+    let mut stream = bob.subscribe(Position(0));
+    next_item(&mut stream).unwrap();
+    bob.put_snapshot(stream.bookmark(), "state").wait().unwrap();
+    until(|| bob.snapshot(stream.position()).wait().unwrap().is_some());
+}
