@@ -82,6 +82,6 @@ Seed 23 still fails, at 1,265 ms, after one contested round. A *true* correction
 
 **Regressions stop biting as the core changes,** so `scripts/plant-bugs` must be run again after each large change. With their fixes off, `far-behind`, `laggard-asks` and
 `restart-while-joining` now failed on no seed, and `fast-liars` on 3. `killed-while-joining` and `noisy-timers` pin the last two again. Four variants each of the first two
-failed on one seed at most, so those two fixes are not pinned, and the script says so.
+failed on one seed at most, so no scenario pins those two fixes. [Direct tests do now](985-a-review-of-the-last-fixes.md).
 
 **Not done.** No scenario was run at 1,000 peers or more, and the fuzzer has had thousands of seeds, not 100,000.

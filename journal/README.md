@@ -392,6 +392,9 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [980](980-streams-that-ended-without-a-word.md) Streams that ended without a word
 - [981](981-a-snapshots-checksum-that-outlasts-it.md) A true place at a snapshot was called given up
 - [982](982-attacks-on-980-and-981.md) Attacks on 980 and 981, which found six faults
+- [983](983-a-snapshot-that-hid-the-later-ones.md) A snapshot that was not handed out hid the later ones
+- [984](984-a-late-report-that-a-stop-loses.md) A stop loses the last report of late events
+- [985](985-a-review-of-the-last-fixes.md) A review of 982, 1011 to 1013 and 1021, and of the checks that changed
 - [971](971-what-the-third-batch-of-fixes-cost.md) What the fixes of `murmuration/9` cost
 - [960](960-a-burst-that-outgrows-the-retention.md) A burst keeps a log above twice its retention
 - [1020](1020-a-repair-that-left-no-checkpoint.md) A repair left rounds with no checkpoint before them

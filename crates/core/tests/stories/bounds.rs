@@ -110,3 +110,28 @@ fn late_parcels_cannot_fill_the_log_of_a_peer_that_holds() {
     let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
     assert_eq!(village.houses[HOST].gaps.iter().map(late).sum::<u64>(), 600);
 }
+
+/// Reports are ten rounds apart, and the count between them is only in memory.
+#[test]
+#[should_panic(expected = "a late event was never reported")]
+fn known_issue_a_peer_that_stops_just_after_a_late_event_does_not_report_it() {
+    let mut village = Village::of(2);
+    let round = round_under_way(&mut village, HOST);
+    village.run(20.0);
+    let mut items = Vec::new();
+    Item::Event(b"late", None).write(&mut items);
+    let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
+    let reported = |village: &Village| village.houses[HOST].gaps.iter().map(late).sum::<u64>();
+    for sequence in 0..2 {
+        let name = ParcelId { slot: Slot(99), index: 0 };
+        let header = Header { round, name, sequence, fraction: 0 };
+        let parcel = Parcel::sign(&village.world.id(), &identity(BOB), header, &items);
+        tell(&mut village, BOB, HOST, &Frame::Message(Message::Submit((0, 1), parcel.bytes)));
+        village.run(0.4);
+        assert!(reported(&village) > 0, "the first is reported at once");
+    }
+    village.kill(HOST);
+    village.start(HOST, BOB);
+    village.settle();
+    assert_eq!(reported(&village), 2, "a late event was never reported");
+}
