@@ -18,4 +18,4 @@ A gap must not be made up, so a parcel counts only if it can be told from a forg
 that would take every roster and anchor for ever. Nor can a peer keep up with any number of late parcels, so those over the bounds above are dropped like lost packets.
 If the round has left the log, a parcel from its own publisher is reported, though it may be a copy of a sealed one.
 
-Reports are summed for up to ten rounds, and [any stop loses that sum](984-a-late-report-that-a-stop-loses.md). No late event was ever accepted, and no peer delivers it.
+Reports are summed for up to ten rounds, and [any stop but a leave loses that sum](984-a-late-report-that-a-stop-loses.md). No late event was ever accepted, and no peer delivers it.

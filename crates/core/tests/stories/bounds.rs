@@ -135,3 +135,25 @@ fn known_issue_a_peer_that_stops_just_after_a_late_event_does_not_report_it() {
     village.settle();
     assert_eq!(reported(&village), 2, "a late event was never reported");
 }
+
+#[test]
+fn a_peer_that_leaves_reports_the_late_events_of_its_last_rounds() {
+    let mut village = Village::of(2);
+    let round = round_under_way(&mut village, HOST);
+    village.run(20.0);
+    let mut items = Vec::new();
+    Item::Event(b"late", None).write(&mut items);
+    village.with(HOST, |peer, now| peer.leave(now));
+    let mut sent = 0;
+    while village.houses[HOST].peer.is_some() {
+        let name = ParcelId { slot: Slot(99), index: 0 };
+        let header = Header { round, name, sequence: sent, fraction: 0 };
+        let parcel = Parcel::sign(&village.world.id(), &identity(BOB), header, &items);
+        tell(&mut village, BOB, HOST, &Frame::Message(Message::Submit((0, 1), parcel.bytes)));
+        village.run(0.3);
+        sent += 1;
+    }
+    village.run(5.0);
+    let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
+    assert_eq!(village.houses[HOST].gaps.iter().map(late).sum::<u64>(), u64::from(sent));
+}
