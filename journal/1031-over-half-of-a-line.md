@@ -3,7 +3,7 @@
 **Open.** No answer is wrong, and nothing was late in these runs.
 
 **How it showed.** In the ordeal's `far_skyreach`, a real seat on 1 Mbit/s among 24 gave 51% of its line. In [`narrow-seat`](../scenarios/known/narrow-seat.toml), simulated, one of 30 gives 57 to 61% on four seeds of four.
-[The benchmarks](../docs/benchmarks.md) have long failed the same limit at 1,000 and 10,000 peers, with up to 67%.
+[The benchmarks](../docs/benchmarks.md) have long failed the same limit at 1,000 and 10,000 peers, with up to 72% over 40 s, and 81% over ten.
 
 **Cause.** A peer that gives too much sheds roles and listeners, but a seat cannot shed its votes, and in a small world everyone has a seat. The large worlds' case was not traced again.
 
