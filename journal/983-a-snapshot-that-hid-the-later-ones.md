@@ -11,3 +11,6 @@
 **Test.** `a_snapshot_that_is_not_handed_out_does_not_keep…` in [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs). It fails without the fix.
 
 **Cost.** That call now takes as long as a search among the other peers.
+
+**Attacks.** By reading only, and nothing was found. The search ends, since each step asks for a later position, and neither the disk nor a download that was begun earlier gives one before it.
+The second look makes a seat of a world that bears no liar say that its game waits for a snapshot, as any call for a later one does.

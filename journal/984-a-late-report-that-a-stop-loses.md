@@ -13,3 +13,6 @@ Since [1013](1013-late-reports-in-a-world-that-holds.md), it also waits for the 
 A record for each late parcel would narrow it, and bring back 1013.
 
 **Tests.** `a_peer_that_leaves_reports_the_late_events…`, which counts 4 of 6 without the fix, and `known_issue_a_peer_that_stops_just_after_a_late_event_does_not_report_it` in [`bounds.rs`](../crates/core/tests/stories/bounds.rs).
+
+**Attacks.** Nothing was found. The first test now also restarts the peer that has left: it joins again and publishes, and its log has the same count as before.
+By reading, the record comes after any checkpoint that a crash had left unwritten, and is synced before the peer says that it has left. A late parcel whose round is still being read from the log at that moment is not counted.

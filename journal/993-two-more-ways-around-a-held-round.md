@@ -17,4 +17,7 @@ Nor does it vote while it holds a round that is ready to be delivered.
 **Cost.** Rounds that a seat has held and dropped may be of no history that goes on: the keys of a past council made them, or the owner gave them up. If they reach past the true head, a world that needs that seat before its fence holds for up to 30 s after the seat last held a round.
 To do it again takes a proof of the round after the seat's new head. This was read, not run.
 
-**What is left** is as in 990.
+**Attacks.** We looked for a wait with no end, and found none. In 20 simulated stories of four rebooted seats with a silent lasting contact, one was behind, and then had its disk frozen, was paused or cut off for 40 s, or the owner recovered the world. All that ran were `live` within 7 s of the fault's end.
+By reading, a round that is ready is delivered or dropped in the same tick, unless the head cannot move for another reason: a log that is backed up, or news of a recovery that is still to come. A skip and a repair were only read.
+
+**What is left** is as in 990, and a pause still uses up the 30 s of a seat that then drops its rounds ([995](995-a-pause-uses-up-the-wait-for-held-rounds.md)).

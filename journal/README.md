@@ -416,3 +416,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1032](1032-planted-bugs-that-were-missed.md) Planted bugs that were no longer caught
 - [993](993-two-more-ways-around-a-held-round.md) A pause, or one round that was fetched again, ended the wait for held rounds
 - [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
+- [995](995-a-pause-uses-up-the-wait-for-held-rounds.md) A pause uses up the wait for held rounds

@@ -1,7 +1,7 @@
 //! What holders of the invite can make a peer keep. Their keys cost nothing.
 
 use murmuration_core::wire::{Frame, Header, Item, Message, Object, Parcel, ParcelId, Ping, Slot};
-use murmuration_core::{Cause, Gap, Output, Peer, PeerId, Round, Ticket};
+use murmuration_core::{Cause, Gap, Output, Peer, PeerId, Record, Round, Ticket};
 
 use crate::forgery::{round_under_way, tell};
 use crate::steps::{BOB, HOST, recover, status};
@@ -156,4 +156,14 @@ fn a_peer_that_leaves_reports_the_late_events_of_its_last_rounds() {
     village.run(5.0);
     let late = |gap: &Gap| if let Gap::Late { count, .. } = *gap { count } else { 0 };
     assert_eq!(village.houses[HOST].gaps.iter().map(late).sum::<u64>(), u64::from(sent));
+    let logged = |village: &Village| -> u64 {
+        let count = |it: &Record| if let Record::Gap(gap) = it { late(gap) } else { 0 };
+        village.houses[HOST].disk.iter().map(count).sum()
+    };
+    assert_eq!(logged(&village), u64::from(sent));
+    village.start(HOST, BOB);
+    village.settle();
+    assert!(village.accepts(HOST, "back"));
+    village.assert_one_world(0..2);
+    assert_eq!(logged(&village), u64::from(sent), "the restart has changed the count");
 }

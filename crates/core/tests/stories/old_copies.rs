@@ -1136,6 +1136,21 @@ fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wa
     village.assert_one_world(0..22);
 }
 
+/// The half minute runs out during the pause, so nothing is left of it when they drop the rounds.
+#[test]
+#[should_panic(expected = "they have sealed those rounds anew")]
+fn known_issue_seats_that_drop_their_rounds_after_a_pause_seal_them_anew_at_once() {
+    let mut village = nine_whose_only_witness_denies_their_rounds();
+    village.run(2.5);
+    let head = status(&mut village, 0).round;
+    let paused = Vec::from_iter(village.houses[..9].iter_mut().map(|it| it.peer.take()));
+    village.run(31.0);
+    village.houses.iter_mut().zip(paused).for_each(|(house, peer)| house.peer = peer);
+    village.isolate(&Vec::from_iter(0..9));
+    village.run(5.0);
+    assert_eq!(status(&mut village, 0).round, head, "they have sealed those rounds anew");
+}
+
 /// Eight recheck for 20 s, and get their friends' rounds after 4 s. No friend reaches the ninth, which starts so
 /// many seconds after them, until the eight have caught up.
 fn nine_of_which_one_is_out_of_reach(ninth_after_s: f64) -> Village {
