@@ -20,4 +20,4 @@ To do it again takes a proof of the round after the seat's new head. This was re
 **Attacks.** We looked for a wait with no end, and found none. In 20 simulated stories of four rebooted seats with a silent lasting contact, one was behind, and then had its disk frozen, was paused or cut off for 40 s, or the owner recovered the world. All that ran were `live` within 7 s of the fault's end.
 By reading, a round that is ready is delivered or dropped in the same tick, unless the head cannot move for another reason: a log that is backed up, or news of a recovery that is still to come. A skip and a repair were only read.
 
-**What is left** is as in 990, and a pause still uses up the 30 s of a seat that then drops its rounds ([995](995-a-pause-uses-up-the-wait-for-held-rounds.md)).
+**What is left** is as in 990. A pause also used up the 30 s of a seat that then drops its rounds ([995](995-a-pause-uses-up-the-wait-for-held-rounds.md)).

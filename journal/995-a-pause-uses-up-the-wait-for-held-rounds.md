@@ -1,6 +1,6 @@
 # 995. A pause uses up the wait for held rounds
 
-What [993](993-two-more-ways-around-a-held-round.md) left. **Open.** All of this is simulated, and beyond the bound: nine seats all have old disks, and a lasting contact lies.
+What [993](993-two-more-ways-around-a-held-round.md) left, never released. **Fixed.** All of this is simulated, and beyond the bound: nine seats all have old disks, and a lasting contact lies.
 
 **How it showed.** The seats hold their friends' rounds, which their only witness denies. They are paused, and may be cut off from their friends when they wake.
 
@@ -13,9 +13,13 @@ What [993](993-two-more-ways-around-a-held-round.md) left. **Open.** All of this
 
 All nine stopped as `diverged` once such a cut healed. In a run whose cut went on, one accepted an event at a position that was taken.
 
-**Cause.** The 30 s of [990](990-three-ways-around-a-held-round.md) count from when a seat first holds a round, and run on during a pause. 993 covers a seat that wakes and can deliver its rounds.
+**Cause.** The 30 s of [990](990-three-ways-around-a-held-round.md) count from when a seat first holds a round, and ran on during a pause. 993 covers a seat that wakes and can deliver its rounds.
 One that wakes and drops them has no time left to fetch them again. So this is what 990 leaves open, with a pause in place of most of the cut.
 
-**A cure, not built.** Leave out of the 30 s the time by which a tick is late. That would only narrow it: a cut of 30 s leads to the same fork, and the wait must have an end.
+**Fix.** Of the time between two ticks, no more than 15 rounds count toward the 30 s. So the wait still ends, however slow the ticks are.
 
-**Test.** `known_issue_seats_that_drop_their_rounds_after_a_pause…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs). With a pause of 20 s, the seats of that story seal nothing.
+**Test.** `seats_that_drop_their_rounds_after_a_pause…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs), which fails without the fix.
+
+**Cost.** A world that needs such a seat can hold for up to 30 s after the seat wakes. That was not measured.
+
+**What is left** is as in 990: a cut of 30 s leads to the same fork, since the wait must have an end.

@@ -1136,10 +1136,9 @@ fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wa
     village.assert_one_world(0..22);
 }
 
-/// The half minute runs out during the pause, so nothing is left of it when they drop the rounds.
+/// The pause must not use up the half minute in which they can fetch the rounds again.
 #[test]
-#[should_panic(expected = "they have sealed those rounds anew")]
-fn known_issue_seats_that_drop_their_rounds_after_a_pause_seal_them_anew_at_once() {
+fn seats_that_drop_their_rounds_after_a_pause_do_not_seal_them_anew() {
     let mut village = nine_whose_only_witness_denies_their_rounds();
     village.run(2.5);
     let head = status(&mut village, 0).round;
