@@ -20,6 +20,9 @@ One that wakes and drops them has no time left to fetch them again. So this is w
 
 **Test.** `seats_that_drop_their_rounds_after_a_pause…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs), which fails without the fix.
 
-**Cost.** A world that needs such a seat can hold for up to 30 s after the seat wakes. That was not measured.
+**Cost.** A world that needs such a seat can hold for up to 30 s after the seat wakes. With their friends gone, the nine sealed again 26.3 s after a pause of 31 s or of 10 minutes, and a further pause did not bring the wait back.
+
+**Attacks.** After one pause of 31 s and a cut of up to 25 s, or one of 10 minutes and a cut of 15 s, the nine sealed nothing and caught up. With their friends gone, the wait ended in every story, of up to 60 pauses.
 
 **What is left** is as in 990: a cut of 30 s leads to the same fork, since the wait must have an end.
+So do many pauses in a row, since up to 1.5 s of each counts. After 20 pauses of 2 s with only 20 ms between them, all nine stopped as `diverged` with no cut, as they did before the fix, and with a cut one accepted an event at a position that was taken. With 100 ms between 25 such pauses, they caught up.
