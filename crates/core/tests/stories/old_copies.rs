@@ -1136,6 +1136,24 @@ fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wa
     village.assert_one_world(0..22);
 }
 
+/// A little of each pause counts toward the half minute.
+#[test]
+#[should_panic(expected = "they have sealed those rounds anew")]
+fn known_issue_seats_that_are_paused_again_and_again_seal_their_rounds_anew() {
+    let mut village = nine_whose_only_witness_denies_their_rounds();
+    village.run(2.5);
+    let head = status(&mut village, 0).round;
+    village.isolate(&Vec::from_iter(0..9));
+    for _ in 0..20 {
+        let paused = Vec::from_iter(village.houses[..9].iter_mut().map(|it| it.peer.take()));
+        village.run(2.0);
+        village.houses.iter_mut().zip(paused).for_each(|(house, peer)| house.peer = peer);
+        village.run(0.02);
+    }
+    village.run(5.0);
+    assert_eq!(status(&mut village, 0).round, head, "they have sealed those rounds anew");
+}
+
 /// The pause must not use up the half minute in which they can fetch the rounds again.
 #[test]
 fn seats_that_drop_their_rounds_after_a_pause_do_not_seal_them_anew() {
