@@ -403,6 +403,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [950](950-seats-that-sealed-anew-what-they-held-back.md) Seats sealed anew the rounds that they were holding back
 - [951](951-a-search-of-the-merged-cures.md) A search of the merged cures, and attacks on them
 - [1000](1000-stalls-that-the-checks-had-not-traced.md) Stalls that the checks had seen and not traced
+- [1001](1001-a-delayed-commit-moves-a-refused-cursor-back.md) A delayed commit moves a refused cursor back
 - [1010](1010-advice-that-could-not-be-followed.md) Advice that could not be followed
 - [1011](1011-reads-that-outlived-their-orders.md) Reads that outlived their orders
 - [1012](1012-rate-limits-that-were-never-reviewed.md) Rate limits that were never reviewed

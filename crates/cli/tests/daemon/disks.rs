@@ -419,6 +419,21 @@ fn a_cursor_whose_checksum_is_refused_goes_back_when_its_reader_starts_over() {
     assert_eq!(first_at_cursor(&host)["position"], 2);
 }
 
+/// No event was given up, and the last commit is an old one that was held up on its way.
+#[test]
+#[should_panic(expected = "the cursor has gone back")]
+fn known_issue_a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
+    let world = World::new();
+    let host = world.found("a");
+    host.publish(b"sold the island").ok();
+    commit(&host, &json!({ "position": 1, "history": 0 }));
+    drop(host);
+    let host = world.start("a", "--trust-folder").live();
+    host.publish(b"bought a ship").ok();
+    let cursor = commit(&host, &json!({ "position": 0, "history": 0 }));
+    assert_eq!(cursor["position"], 1, "the cursor has gone back");
+}
+
 /// The guest's world file is from before both foundings, so it starts without knowing which is its own.
 #[test]
 fn a_cursor_of_another_founding_skips_no_event_whatever_the_world_file_names() {
