@@ -305,8 +305,8 @@ paths:
       description: |
         A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
         over. If a recovery has given up its place, or its checksum is of other events, streams refuse it
-        until it is set to one that stands. So they do if its place gets `checksum_needed`. A cursor that is
-        refused can be set back, even by a delayed call. The cursors of another world in the same folder are ignored.
+        until it is set to one that stands. So they do if its place gets `checksum_needed`, but such a
+        cursor does not go back: commit that place or a later one with a checksum, or delete it. The cursors of another world in the same folder are ignored.
         It does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true

@@ -14,6 +14,6 @@ The first wanted `given_up` for a made-up checksum at that position. It still wa
 
 **Cures for the rest.** A snapshot's checksum could be marked as such, but every bit of the mark either weakens it or gives some true `given_up` another name. A peer could keep the checksums of the snapshots that it has dropped, which would not help at other peers. Neither was built.
 
-**Cost.** None. A named cursor at such a place may still be moved back, as it could when it was called given up. The daemon's `a_place_just_before_a_trusted_log…` tests that.
+**Cost.** None. A named cursor at such a place could still be moved back, which was [a bug](1001-a-delayed-commit-moves-a-refused-cursor-back.md).
 
 **A test that failed now and then.** `a_snapshot_of_a_trusted_folder_resumes…` stored a second state at the position of a first, which is a desync if the first has been sealed by then. It now takes the second state's checksum from another world.

@@ -172,7 +172,7 @@ pub(super) async fn put(
     }
     let refused = match api.cursors.get(&node, &name)?.filter(|it| position < it.position) {
         Some(old) => match node.compare(old).await {
-            Err(Stopped::GivenUp(_) | Stopped::ChecksumNeeded(_)) => Some(old),
+            Err(Stopped::GivenUp(_)) => Some(old),
             _ => None,
         },
         None => None,
@@ -183,8 +183,10 @@ pub(super) async fn put(
             return Err(ApiError::new(StatusCode::CONFLICT, "too_many_cursors", message));
         }
         let stored = table.entry(name.clone()).or_default();
-        // A cursor goes back only from a place at which a stream would be refused.
-        if position >= stored.position || node.check(*stored).is_err() || refused == Some(*stored) {
+        // A cursor goes back only from a place that is gone. One that needs a checksum may well stand.
+        let is_gone =
+            node.check(*stored).is_err_and(|it| !matches!(it, Stopped::ChecksumNeeded(_)));
+        if position >= stored.position || is_gone || refused == Some(*stored) {
             *stored = place;
         }
         Ok(Json(cursor(name, *stored)))

@@ -296,7 +296,7 @@ fn a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot() {
 }
 
 #[test]
-fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_goes_back() {
+fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_stays() {
     let world = World::with(FAST);
     let host = world.start("a", "--found --retention-mib 1").live();
     let (mut stream, mut events) = (host.events(0), BTreeMap::new());
@@ -320,6 +320,8 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_go
         let answer = host.call(&format!("GET /v1/{path}"), headers, b"");
         answer.is_error(409, "checksum_needed", "can compare");
     }
+    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], edge);
+    assert_eq!(host.call("DELETE /v1/cursors/reader", &[], b"").status, 204);
     assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
 }
 
@@ -421,8 +423,7 @@ fn a_cursor_whose_checksum_is_refused_goes_back_when_its_reader_starts_over() {
 
 /// No event was given up, and the last commit is an old one that was held up on its way.
 #[test]
-#[should_panic(expected = "the cursor has gone back")]
-fn known_issue_a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
+fn a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
     let world = World::new();
     let host = world.found("a");
     host.publish(b"sold the island").ok();
