@@ -306,7 +306,7 @@ paths:
         A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
         over. If a recovery has given up its place, or its checksum is of other events, streams refuse it
         until it is set to one that stands. So they do if its place gets `checksum_needed`, but such a
-        cursor does not go back: commit that place or a later one with a checksum, or delete it. The cursors of another world in the same folder are ignored.
+        cursor refuses an earlier place with that error: commit that place or a later one with a checksum, or delete it. The cursors of another world in the same folder are ignored.
         It does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true

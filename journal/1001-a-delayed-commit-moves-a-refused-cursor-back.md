@@ -9,9 +9,10 @@ A lone daemon showed it every time: commit a bare position, start with `--trust-
 **Cause.** A cursor could go back from a place at which a stream would be refused, so that its reader can start over. That included `checksum_needed` ([970](970-given-up-where-a-peer-cannot-compare.md)), where the events may well stand.
 A reader that starts over and a delayed call send the same request.
 
-**Fix.** A cursor that gets `checksum_needed` only moves forward, like any other. It still goes back from a place that was given up.
+**Fix.** A cursor that gets `checksum_needed` only moves forward, and answers a commit of an earlier place with that error. It still goes back from a place that was given up.
+A first cure ignored such a commit, as any cursor does. But a reader that had started over would have taken it for stored, and skipped events if the refusal was later lifted. That was found by reading.
 
-**Cost.** A reader that starts over after `checksum_needed` must delete its cursor. If it does not, streams refuse the cursor until it has committed that position or a later one.
+**Cost.** A reader that starts over after `checksum_needed` must delete its cursor, and its first commit says so. The packaged clients have no call for that: use `DELETE /v1/cursors/NAME`, or another name.
 
 **Tests.** `a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is` in [`daemon/disks.rs`](../crates/cli/tests/daemon/disks.rs), which fails without the fix.
-`a_place_just_before_a_trusted_log…` had demanded that the cursor go back, against the documents. It now demands that it stays, and that deleting it works.
+`a_place_just_before_a_trusted_log…` had demanded that the cursor go back, against the documents. It now demands the refusal, that the cursor stays, and that deleting it works.

@@ -9,3 +9,5 @@
 **Tests.** `a_cursor_whose_checksum_is_refused_goes_back…` and the end of `server_sent_events_do_not_resume…` in [`daemon/disks.rs`](../crates/cli/tests/daemon/disks.rs).
 
 **Cost.** One read for a commit that is behind its cursor. `Node` has `compare`.
+
+A cursor that gets `checksum_needed`, and not `given_up`, [must be deleted instead](1001-a-delayed-commit-moves-a-refused-cursor-back.md).

@@ -171,8 +171,14 @@ pub(super) async fn put(
         return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
     }
     let refused = match api.cursors.get(&node, &name)?.filter(|it| position < it.position) {
-        Some(old) => match node.compare(old).await {
-            Err(Stopped::GivenUp(_)) => Some(old),
+        Some(old) => match (node.check(old), node.compare(old).await) {
+            (Err(Stopped::ChecksumNeeded(_)), _) | (Ok(_), Err(Stopped::ChecksumNeeded(_))) => {
+                // A reader that starts over must not take its commit for stored.
+                let message = "this cursor is at a later place that may stand, though this peer \
+                               cannot compare it; delete the cursor to start over";
+                return Err(ApiError::new(StatusCode::CONFLICT, "checksum_needed", message));
+            }
+            (_, Err(Stopped::GivenUp(_))) => Some(old),
             _ => None,
         },
         None => None,

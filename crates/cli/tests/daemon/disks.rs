@@ -320,7 +320,7 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_st
         let answer = host.call(&format!("GET /v1/{path}"), headers, b"");
         answer.is_error(409, "checksum_needed", "can compare");
     }
-    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], edge);
+    assert_eq!(position_after_a_refused_commit_of_0(&host), edge);
     assert_eq!(host.call("DELETE /v1/cursors/reader", &[], b"").status, 204);
     assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
 }
@@ -384,6 +384,13 @@ fn commit(peer: &Peer, place: &serde_json::Value) -> serde_json::Value {
     peer.call("PUT /v1/cursors/reader", &json, place.to_string().as_bytes()).ok()
 }
 
+fn position_after_a_refused_commit_of_0(peer: &Peer) -> serde_json::Value {
+    let json = [("content-type", "application/json")];
+    let answer = peer.call("PUT /v1/cursors/reader", &json, br#"{ "position": 0, "history": 0 }"#);
+    answer.is_error(409, "checksum_needed", "delete the cursor");
+    peer.get("/v1/cursors/reader").ok()["position"].clone()
+}
+
 fn first_at_cursor(peer: &Peer) -> serde_json::Value {
     peer.items("cursor=reader").find(|it| it["type"] != "heartbeat").unwrap()
 }
@@ -431,8 +438,7 @@ fn a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
     drop(host);
     let host = world.start("a", "--trust-folder").live();
     host.publish(b"bought a ship").ok();
-    let cursor = commit(&host, &json!({ "position": 0, "history": 0 }));
-    assert_eq!(cursor["position"], 1, "the cursor has gone back");
+    assert_eq!(position_after_a_refused_commit_of_0(&host), 1, "the cursor has gone back");
 }
 
 /// The guest's world file is from before both foundings, so it starts without knowing which is its own.
