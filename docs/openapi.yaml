@@ -165,8 +165,10 @@ paths:
       summary: Publish several events, in order
       description: |
         Each event gets its own outcome; a batch is not atomic, and other publishers' events may
-        come between. Once one is refused, those after it are refused as `skipped`, so that sending
-        the rest again keeps their order. One whose key has an event already gets that event's answer.
+        come between. A batch stops at its first event that is not accepted, and the peer sends none
+        after it. To keep their order, send them all again from that one on. Those that were not sent are
+        `skipped`, except that one whose key has an event already gets that event's answer, and one whose
+        key may have an event gets 504. No event with a key is refused ahead of a 504: it gets 504 too.
       requestBody:
         required: true
         description: At most 4 MiB.

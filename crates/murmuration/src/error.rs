@@ -292,8 +292,8 @@ pub enum PublishError {
     /// The event was sent, and may or may not be delivered.
     #[error("it is not known yet whether the event was accepted; retry with the same key")]
     Unknown,
-    /// An earlier event of the same batch was refused. This one will never be delivered.
-    #[error("an earlier event of this batch was refused; send the rest again, in order")]
+    /// An earlier event of the same batch was refused or is unknown. This one will never be delivered.
+    #[error("an earlier event of this batch was not accepted; send all again from that one on")]
     Skipped,
 }
 

@@ -47,6 +47,7 @@ mod options;
 mod owner;
 mod pending;
 mod presence;
+mod publishing;
 mod repair;
 mod roots;
 mod runtime;
@@ -87,6 +88,7 @@ pub use options::Options;
 pub use owner::describe_recovery;
 pub use pending::Pending;
 pub use presence::{Players, Presence};
+pub use publishing::Publication;
 pub use repair::{Repaired, repair};
 pub use roots::{NamedContact, NewRoots};
 #[doc(hidden)]

@@ -5,6 +5,7 @@
 #![cfg(unix)]
 
 mod api;
+mod batches;
 mod browser;
 mod commands;
 mod council;

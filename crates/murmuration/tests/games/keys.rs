@@ -69,3 +69,15 @@ fn a_retry_behind_a_full_queue_gets_its_receipt() {
     assert_eq!(runtime.block_on(calls.pop().unwrap()).unwrap(), receipt);
     assert!(matches!(runtime.block_on(calls.pop().unwrap()), Err(PublishError::Skipped)));
 }
+
+/// A game that repeated only the unknown events behind a refusal would leave a hole.
+#[test]
+fn a_batch_of_any_length_has_no_unknown_event_behind_a_refusal() {
+    let game = Game::new(20);
+    let ann = game.enter("ann", None);
+    let event = |n: u32| (Bytes::from(vec![0; 1000]), Some(n.to_le_bytes().to_vec()));
+    let answers = ann.publish_all((0..100_000).map(event)).into_iter().map(Pending::wait);
+    let mut rest = answers.skip_while(Result::is_ok).map(Result::unwrap_err);
+    assert!(matches!(rest.next(), Some(PublishError::Refused(Refused::Busy { .. }))));
+    assert!(rest.all(|it| matches!(it, PublishError::Skipped | PublishError::Refused(_))));
+}

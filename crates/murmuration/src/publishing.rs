@@ -1,0 +1,155 @@
+//! Calls to publish, on their way from a handle to the core.
+//!
+//! Every call is a batch, perhaps of one event. A batch is queued whole and taken in one turn of the
+//! driver, under one rule: it stops at its first event that is neither accepted nor on its way, and sends
+//! nothing after that. The events of it that are ever delivered are thus its first ones, in order.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::oneshot;
+
+use crate::{KeyFate, Node, Pending, Position, PublishError, Receipt, Refused, Stopped};
+
+/// Batches that may wait for the driver's next turn, and events of one batch. More are refused as busy.
+pub(crate) const QUEUED_CALLS: usize = 8192;
+pub(crate) const CROWDED: Refused = Refused::Busy { retry_after: Duration::from_millis(100) };
+/// Only the core knows whether a retry may be refused, so retries and look-ups queue on up to this many.
+pub(crate) const QUEUED_REQUESTS: usize = 8 * QUEUED_CALLS;
+
+pub(crate) type Reply = oneshot::Sender<Result<Receipt, PublishError>>;
+
+/// One event of a batch.
+#[derive(Clone, Debug, Default)]
+pub struct Publication {
+    /// The game's own bytes.
+    pub payload: Bytes,
+    /// Its idempotency key, if it has one.
+    pub key: Option<Vec<u8>>,
+    /// No earlier call with that key can have been taken. See [`Node::publish_with_new_key`].
+    pub is_key_new: bool,
+}
+
+impl Publication {
+    pub(crate) fn may_be_retry(&self) -> bool {
+        self.key.is_some() && !self.is_key_new
+    }
+}
+
+pub(crate) struct Batch {
+    pub calls: Vec<(Publication, Reply)>,
+}
+
+impl Batch {
+    /// Answers a batch that the core will never see.
+    pub fn turn_away(self, why: PublishError) {
+        let mut why = Some(why);
+        for (event, reply) in self.calls {
+            let refusal = why.take().unwrap_or(PublishError::Skipped);
+            // A refusal would say that an earlier call with this key will never be delivered.
+            let _ =
+                reply.send(Err(if event.may_be_retry() { PublishError::Unknown } else { refusal }));
+        }
+    }
+}
+
+/// A look-up queues behind calls to publish, so that it never says "never" of one that is on its way.
+pub(crate) enum Request {
+    Publish(Batch),
+    LookUp(Vec<u8>, Position, oneshot::Sender<Result<KeyFate, Stopped>>),
+}
+
+impl Node {
+    /// Broadcasts an event. Calls are queued at once, and in the order in which they are made.
+    pub fn publish(&self, payload: impl Into<Bytes>) -> Pending<Result<Receipt, PublishError>> {
+        self.publish_one(Publication { payload: payload.into(), key: None, is_key_new: false })
+    }
+
+    /// Like [`Node::publish`], but a retry with the same key cannot make a second event.
+    ///
+    /// Just after a restart the peer cannot tell whether an earlier run sent the event, so it answers
+    /// [`PublishError::Unknown`] where it would have refused.
+    pub fn publish_with_key(
+        &self,
+        payload: impl Into<Bytes>,
+        idempotency_key: &[u8],
+    ) -> Pending<Result<Receipt, PublishError>> {
+        let (payload, key) = (payload.into(), Some(idempotency_key.to_vec()));
+        self.publish_one(Publication { payload, key, is_key_new: false })
+    }
+
+    /// Like [`Node::publish_with_key`], for the first call with a key that has never been used, such
+    /// as a random one. A peer that is not live then refuses the event. Do not use this for a retry.
+    pub fn publish_with_new_key(
+        &self,
+        payload: impl Into<Bytes>,
+        idempotency_key: &[u8],
+    ) -> Pending<Result<Receipt, PublishError>> {
+        let (payload, key) = (payload.into(), Some(idempotency_key.to_vec()));
+        self.publish_one(Publication { payload, key, is_key_new: true })
+    }
+
+    /// Broadcasts events, each a payload and perhaps an idempotency key, in order.
+    ///
+    /// It stops at the first that is refused or unknown, and the rest are mostly [`PublishError::Skipped`].
+    /// To keep their order, send them all again from that first one on. One whose key has an event
+    /// already gets that event's answer all the same.
+    pub fn publish_all(
+        &self,
+        events: impl IntoIterator<Item = (Bytes, Option<Vec<u8>>)>,
+    ) -> Vec<Pending<Result<Receipt, PublishError>>> {
+        let event = |(payload, key)| Publication { payload, key, is_key_new: false };
+        self.publish_batch(events.into_iter().map(event))
+    }
+
+    /// Like [`Node::publish_all`], for events that can say that their keys are new.
+    pub fn publish_batch(
+        &self,
+        events: impl IntoIterator<Item = Publication>,
+    ) -> Vec<Pending<Result<Receipt, PublishError>>> {
+        let call = |event| {
+            let (reply, answer) = Pending::new(Err(PublishError::Unknown));
+            ((event, reply), answer)
+        };
+        let (calls, answers) = events.into_iter().map(call).unzip();
+        self.queue(Batch { calls });
+        answers
+    }
+
+    /// Says what became of this peer's calls with a key, earlier runs' included, and publishes nothing.
+    ///
+    /// `after` is any position that was delivered before the key was first used, such as the last that
+    /// the game had applied then. Zero is always right, but once the peer has forgotten any key it then
+    /// answers [`KeyFate::Unknown`] in place of [`KeyFate::Never`].
+    pub fn look_up(
+        &self,
+        idempotency_key: &[u8],
+        after: Position,
+    ) -> Pending<Result<KeyFate, Stopped>> {
+        let (reply, answer) = Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown)));
+        let request = Request::LookUp(idempotency_key.to_vec(), after, reply);
+        if let Err(TrySendError::Full(Request::LookUp(.., reply))) = self.calls.try_send(request) {
+            let _ = reply.send(Ok(KeyFate::Pending));
+        }
+        answer
+    }
+
+    fn publish_one(&self, event: Publication) -> Pending<Result<Receipt, PublishError>> {
+        self.publish_batch([event]).remove(0)
+    }
+
+    /// Hands a batch to the driver, or else answers it.
+    fn queue(&self, batch: Batch) {
+        let is_crowded = QUEUED_REQUESTS - self.calls.capacity() >= QUEUED_CALLS;
+        match self.calls.try_reserve() {
+            Ok(place) if !is_crowded || batch.calls.iter().any(|it| it.0.may_be_retry()) => {
+                place.send(Request::Publish(batch))
+            }
+            Ok(_) | Err(TrySendError::Full(())) => batch.turn_away(CROWDED.into()),
+            Err(TrySendError::Closed(())) => {
+                batch.turn_away(self.state.stopped().unwrap_or(Stopped::Shutdown).into())
+            }
+        }
+    }
+}
