@@ -87,8 +87,8 @@ impl SuiteArgs {
         eprintln!("{} runs from seed {first}, on {} threads", jobs.len(), self.threads);
         let reports = side_by_side(&jobs, self.threads.max(1));
         println!(
-            "{:<26} {:>9} {:>6} {:<7} {:>6} {:>8} {:>7}  failed conditions",
-            "scenario", "seed", "peers", "verdict", "p50", "p99", "upload"
+            "{:<26} {:>9} {:>6} {:<7} {:>6} {:>8} {:>7} {:<16}  failed conditions",
+            "scenario", "seed", "peers", "verdict", "p50", "p99", "upload", "digest"
         );
         let mut advice = Vec::new();
         for (job, report) in jobs.iter().zip(reports) {
@@ -282,8 +282,9 @@ fn row(name: &str, verdict: Verdict, report: &Report) -> String {
     let unmet = unmet.map(|it| format!("{} {}", it.key, it.shown_value()));
     let (failed, upload) =
         (Vec::from_iter(broken.chain(unmet)).join(", "), figures.upload.mean_ratio);
+    let digest = report.digest.as_deref().unwrap_or_default();
     let row = format!(
-        "{name:<26} {seed:>9} {peers:>6} {verdict:<7} {p50:>6} {p99:>8} {upload:>6.2}x  {failed}"
+        "{name:<26} {seed:>9} {peers:>6} {verdict:<7} {p50:>6} {p99:>8} {upload:>6.2}x {digest}  {failed}"
     );
     row.trim_end().into()
 }

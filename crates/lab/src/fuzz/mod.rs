@@ -20,7 +20,7 @@ pub use terms::Excuse;
 pub use trial::{Lateness, Outcome, timed_trial, trial};
 
 use crate::scenario::Scenario;
-use crate::sim::{Options, Trace};
+use crate::sim::{Digest, Options, Trace};
 
 /// The first seed of each family of scenarios.
 const FAMILIES: &[u64] = &[0, FIRST_AMBUSH, FIRST_HOSTILE, FIRST_RECOVERY, FIRST_HOME];
@@ -69,6 +69,9 @@ pub struct FuzzArgs {
     /// Report broken promises alone, and not worlds that fail to recover or are late.
     #[arg(long)]
     safety_only: bool,
+    /// Print the digest of each seed's outputs, to compare two builds by.
+    #[arg(long)]
+    digests: bool,
     /// How many seeds to try at once.
     #[arg(long, value_name = "N", default_value_t = Options::default().threads)]
     threads: usize,
@@ -112,17 +115,23 @@ impl FuzzArgs {
             }
             let (peers, trace, began) = (scenario.peers, self.trace.clone(), Instant::now());
             let limit = Duration::from_secs(self.give_up_s);
-            let outcome = within(limit, move || alone(|| timed_trial(&scenario, &trace)));
+            let outcome = within(limit, move || {
+                let mut digest = Digest::default();
+                (alone(|| trial::digested_trial(&scenario, &trace, &mut digest)), digest)
+            });
             let took = began.elapsed();
             if took > SLOW {
                 println!("seed {seed} was slow: {peers} peers took {} s", took.as_secs());
             }
-            let Some((outcome, lateness)) = outcome else {
+            let Some(((outcome, lateness), digest)) = outcome else {
                 println!("{command} --seed {seed} --trace  # {peers} peers: it did not finish");
                 failed.fetch_add(1, Ordering::Relaxed);
                 unfinished.fetch_add(1, Ordering::Relaxed);
                 return None;
             };
+            if self.digests {
+                println!("seed {seed} has digest {digest}");
+            }
             let why = match &outcome {
                 Outcome::Failed(kinds, example) => format!("{kinds:?}: {example}"),
                 Outcome::Excused(it @ (Excuse::Rollbacks | Excuse::Amnesia)) if self.old_disks => {

@@ -11,7 +11,7 @@ use crate::check::{Breach, judge};
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::{Scenario, Scope};
 use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
-use crate::sim::{self, Options, Simulation, Trace, census};
+use crate::sim::{self, Digest, Options, Simulation, Trace, census};
 
 /// How long a world has to recover once the faults are over.
 const CALM_US: Micros = 60 * SECOND;
@@ -79,12 +79,21 @@ pub fn trial(scenario: &Scenario, trace: &Trace) -> Outcome {
 
 /// The same, and what was late in a world that recovered. An owner's recoveries are not timed.
 pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
-    let unaided = run(scenario, trace, Newcomers::PassOver);
+    digested_trial(scenario, trace, &mut Digest::default())
+}
+
+/// The same, with all the peers' outputs added to a digest.
+pub(super) fn digested_trial(
+    scenario: &Scenario,
+    trace: &Trace,
+    digest: &mut Digest,
+) -> (Outcome, Lateness) {
+    let unaided = run(scenario, trace, Newcomers::PassOver, digest);
     if !matches!(unaided.0, Outcome::LeftOut { .. }) {
         return unaided;
     }
     // The same faults again, so that passing a newcomer over earns the world no time and no excuse.
-    match run(scenario, trace, Newcomers::Restart) {
+    match run(scenario, trace, Newcomers::Restart, digest) {
         (Outcome::Recovered, late) => (Outcome::LeftOut { and_stranded: false }, late),
         (Outcome::Excused(Excuse::Stranded), late) => {
             (Outcome::LeftOut { and_stranded: true }, late)
@@ -93,7 +102,12 @@ pub fn timed_trial(scenario: &Scenario, trace: &Trace) -> (Outcome, Lateness) {
     }
 }
 
-fn run(scenario: &Scenario, trace: &Trace, newcomers: Newcomers) -> (Outcome, Lateness) {
+fn run(
+    scenario: &Scenario,
+    trace: &Trace,
+    newcomers: Newcomers,
+    digest: &mut Digest,
+) -> (Outcome, Lateness) {
     let schedule = Schedule::new(scenario);
     // A third of the worlds forget so quickly that peers come back from beyond retention.
     let retained_blocks = if scenario.seed.is_multiple_of(3) { 20 } else { usize::MAX };
@@ -102,7 +116,7 @@ fn run(scenario: &Scenario, trace: &Trace, newcomers: Newcomers) -> (Outcome, La
     let options =
         Options { threads: 1, warm_up_s, retained_blocks, real_signatures, ..Options::default() };
     if scenario.has_recoveries() {
-        return (super::recoveries::trial(scenario, &options, trace), Lateness::default());
+        return (super::recoveries::trial(scenario, &options, trace, digest), Lateness::default());
     }
     let gang = Gang::new(&schedule, &options);
     let mut trial = Trial {
@@ -118,6 +132,7 @@ fn run(scenario: &Scenario, trace: &Trace, newcomers: Newcomers) -> (Outcome, La
     };
     trial.run_for(schedule.end + 1);
     let recovered = trial.recover(newcomers);
+    digest.add(&trial.simulation.digest());
     let has_lost_a_set = has_lost_a_set(&trial.simulation);
     let history = trial.recorder.finish();
     let breaches = breaches(&history);

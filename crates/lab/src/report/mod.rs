@@ -53,6 +53,8 @@ pub struct Report {
     pub contention: Option<Contention>,
     /// Sums of what the peers and their transports counted, where the runner knows them.
     pub counters: BTreeMap<String, u64>,
+    /// A hash of every output of a simulation's peers. A change that only moves code leaves it as it was.
+    pub digest: Option<String>,
     /// What else a reader should know.
     pub notes: Vec<String>,
     /// What a swarm cost each of its machines.
@@ -285,6 +287,7 @@ impl Report {
             groups: Vec::new(),
             contention: None,
             counters: BTreeMap::new(),
+            digest: None,
             notes,
             machines: history.runner.usage.clone(),
             plots,

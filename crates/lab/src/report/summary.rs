@@ -141,6 +141,9 @@ impl fmt::Display for Report {
         for line in counted.chunks(3) {
             writeln!(f, "  {:<14} {}", "counted", line.join(", "))?;
         }
+        if let Some(digest) = &self.digest {
+            writeln!(f, "  {:<14} {digest}", "digest")?;
+        }
         write!(f, "{}", self.outcome())?;
         self.failures.iter().try_for_each(|failure| write!(f, "\n  {failure}"))
     }

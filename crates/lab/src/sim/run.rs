@@ -15,6 +15,8 @@ pub struct Run {
     pub history: History,
     /// What the peers counted.
     pub totals: Totals,
+    /// The digest of all their outputs.
+    pub digest: String,
     contention: Contention,
 }
 
@@ -46,13 +48,15 @@ impl Run {
             contested_rounds: after.contested_rounds.saturating_sub(before.contested_rounds),
             restamped_events: after.restamped_events.saturating_sub(before.restamped_events),
         };
-        Self { history: recorder.finish(), totals: simulation.totals(), contention }
+        let (totals, digest) = (simulation.totals(), simulation.digest().to_string());
+        Self { history: recorder.finish(), totals, digest, contention }
     }
 
     /// Judges it, with figures for this scope.
     pub fn report(&self, scope: &Scope) -> Report {
         let mut report = judge(&self.history, scope);
         (report.counters, report.contention) = (self.totals.0.clone(), Some(self.contention));
+        report.digest = Some(self.digest.clone());
         demand_deeds(&self.history.scenario, &mut report);
         report
     }

@@ -18,7 +18,7 @@ use crate::check::{Breach, judge};
 use crate::history::{Answer, What};
 use crate::scenario::{Scenario, Scope};
 use crate::schedule::{Action, Call, Condition, Disk, Effect, Micros, PeerIx, SECOND, Schedule};
-use crate::sim::{self, Options, Shipped, Simulation, Trace, census};
+use crate::sim::{self, Digest, Options, Shipped, Simulation, Trace, census};
 
 /// The calm has this many periods, in each of which the owner looks once and every peer is asked to publish.
 const PERIODS: u32 = 40;
@@ -37,7 +37,12 @@ struct Trial<'a> {
     next_probe: u32,
 }
 
-pub fn trial(scenario: &Scenario, options: &Options, trace: &Trace) -> Outcome {
+pub fn trial(
+    scenario: &Scenario,
+    options: &Options,
+    trace: &Trace,
+    digest: &mut Digest,
+) -> Outcome {
     let schedule = Schedule::new(scenario);
     let mut trial = Trial {
         simulation: Simulation::new(&schedule, options, &Shipped),
@@ -48,6 +53,7 @@ pub fn trial(scenario: &Scenario, options: &Options, trace: &Trace) -> Outcome {
     };
     trial.run_for(schedule.end + 1);
     let is_one_world = trial.calm();
+    digest.add(&trial.simulation.digest());
     let standing = trial.latest().map(|(_, status)| status.history).unwrap_or_default();
     let mut recorder = sim::recorder(&schedule);
     match trial.record.of_one_world(standing, trial.simulation.statuses()) {
