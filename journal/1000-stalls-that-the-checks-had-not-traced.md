@@ -1,6 +1,6 @@
 # 1000. Stalls that the checks had seen and not traced
 
-All are from [real processes](../audit/findings.md). No answer was wrong, and none is a new bug. A fourth, in `drawn_hubs`, was one: [1030](1030-a-busy-peer-that-answered-nobody.md).
+All are from [real processes](1102-the-audits-runs.md). No answer was wrong, and none is a new bug. A fourth, in `drawn_hubs`, was one: [1030](1030-a-busy-peer-that-answered-nobody.md).
 
 ## A bare quorum stood still (`oblivion`, seed 9305)
 

@@ -1,8 +1,8 @@
 # 109. One member against all
 
-**The problem.** Two reviews found five ways in which one or two members, well within the bound, could crash or stop the rest. None touched the vote.
+**The problem.** Two reviews by models found five ways in which one or two members, well within the bound, could crash or stop the rest. None touched the vote.
 In each, a peer let another's input choose a size or a cost. The lab had missed them because its cheaters tell only the lies that we had thought of, and its signatures are fake.
-Three had since been given a narrow cure, but no test of the attack. Two findings of [the audit](../audit/findings.md) were also open, and a stopped peer still said `live`.
+Three had since been given a narrow cure, but no test of the attack. Two findings of [the audit](1102-the-audits-runs.md) were also open, and a stopped peer still said `live`.
 
 ## Causes and cures
 

@@ -14,7 +14,7 @@ All figures are simulated and are p50/p99 in ms, unless they say otherwise. Most
 4. Seats prevote their hub's draft **unseen**, while the bodies are still travelling. They precommit only with the set on disk.
 
 Step 4 takes the spread of bodies off the first half of the vote. `vote.rs` did not change, since its rules never said which set to prevote. What changed is why a sealed set
-can be had: [the guarantees](../docs/guarantees.md#the-proof) have the argument.
+can be had: [the guarantees](../docs/proof.md#the-proof) have the argument.
 
 | 1,000 peers | p50/p99 | Upload |
 |---|---|---|

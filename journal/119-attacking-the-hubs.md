@@ -1,7 +1,7 @@
 # 119. Attacking the hubs
 
 **The problem.** Hubs, drafts and trees run only beyond 64 seats on strong lines. The hostile member and the fuzz targets had worlds of a dozen at most, so no liar
-had met that code. Somebody who wrote none of it read it, and then trust, recovery and the transport. All figures here are simulated.
+had met that code. A model that wrote none of it read it, and then trust, recovery and the transport. All figures here are simulated.
 
 No wrong answer was found. Two ways to stop a world for good were, and both have one cause. Before drafts, a certificate of prevotes showed that its set could be had, so a seat
 could prevote it unseen. A certificate from attempt 0 no longer does. If half of the seats lock on its set and the others cannot fetch that, neither half is a quorum in any later attempt.

@@ -1,6 +1,6 @@
 # 121. One ticket, and getting through the host's router
 
-**The problem.** To let a friend in took a world file, a contact, a checkpoint and a forwarded port, and two people who wrote games from the documents tripped on each.
+**The problem.** To let a friend in took a world file, a contact, a checkpoint and a forwarded port, and two models that wrote games from the documents tripped on each.
 
 Only the chosen options were built. `scripts/friends` tries them with real programs behind nftables NAT and miniupnpd, in network namespaces. No real home router was tried.
 

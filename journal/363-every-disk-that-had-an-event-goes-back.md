@@ -2,7 +2,7 @@
 
 **Open, and no fix is possible.** If every seat that signed a round goes back to before it, and no peer that knows of it is heard, the round is sealed anew and its accepted events are lost.
 
-Each disk in reach is then as it would be after a power cut at the time of the backups, and a world must go on after one of those. [The guarantees](../docs/guarantees.md#the-bound) have the argument.
+Each disk in reach is then as it would be after a power cut at the time of the backups, and a world must go on after one of those. [The guarantees](../docs/proof.md#the-exact-bound) have the argument.
 Only state that does not go back can tell: a watermark until the next reboot, or a counter file. Either can stop the world, and neither brings the event back.
 
 A virtual machine that is resumed with an old copy of its memory needs no quorum to go back: its watermark and its nonce go back too, and it counts as a liar. If it is shown a vote that it has forgotten, [it notices](471-a-resumed-machine-is-shown-its-own-votes.md).

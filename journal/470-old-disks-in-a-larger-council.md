@@ -13,7 +13,7 @@
 | Seats needed after reboots, before | 6 | 7 | 10 | 18 | 56 | 1,201 |
 | Now | 9 | 9 | 13 | 23 | 69 | 1,368 |
 
-**Why not every seat.** A world that does without k seats after a power cut cannot bear q − k old disks, whatever its design: [the guarantees](../docs/guarantees.md#the-bound) have the argument. So the choice is of k alone.
+**Why not every seat.** A world that does without k seats after a power cut cannot bear q − k old disks, whatever its design: [the guarantees](../docs/proof.md#the-exact-bound) have the argument. So the choice is of k alone.
 We first did without a fifth of the seats, less one. At 30 peers `power-loss` then held for half a minute on seeds 4 and 7 of twelve, since five and six seats had just died. Waiting for every seat is stricter still.
 With the rule that we took, those twelve seeds give the verdicts that they gave before. Seed 7 fails before and after, while a newcomer waits for its lasting contacts.
 

@@ -1,6 +1,6 @@
 # 495. A peer says `live` when a fault ends, and then holds
 
-**How it showed.** Real, among 80 peers with rounds of 200 ms ([finding 11](../audit/findings.md)): 37 said `live` when a storm ended, 4 s into a stall. Sealing resumed 4 s later, and most then refused calls as `holding` for 6 s.
+**How it showed.** Real, among 80 peers with rounds of 200 ms ([finding 11](1102-the-audits-runs.md)): 37 said `live` when a storm ended, 4 s into a stall. Sealing resumed 4 s later, and most then refused calls as `holding` for 6 s.
 
 **Cause.** A peer says `live` for the first 30 rounds of a stall that has no visible cause, which there was 6 s. And a stall outlasts its cause: seats repeat their votes up to 2 s apart, for each step, and a large council tries a crew for 30 rounds.
 A peer that has held then goes on holding until the rounds that were open are sealed. Five simulated peers show the first two. That run itself was not traced.

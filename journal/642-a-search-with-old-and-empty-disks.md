@@ -10,7 +10,7 @@
 | A wrong answer, excused because a whole quorum had old or empty disks | 1,892 |
 | A wrong answer with no excuse | 0 |
 
-**Is the excuse the argument?** The fuzzer counts old disks, and does not ask how far each went back. [The argument](../docs/guarantees.md#the-bound) covers a round only if every signer has forgotten it, and nobody who has it is heard.
+**Is the excuse the argument?** The fuzzer counts old disks, and does not ask how far each went back. [The argument](../docs/proof.md#the-exact-bound) covers a round only if every signer has forgotten it, and nobody who has it is heard.
 So for this run the simulated disks were made to report each round that was sealed a second time, and every disk that then still had the first block, or a precommit for it. That probe was not kept.
 
 All 1,892 had such a round. In 1,888, no disk at all had either. The other four were traced.

@@ -38,5 +38,5 @@ No cure was tried for the other three.
 **Limits.**
 
 - **A patient flood is never suspended.** It publishes no more than its fair share and what others leave unused, just as busy honest players would. Any rule that suspends it suspends them.
-- **A peer that has replayed but never joined trusts its contacts.** Its roster came from those contacts, so it is no better a root. The README has the case in which they lie, under 213.
+- **A peer that has replayed but never joined trusts its contacts.** Its roster came from those contacts, so it is no better a root. [The guarantees](../docs/guarantees.md#when-an-assumption-fails) have the case in which they lie, under 213.
 - **Suggestions count against no publisher's limit.** A limit could then silence the one suggester that a round needs. Only those that the lot has drawn may send one, for attempts that have begun, and a pool keeps two versions of each part.

@@ -1,6 +1,6 @@
 # 772. The last release misread a folder that still said format 7
 
-**How it showed.** In [the audit of an upgrade](../audit/findings.md#an-upgrade), real daemons of `d3b0cf7` were started on folders that this version had written.
+**How it showed.** In [the audit of an upgrade](1102-the-audits-runs.md#an-upgrade), real daemons of `d3b0cf7` were started on folders that this version had written.
 They took them for copies, or called the log damaged and advised moving segments away, or rewrote checkpoints so that a newcomer later stopped as `diverged`.
 
 **Cause.** The stamp, the ledger and the blocks had gained contents that the release misreads. Each change was checked only forwards, and the format's number stayed.

@@ -1,6 +1,6 @@
 # What the lab had missed
 
-**Problem.** Someone outside the project tried it, and reproduced seven failures that a player would see.
+**Problem.** A model that had written none of the project tried it, and reproduced seven failures that a player would see.
 The lab had passed or excused every one. It said "100% accepted" of a world that had stopped for good.
 All figures here are simulated. "Before" is 1cd41b3. "Now" is ad01c43, with the same protocol; some counts were
 taken while it and 9fa26c3 were being written.
@@ -28,14 +28,14 @@ A split is a split, whatever caused it. So each of the last two was run again wi
 suspected cause in `peer/chores.rs`. They then failed on 0 of 40 seeds, and 0 of 600.
 
 **Random seeds alone still do not find the last three**, in 8,132 small worlds and 3,000 ambushes. Their
-scenarios were written by someone who knew the bug.
+scenarios were written by a model that knew the bug.
 
 The stricter lab also fails three scenarios that had passed, for hung calls: `stampede` (29,769), and at
 `--peers 100 --rate 200`, `flood` (2,744) and `cheaters` (9).
 
 ## The fuzzer's excuses
 
-They now follow from the faults and from who sits, by [a stated bound](../docs/guarantees.md#the-bound).
+They now follow from the faults and from who sits, by [a stated bound](../docs/proof.md#the-exact-bound).
 `fuzz --seeds 4000 --max-peers 12 --max-failures 999`, which is 2,709 worlds:
 
 | | Before | Now |

@@ -1,6 +1,6 @@
 # Where games are: C#, Python, Node.js and other platforms
 
-Someone wrote a small auction game from the README alone. From Python they had to ship a daemon beside it, and
+A model wrote a small auction game from the README alone. From Python it had to ship a daemon beside it, and
 when the world stalled, `publish` blocked for 60 s and then asked "is the peer running?". It was. C# had only a
 C header, and nothing tested Windows. The stream is also due to gain new kinds of item, so whatever each language
 repeats will have to be changed again and again.

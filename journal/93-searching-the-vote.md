@@ -7,7 +7,7 @@ code at small sizes, with old votes in flight for ever, and a check that the sta
 ## Three searches, not one
 
 One search of whole peers is out of reach: a handover takes 65 rounds, each with its own vote. So the searches follow
-[the proof](../docs/guarantees.md#the-proof), and each checks what another assumes: one round's vote, the truth of each vote's memory across rounds, and one council for each round.
+[the proof](../docs/proof.md#the-proof), and each checks what another assumes: one round's vote, the truth of each vote's memory across rounds, and one council for each round.
 The price is that the joints are on paper, and that a few lines of `Peer` are imitated rather than run.
 
 ## Stories in place of global states
@@ -30,7 +30,7 @@ the latest certified set. That composes to any connected quorum. It says nothing
 
 ## What they found
 
-**No run within the bound seals two sets.** [The guarantees](../docs/guarantees.md#what-was-searched) have the sizes and counts.
+**No run within the bound seals two sets.** [The guarantees](../docs/proof.md#what-was-searched) have the sizes and counts.
 
 **The bound is the true one.** With f liars, the fewest further faults that split a council, in two attempts:
 

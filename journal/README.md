@@ -8,7 +8,7 @@ sample of 32, its *jury* (10 to 70). That could be split by delays alone (82), a
 costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md) has the council's.
 
 **Old words.** Those entries say juror for neighbour, pulse for heartbeat, spread for gossip, siege for throttle, and so on.
-[90](90-layout.md) has the table, and [the core's front page](../crates/core/src/lib.rs) has today's glossary.
+[90](90-layout.md) has the table, and [the glossary](../docs/glossary.md) has today's words.
 
 **For the short story,** read 02, 10, 11, 82, 72, 73, 112 and 113.
 
@@ -119,7 +119,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 
 ## Bugs
 
-From entry 200 on, each file is one bug: how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are still open.
+From entry 200 on, each file is one bug: how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
 Where these disagree with an earlier entry, they hold. [199](199-features-that-were-left-out.md) names the features that were left out to make room for them.
 
 ### Disks, backups and founding

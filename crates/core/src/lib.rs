@@ -67,8 +67,8 @@
 //!
 //! Two peers never order two events differently, because a signed event fixes its round and rule 10 sorts.
 //! They deliver the *same* events because two quorums share an honest seat: rules 6, 8, 14 and 16.
-//! Gossip, clocks and timeouts decide only which set is sealed, and how soon. `docs/guarantees.md` has
-//! the proof and its assumptions.
+//! Gossip, clocks and timeouts decide only which set is sealed, and how soon. `docs/proof.md` has
+//! the proof, and `docs/guarantees.md` its assumptions.
 //!
 //! # Departures from EpTO
 //!

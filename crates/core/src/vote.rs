@@ -15,7 +15,7 @@
 //!
 //! Attempts end as in HotStuff-2 (Malkhi and Nayak, ePrint 2023/397): a seat that has waited long
 //! enough signs a *timeout*, and a certificate of timeouts opens the next attempt.
-//! `docs/guarantees.md` has the proof, and lists each departure from those papers.
+//! `docs/proof.md` has the proof, and lists each departure from those papers.
 
 use serde::{Deserialize, Serialize};
 

@@ -67,7 +67,7 @@ fn the_last_two_players_of_a_larger_world_outlive_two_crashes() {
     some_crash_and_more_quit(70, 2..4, 4..70);
 }
 
-/// `docs/guarantees.md`: "one that quits or dies while it is `joining` costs the world nothing".
+/// `docs/proof.md`: "one that quits or dies while it is `joining` costs the world nothing".
 fn a_friend_takes_over_after_joiners_died(dead: usize, host_stays_s: f64) {
     let mut village = Village::of(1);
     let joiners = Vec::from_iter((0..dead).map(|_| village.add(0)));

@@ -1,6 +1,6 @@
 //! Exhaustive searches of the shipped vote, fence and handover.
 //!
-//! They follow the proof in `docs/guarantees.md`, and each supplies what another assumes:
+//! They follow the proof in `docs/proof.md`, and each supplies what another assumes:
 //!
 //! - [`one_round`]: one council seals one set, if each vote tells the truth about its seat's memory.
 //!   It is built on [`one_seat`], which is everything that a seat can do in a round.

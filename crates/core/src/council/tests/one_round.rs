@@ -29,7 +29,7 @@ struct Case {
 }
 
 impl Case {
-    /// The bound of `docs/guarantees.md`.
+    /// The bound of `docs/proof.md`.
     fn is_borne(self) -> bool {
         let Self { council, liars, rolled_back, emptied, doubted, all_sure } = self;
         let old = rolled_back + doubted;
