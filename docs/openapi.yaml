@@ -62,7 +62,7 @@ paths:
         earlier one with its key will ever be delivered, and after any other 4xx this call will not. After 504 or a broken connection nobody knows yet: repeat the call at
         the same peer with the same `Idempotency-Key`, and the event is delivered once. A peer
         remembers a key for at least ten minutes of the world's time, even if it loses
-        its log; while it has 131,072 such keys it refuses new ones as `busy`. Keys belong to its identity. After a restart, until it has seen what became of its
+        its log; while it has 131,072 such keys it refuses new ones as `busy`, but all the numbered keys of a run count as one. Keys belong to its identity. After a restart, until it has seen what became of its
         earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
         call says that the key is new.
       parameters:
@@ -181,7 +181,21 @@ paths:
                 events:
                   type: array
                   maxItems: 1000
-                  items: { $ref: "#/components/schemas/Publication" }
+                  items:
+                    allOf:
+                      - $ref: "#/components/schemas/Publication"
+                      - type: object
+                        properties:
+                          idempotency_key_is_new:
+                            type: boolean
+                            description: As the header `Idempotency-Key-Is-New`.
+                follows:
+                  type: array
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/IdempotencyKey" }
+                  description: |
+                    Keys of earlier events that have yet to be answered. Unless each is accepted or on its way, this
+                    batch stops before its first event. The last key of the batch before is enough, if it was new.
       responses:
         "200":
           description: One outcome for each event, in the same order.
@@ -780,7 +794,10 @@ components:
       type: string
       minLength: 1
       maxLength: 128
-      description: UTF-8, also in a header, with no space at either end.
+      description: |
+        UTF-8, also in a header, with no space at either end. A key of the form `seq.RUN.N`, with 32 random
+        hexadecimal digits and a decimal count, is numbered: a peer takes any amount of those. It keeps the
+        receipts of the latest 131,072, and answers 504 to a retry of an earlier one, which it never sends again.
     Checksum:
       type: integer
       minimum: 1

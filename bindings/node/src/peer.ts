@@ -1,8 +1,7 @@
 /** A peer inside this program. */
 
-import { randomUUID } from "node:crypto";
-
 import { commitReveal, type Players, type Revealed, type Showdown, type Stream, withWakeUps } from "./game.js";
+import { numberedKeys } from "./keys.js";
 import { loadNative } from "./native.js";
 import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
@@ -105,6 +104,7 @@ export class Peer implements AsyncDisposable {
   /** Resolves when the peer has stopped, with a sentence that says why. */
   readonly stopped: Promise<string>;
   readonly #call: Call;
+  readonly #nextKey = numberedKeys();
   #streams = 0;
   #ending = false;
 
@@ -170,7 +170,7 @@ export class Peer implements AsyncDisposable {
     const { key, signal } = typeof how === "string" ? { key: how, signal: undefined } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
-    const keyed = { key: key ?? randomUUID(), is_key_new: key === undefined };
+    const keyed = { key: key ?? this.#nextKey(), is_key_new: key === undefined };
     try {
       return (await this.#call({ call: "publish", ...keyed }, { data, signal })).ok;
     } catch (error) {

@@ -1,5 +1,6 @@
 """A key or a name means the same by every route, and a call is denied only by who can know."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -59,3 +60,39 @@ def test_two_cursors_with_different_names_are_not_one(peers: list[Daemon]) -> No
     except Refused:
         return  # as the peer does for any other name that it does not allow
     assert client.cursor("player#2")[0] == 0, "the second consumer would skip the first's events"
+
+
+def test_a_backlog_keeps_its_order_and_is_delivered_once_across_a_restart(
+    peers: list[Daemon],
+) -> None:
+    client, calls = peers[1].client, []
+    for turn in range(3):
+        calls += [client.publish(f"{turn}.{number}") for number in range(2500)]
+        calls[-2000].result()
+        if turn == 1:
+            peers[1].kill()
+            peers[1].restart()
+    assert [call.result().position for call in calls] == list(range(1, 7501))
+    assert client.publish("0.7", key=calls[7].key).result().position == 8
+    assert client.publish("last").result().position == 7501
+
+
+def test_a_bad_event_fails_alone(peers: list[Daemon]) -> None:
+    events = [(b"a", None), (bytes(20_000), None), (b"b", ""), (bytes(5 << 20), None), (b"c", "k")]
+    calls = [peers[0].client.publish(payload, key=key) for payload, key in events]
+    for call, code in zip(calls[1:4], ["too_large", "bad_request", "too_large"], strict=True):
+        with pytest.raises(Refused) as refusal:
+            call.result()
+        assert refusal.value.code == code
+    assert [calls[0].result().position, calls[4].result().position] == [1, 2]
+
+
+def test_the_keys_that_are_made_up_are_numbered(peers: list[Daemon], tmp_path: Path) -> None:
+    peer = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE)
+    peer.wait_until_live(120)
+    for publisher in (peer, peers[0].client):
+        first, second = publisher.publish("a"), publisher.publish("b")
+        assert re.fullmatch(r"seq\.[0-9a-f]{32}\.0", first.key)
+        assert second.key == first.key[:-1] + "1"
+        assert [first.result().position, second.result().position] == [1, 2]
+    peer.stop()

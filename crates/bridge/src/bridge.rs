@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bookmark, Bytes, Node, OwnerKey, Position, PublishError, Refused};
+use murmuration::{Bookmark, Bytes, Node, OwnerKey, Position};
 use serde::Serialize;
 use serde_json::json;
 
@@ -97,8 +97,8 @@ impl Bridge {
                     true => node.publish_with_new_key(data, key.as_bytes()),
                     false => node.publish_with_key(data, key.as_bytes()),
                 };
-                call.map(move |it| ok(Accepted::from(it.map_err(|it| explained(&node, it))?)))
-                    .boxed()
+                let explained = move |error| Problem::of_call(&node, error, Some(key.as_bytes()));
+                call.map(|it| ok(Accepted::from(it.map_err(explained)?))).boxed()
             }
             Request::LookUp { key, after } => {
                 node?.look_up(key.as_bytes(), Position(after)).map(|it| ok(Fate::from(it?))).boxed()
@@ -178,16 +178,6 @@ fn status(node: &Node) -> Outcome {
         "stands_through": status.stands_through,
         "checkpoint": status.checkpoint.map(|id| id.to_string()),
     }))
-}
-
-/// A peer that is not live says why.
-fn explained(node: &Node, error: PublishError) -> Problem {
-    let not_live = matches!(error, PublishError::Refused(Refused::NotLive(_)));
-    let mut problem = Problem::from(error);
-    if not_live {
-        problem.message += &format!(" ({})", node.status().reason);
-    }
-    problem
 }
 
 fn ok<T: Serialize>(ok: T) -> Outcome {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use murmuration::{Coded, CommandError, ErrorCode, GivenUp, PublishError, SnapshotError, Stopped};
+use murmuration::{
+    Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError, Stopped,
+};
 use serde::{Deserialize, Serialize};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -46,6 +48,11 @@ impl Problem {
     pub fn of(error: impl Coded) -> Self {
         let retry_after_ms = error.retry_after().map(whole_millis);
         Self { retry_after_ms, ..Self::new(error.code(), error) }
+    }
+
+    /// Why a call to publish failed, as its peer [explains](Node::explain) it.
+    pub fn of_call(node: &Node, error: PublishError, key: Option<&[u8]>) -> Self {
+        Self { message: node.explain(&error, key), ..error.into() }
     }
 
     /// The peer cannot serve the call in its present state.

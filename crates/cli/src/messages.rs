@@ -21,12 +21,6 @@ pub struct Publication {
     pub idempotency_key: Option<String>,
 }
 
-/// The body of `POST /v1/batch`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
-    pub events: Vec<Publication>,
-}
-
 /// The answer to `POST /v1/batch`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Results {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 
-use crate::{KeyFate, Node, Pending, Position, PublishError, Receipt, Refused, Stopped};
+use crate::{KeyFate, Node, Pending, Position, PublishError, Receipt, Refused, Stopped, lock};
 
 /// Batches that may wait for the driver's next turn, and events of one batch. More are refused as busy.
 pub(crate) const QUEUED_CALLS: usize = 8192;
@@ -39,6 +39,8 @@ impl Publication {
 
 pub(crate) struct Batch {
     pub calls: Vec<(Publication, Reply)>,
+    /// The keys of calls that count as coming before the first.
+    pub follows: Vec<Vec<u8>>,
 }
 
 impl Batch {
@@ -100,20 +102,24 @@ impl Node {
         events: impl IntoIterator<Item = (Bytes, Option<Vec<u8>>)>,
     ) -> Vec<Pending<Result<Receipt, PublishError>>> {
         let event = |(payload, key)| Publication { payload, key, is_key_new: false };
-        self.publish_batch(events.into_iter().map(event))
+        self.publish_batch(events.into_iter().map(event), Vec::new())
     }
 
     /// Like [`Node::publish_all`], for events that can say that their keys are new.
+    ///
+    /// The batch `follows` the calls with some keys, and is skipped unless each of those is accepted or
+    /// on its way. A game can thus send a batch before the last is answered, and still keep their order.
     pub fn publish_batch(
         &self,
         events: impl IntoIterator<Item = Publication>,
+        follows: Vec<Vec<u8>>,
     ) -> Vec<Pending<Result<Receipt, PublishError>>> {
         let call = |event| {
             let (reply, answer) = Pending::new(Err(PublishError::Unknown));
             ((event, reply), answer)
         };
         let (calls, answers) = events.into_iter().map(call).unzip();
-        self.queue(Batch { calls });
+        self.queue(Batch { calls, follows });
         answers
     }
 
@@ -135,8 +141,28 @@ impl Node {
         answer
     }
 
+    /// Says for people why a call with this key failed, with what the peer knows of the cause.
+    pub fn explain(&self, error: &PublishError, idempotency_key: Option<&[u8]>) -> String {
+        let is_full = |key| lock(&self.state.peer).lacks_room_for(key);
+        match error {
+            PublishError::Refused(Refused::NotLive(_)) => {
+                format!("{error} ({})", self.status().reason)
+            }
+            PublishError::Refused(Refused::Busy { retry_after }) => {
+                let cause = match idempotency_key.is_some_and(is_full) {
+                    true => {
+                        "this peer has no room for another idempotency key; use numbered keys, or"
+                    }
+                    false => "this peer is over its share of the world's events;",
+                };
+                format!("{cause} try again in {retry_after:?}")
+            }
+            error => error.to_string(),
+        }
+    }
+
     fn publish_one(&self, event: Publication) -> Pending<Result<Receipt, PublishError>> {
-        self.publish_batch([event]).remove(0)
+        self.publish_batch([event], Vec::new()).remove(0)
     }
 
     /// Hands a batch to the driver, or else answers it.

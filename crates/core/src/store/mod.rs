@@ -5,3 +5,4 @@ pub(crate) mod holes;
 pub(crate) mod idempotency;
 pub(crate) mod record;
 pub(crate) mod rewind;
+pub(crate) mod sequences;

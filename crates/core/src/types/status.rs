@@ -54,8 +54,10 @@ pub enum Refused {
     /// The peer is leaving the world.
     #[error("this peer is leaving the world; publish through another")]
     Leaving,
-    /// This publisher is over its rate limit, or over its fair share of a full world.
-    #[error("too many events for the world's uplinks; try again in {retry_after:?}")]
+    /// This publisher is over its rate limit, or over its fair share of a full world, or has no room for another key.
+    #[error(
+        "this peer can take no more events, or no more idempotency keys, for now; try again in {retry_after:?}"
+    )]
     Busy {
         /// When a retry has a fair chance.
         retry_after: Duration,

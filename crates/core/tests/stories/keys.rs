@@ -1,7 +1,7 @@
 //! A call with an idempotency key makes one event, and its game can find out which.
 
 use murmuration_core::{
-    Gap, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Receipt, Record, Refused, Round,
+    Event, Gap, KeyFate, MAX_PAYLOAD_BYTES, Phase, Position, Receipt, Record, Refused, Round,
 };
 
 use crate::village::Village;
@@ -294,4 +294,91 @@ fn a_publisher_with_no_room_for_more_keys_refuses_new_ones_and_forgets_no_young_
     assert!(!took_all && village.accepts(CALLER, "without a key"));
     village.run(600.0);
     assert_eq!(village.call("new"), Some(village.only("new")));
+}
+
+fn numbered(run: u32, number: u32) -> String {
+    format!("seq.{run:032x}.{number}")
+}
+
+impl Village {
+    /// Makes first calls with numbered keys, which the runs take turns to give.
+    fn use_numbered_keys(&mut self, runs: u32, numbers: std::ops::Range<u32>) {
+        for number in numbers {
+            if number.is_multiple_of(2000) {
+                self.run(0.1);
+            }
+            let key = numbered(number % runs, number / runs);
+            while let Err(why) =
+                self.with(CALLER, |it, now| it.broadcast_with_new_key(now, "".into(), key.as_ref()))
+            {
+                assert!(matches!(why, Refused::Busy { retry_after } if retry_after.as_secs() < 10));
+                self.run(0.01);
+            }
+        }
+        self.run(2.0);
+    }
+
+    /// Repeats such a call. `None` is "unknown".
+    fn repeat(&mut self, key: &str) -> Option<Position> {
+        let ticket = self.with(CALLER, |it, now| it.broadcast(now, "".into(), Some(key.as_ref())));
+        self.run(1.0);
+        self.houses[CALLER].answers[&ticket.unwrap()].map(|it| it.position)
+    }
+}
+
+#[test]
+fn numbered_keys_never_fill_the_table_and_no_retry_makes_a_second_event() {
+    for runs in [1, 300] {
+        let mut village = Village::of(3);
+        let receipt = village.call("first");
+        village.use_numbered_keys(runs, 0..200_000);
+        let key = |number: u32| numbered(number % runs, number / runs);
+        for _ in 0..2 {
+            for number in [0, 70_000, 123_457, 199_999] {
+                let Event { id, position, .. } = village.houses[0].events[number as usize + 1];
+                assert_eq!(
+                    village.fate(&key(number), 0),
+                    KeyFate::Delivered(Receipt { id, position })
+                );
+                assert_eq!(village.repeat(&key(number)), Some(position));
+            }
+            assert_eq!(village.repeat(&key(5000)), None);
+            assert_eq!(village.fate(&key(5000), 0), KeyFate::Unknown);
+            assert_eq!(village.fate(&key(200_000), 0), KeyFate::Never);
+            let other = village.with(CALLER, |it, now| {
+                it.broadcast(now, "other".into(), Some(key(90_001).as_ref()))
+            });
+            assert_eq!((other, village.call("first")), (Err(Refused::KeyReused), receipt));
+            village.cut_power(CALLER);
+            village.come_back();
+        }
+        assert_eq!(village.houses[0].events.len(), 200_001);
+        assert_eq!(village.call("new"), Some(village.only("new")));
+    }
+}
+
+#[test]
+fn a_run_goes_on_while_other_keys_fill_the_table_and_is_known_long_after() {
+    let mut village = Village::of(3);
+    village.use_numbered_keys(1, 0..2);
+    assert!(!village.use_keys(0..140_000));
+    village.use_numbered_keys(1, 2..10);
+    village.run(700.0);
+    let events = village.houses[0].events.len();
+    assert_eq!([0, 1].map(|it| village.repeat(&numbered(0, it))), [None, Some(Position(2))]);
+    assert_eq!(village.houses[0].events.len(), events);
+}
+
+#[test]
+fn numbered_keys_outlast_a_lost_log() {
+    let mut village = Village::of(3);
+    village.grow(270);
+    village.use_numbered_keys(1, 0..100);
+    village.grow(140);
+    village.use_numbered_keys(1, 100..200);
+    village.swap_disk(CALLER, Vec::new());
+    village.grow(140);
+    village.come_back();
+    let repeats = [50, 150].map(|it| village.repeat(&numbered(0, it)));
+    assert_eq!(repeats, [Some(Position(270 + 51)), Some(Position(270 + 140 + 151))]);
 }
