@@ -296,18 +296,24 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404":
-          description: "`not_found`."
+          description: "`not_found`, with the `generation` for the commit that creates it."
           content: *error
         "503": { $ref: "#/components/responses/CursorsUnknown" }
     put:
       operationId: commitCursor
       summary: Record durably how far a consumer has got
       description: |
-        A cursor only moves forward, so a delayed or repeated call does no harm; delete it to start
-        over. If a recovery has given up its place, or its checksum is of other events, streams refuse it
-        until it is set to one that stands. So they do if its place gets `checksum_needed`, but such a
-        cursor refuses an earlier place with that error: commit that place or a later one with a checksum, or delete it. The cursors of another world in the same folder are ignored.
-        It does not hold back retention. A peer keeps at most 256.
+        A commit is a compare-and-set. Give the `generation` that came when the consumer read the cursor,
+        or with the answer to its last commit. Then 200 means that the cursor is at this place, and
+        `cursor_moved` that it was deleted, went back, or is further on. A repeated call does no harm.
+
+        A commit with no `generation` counts in the one in which its request arrived. If the cursor is
+        further on, it stays there, and the answer is 200 with that later place.
+
+        The peer refuses a place that it cannot vouch for, as a stream would. A cursor goes back only from a
+        place that was given up. To start over from any other, delete it.
+        The cursors of another world in the same folder are ignored.
+        A cursor does not hold back retention. A peer keeps at most 256.
       requestBody:
         required: true
         content:
@@ -318,6 +324,7 @@ paths:
               properties:
                 history: { type: [integer, "null"], description: That of the item with this position. }
                 checksum: { type: [integer, "null"], description: The same. }
+                generation: { $ref: "#/components/schemas/Generation" }
                 position: { $ref: "#/components/schemas/Position" }
       responses:
         "200": *cursor
@@ -325,7 +332,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`not_delivered`: the peer has not reached that position. `given_up`. `checksum_needed`. `too_many_cursors`."
+          description: "`not_delivered`: the peer has not reached that position. `cursor_moved`. `given_up`. `unknown_history`. `checksum_needed`. `too_many_cursors`."
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
         "507": { $ref: "#/components/responses/Disk" }
@@ -333,6 +340,7 @@ paths:
     delete:
       operationId: deleteCursor
       summary: Forget a cursor
+      description: Its name begins a new generation, so no commit that is on its way brings it back.
       responses:
         "204": { description: "It is gone, or never was." }
         "400": { $ref: "#/components/responses/BadRequest" }
@@ -803,6 +811,7 @@ components:
         cause: { type: string, description: "With `stopped`, the code of what stopped the peer." }
         stands: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
+        generation: { $ref: "#/components/schemas/Generation" }
 
     Receipt:
       type: object
@@ -989,6 +998,12 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         history: { type: [integer, "null"] }
         checksum: { $ref: "#/components/schemas/Checksum" }
+        generation: { $ref: "#/components/schemas/Generation" }
+
+    Generation:
+      type: integer
+      minimum: 0
+      description: Changes whenever the cursor is deleted or goes back.
 
     Snapshot:
       type: object

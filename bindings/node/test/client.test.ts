@@ -77,6 +77,19 @@ test("errors say whether the event may still be delivered", async (t) => {
   assert.equal((await peer.client.publish("next")).position, 2);
 });
 
+test("a commit that is not stored throws", async (t) => {
+  const [{ client, data }] = await threePeers(t);
+  const operator = Client.fromDataDir(data);
+  for (const move of ["first", "second", "third"]) await client.publish(move);
+  await Promise.all([1, 2, 3].map((position) => client.commit("reader", position)));
+  await assert.rejects(client.commit("reader", 1), { name: "Refused", code: "cursor_moved" });
+  await operator.deleteCursor("reader");
+  await assert.rejects(client.commit("reader", 3), { name: "Refused", code: "cursor_moved" });
+  assert.equal((await client.cursor("reader")).position, 0);
+  await client.commit("reader", 1);
+  assert.equal((await operator.cursor("reader")).position, 1);
+});
+
 test("a snapshot reaches a peer that has none", async (t) => {
   const [first, second, third] = (await threePeers(t)).map((peer) => peer.client);
   const { position } = await first.publish("end");

@@ -114,9 +114,25 @@ def test_a_cursor_keeps_its_checksum(peers: list[Daemon]) -> None:
     client.commit("reader", first.position, first.history, first.checksum)
     resumed = client.events(*client.cursor("reader"))
     assert next(item for item in resumed if isinstance(item, Event)).payload == b"second"
-    client.commit("reader", first.position, first.history, first.checksum ^ 2)
     with pytest.raises(GivenUp):
-        next(client.events(*client.cursor("reader")))
+        client.commit("reader", first.position, first.history, first.checksum ^ 2)
+    assert client.cursor("reader") == (first.position, first.history, first.checksum)
+
+
+def test_a_commit_that_is_not_stored_raises(peers: list[Daemon]) -> None:
+    client, operator = peers[0].client, Client.from_data_dir(peers[0].data)
+    for move in ("first", "second"):
+        client.publish(move).result()
+    client.commit("reader", 2)
+    with pytest.raises(Refused, match="at 2 already") as behind:
+        client.commit("reader", 1)
+    operator.delete_cursor("reader")
+    with pytest.raises(Refused, match="deleted") as stale:
+        client.commit("reader", 2)
+    assert behind.value.code == stale.value.code == "cursor_moved"
+    assert client.cursor("reader")[0] == 0
+    client.commit("reader", 1)
+    assert operator.cursor("reader")[0] == 1
 
 
 def test_the_readme_example_resumes_from_its_cursor(peers: list[Daemon]) -> None:

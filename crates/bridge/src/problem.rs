@@ -27,6 +27,9 @@ pub struct Problem {
     /// With `lost`, the position from which on a snapshot makes up for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub through: Option<u64>,
+    /// With a cursor's `not_found`, what the commit that creates it must name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u32>,
 }
 
 impl Problem {
@@ -39,6 +42,7 @@ impl Problem {
             cause: None,
             stands: None,
             through: None,
+            generation: None,
         }
     }
 

@@ -65,6 +65,8 @@ pub struct Cursor {
     /// The checksum of that position, if the consumer gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
+    /// What a commit must name. It changes whenever the cursor is deleted or goes back.
+    pub generation: u32,
 }
 
 impl Cursor {

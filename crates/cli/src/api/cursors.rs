@@ -1,11 +1,8 @@
-//! Named, durable positions, for consumers that have no storage of their own.
+//! Named, durable places, for consumers that have no storage of their own.
+//!
+//! A commit is a compare-and-set. It counts only in the generation that it names, only if the peer can
+//! vouch for its place, and only if it takes the cursor forward or away from a place that was given up.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, RwLock};
-
-use anyhow::Context;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -14,104 +11,13 @@ use axum::http::StatusCode;
 use murmuration::{Bookmark, HistoryId, Node, Position, Stopped};
 use serde::{Deserialize, Serialize};
 
-use super::{Api, ApiError, Shared, request};
-use crate::{Cursor, data_dir};
+use super::cursor_file::{Cursors, MAX_CURSORS};
+use super::{ApiError, Shared, request};
+use crate::Cursor;
 
-/// The whole table is rewritten for each change, so it stays small.
-const MAX_CURSORS: usize = 256;
 const MAX_NAME_BYTES: usize = 64;
-const NO_PANIC: &str = "nothing panics while it holds the cursors";
 
-type Table = BTreeMap<String, Bookmark>;
 type Name = Result<extract::Path<String>, PathRejection>;
-
-/// What the file holds. A folder can be used for another world once its log is gone.
-#[derive(Default, Serialize, Deserialize)]
-struct Stored {
-    /// No cursor can have this name.
-    #[serde(rename = "@world", default)]
-    world: String,
-    #[serde(flatten)]
-    table: Table,
-}
-
-impl Stored {
-    /// The cursors that count at a peer whose world has this [name](murmuration::Node::world_name).
-    fn table_in(&self, own: &str) -> Result<Table, ApiError> {
-        if own.starts_with(&self.world) {
-            Ok(self.table.clone())
-        } else if self.world.starts_with(own) {
-            let message =
-                "until this peer has joined, it cannot tell whether its cursors are of its world";
-            Err(ApiError::unavailable("joining", message))
-        } else {
-            Ok(Table::new())
-        }
-    }
-}
-
-pub(super) struct Cursors {
-    /// Locked for the length of a write, so that changes take turns.
-    file: Mutex<PathBuf>,
-    /// What the file durably holds. Readers never wait for the disk.
-    stored: RwLock<Stored>,
-}
-
-impl Cursors {
-    pub fn open(dir: &Path, own: &str) -> anyhow::Result<Self> {
-        let file = dir.join("cursors.json");
-        let stored = match std::fs::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Stored::default()),
-            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-        };
-        let stored: Stored = stored.with_context(|| {
-            format!("cannot read {}; mend it, or delete it to forget all cursors", file.display())
-        })?;
-        if !stored.world.starts_with(own) && !own.starts_with(&stored.world) {
-            tracing::warn!(
-                "the cursors in {} are of another world, and are ignored",
-                file.display()
-            );
-        }
-        Ok(Self { file: Mutex::new(file), stored: RwLock::new(stored) })
-    }
-
-    pub fn get(&self, node: &Node, name: &str) -> Result<Option<Bookmark>, ApiError> {
-        Ok(self.all(node)?.remove(name))
-    }
-
-    pub fn all(&self, node: &Node) -> Result<Table, ApiError> {
-        let own = node.world_name();
-        self.stored.read().expect(NO_PANIC).table_in(&own)
-    }
-
-    /// Blocks until the change is durable.
-    fn change<T>(
-        &self,
-        world: String,
-        edit: impl FnOnce(&mut Table) -> Result<T, ApiError>,
-    ) -> Result<T, ApiError> {
-        let file = self.file.lock().expect(NO_PANIC);
-        let table = self.stored.read().expect(NO_PANIC).table_in(&world)?;
-        let mut stored = Stored { world, table };
-        let result = edit(&mut stored.table)?;
-        let json = serde_json::to_vec(&stored).expect("names and numbers always encode");
-        data_dir::replace(&file, &json).map_err(|error| {
-            let message = format!("cannot write {}: {error}; check the disk", file.display());
-            ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk", message)
-        })?;
-        *self.stored.write().expect(NO_PANIC) = stored;
-        Ok(result)
-    }
-}
-
-async fn change<T: Send + 'static>(
-    api: Arc<Api>,
-    edit: impl FnOnce(&mut Table) -> Result<T, ApiError> + Send + 'static,
-) -> Result<T, ApiError> {
-    let world = api.node.world_name();
-    tokio::task::spawn_blocking(move || api.cursors.change(world, edit)).await.expect(NO_PANIC)
-}
 
 pub(super) fn check_name(name: &str) -> Result<(), ApiError> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
@@ -128,8 +34,16 @@ fn checked(name: Name) -> Result<String, ApiError> {
     check_name(&name).map(|()| name)
 }
 
-fn cursor(name: String, Bookmark { position, history, checksum }: Bookmark) -> Cursor {
-    Cursor { name, position: position.0, history: history.map(|history| history.0), checksum }
+fn describe(cursors: &Cursors, name: &str) -> Result<Cursor, ApiError> {
+    let generation = cursors.generation(name);
+    let Some(&Bookmark { position, history, checksum }) = cursors.places.get(name) else {
+        let mut missing =
+            ApiError::not_found(format!("there is no cursor {name}; a PUT creates it"));
+        missing.problem.generation = Some(generation);
+        return Err(missing);
+    };
+    let history = history.map(|history| history.0);
+    Ok(Cursor { name: name.into(), position: position.0, history, checksum, generation })
 }
 
 #[derive(Serialize)]
@@ -138,15 +52,14 @@ pub(super) struct List {
 }
 
 pub(super) async fn list(State(api): Shared) -> Result<Json<List>, ApiError> {
-    let cursors = api.cursors.all(&api.node)?.into_iter().map(|(name, place)| cursor(name, place));
-    Ok(Json(List { cursors: cursors.collect() }))
+    let all = api.cursors.read(&api.node)?;
+    let cursors = all.places.keys().map(|name| describe(&all, name)).collect::<Result<_, _>>()?;
+    Ok(Json(List { cursors }))
 }
 
 pub(super) async fn get(State(api): Shared, name: Name) -> Result<Json<Cursor>, ApiError> {
     let name = checked(name)?;
-    let missing = || ApiError::not_found(format!("there is no cursor {name}; a PUT creates it"));
-    let place = api.cursors.get(&api.node, &name)?.ok_or_else(missing)?;
-    Ok(Json(cursor(name, place)))
+    describe(&api.cursors.read(&api.node)?, &name).map(Json)
 }
 
 pub(super) async fn put(
@@ -159,49 +72,74 @@ pub(super) async fn put(
         position: Position,
         history: Option<HistoryId>,
         checksum: Option<u32>,
+        generation: Option<u32>,
     }
     let name = checked(name)?;
-    let Commit { position, history, checksum } = request::json(body, 1024).await?;
-    let (place, node) =
-        (api.node.check(Bookmark { position, history, checksum })?, api.node.clone());
-    let delivered = node.status().position;
-    if position > delivered {
-        let message =
-            format!("this peer is at position {delivered}; commit only what it delivered");
-        return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
+    // The body may take a minute to come.
+    let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
+    let Commit { position, history, checksum, generation } = request::json(body, 1024).await?;
+    let checksum = checksum.filter(|&it| it != 0);
+    let place = verify(&api.node, Bookmark { position, history, checksum }).await?;
+
+    let mut turn = api.cursors.take_turn(&api.node).await?;
+    let cursors = &mut turn.cursors;
+    if generation.unwrap_or(on_arrival?) != cursors.generation(&name) {
+        return Err(moved(format!("the cursor {name} was deleted or set back meanwhile")));
     }
-    let refused = match api.cursors.get(&node, &name)?.filter(|it| position < it.position) {
-        Some(old) => match (node.check(old), node.compare(old).await) {
-            (Err(Stopped::ChecksumNeeded(_)), _) | (Ok(_), Err(Stopped::ChecksumNeeded(_))) => {
-                // A reader that starts over must not take its commit for stored.
-                let message = "this cursor is at a later place that may stand, though this peer \
-                               cannot compare it; delete the cursor to start over";
-                return Err(ApiError::new(StatusCode::CONFLICT, "checksum_needed", message));
-            }
-            (_, Err(Stopped::GivenUp(_))) => Some(old),
-            _ => None,
-        },
-        None => None,
-    };
-    change(api, move |table| {
-        if table.len() >= MAX_CURSORS && !table.contains_key(&name) {
+    match cursors.places.get(&name).copied() {
+        None if cursors.places.len() >= MAX_CURSORS => {
             let message = format!("a peer keeps at most {MAX_CURSORS} cursors; delete one");
             return Err(ApiError::new(StatusCode::CONFLICT, "too_many_cursors", message));
         }
-        let stored = table.entry(name.clone()).or_default();
-        // A cursor goes back only from a place that is gone. One that needs a checksum may well stand.
-        let is_gone =
-            node.check(*stored).is_err_and(|it| !matches!(it, Stopped::ChecksumNeeded(_)));
-        if position >= stored.position || is_gone || refused == Some(*stored) {
-            *stored = place;
+        Some(old) if (position, checksum.is_some()) < (old.position, true) && old != place => {
+            match verify(&api.node, old).await {
+                Err(gone) if gone.problem.stands.is_some() => cursors.reset(&name),
+                // A reader that starts over must not take its commit for stored.
+                Err(mut unsure) => {
+                    unsure.problem.message = format!(
+                        "this cursor is at position {}, which may stand although this peer cannot \
+                         vouch for it; delete the cursor to start over",
+                        old.position
+                    );
+                    return Err(unsure);
+                }
+                Ok(_) if generation.is_some() && position < old.position => {
+                    return Err(moved(format!("the cursor {name} is at {} already", old.position)));
+                }
+                Ok(_) => return describe(cursors, &name).map(Json),
+            }
         }
-        Ok(Json(cursor(name, *stored)))
-    })
-    .await
+        _ => {}
+    }
+    cursors.set(&name, place);
+    let cursor = describe(cursors, &name)?;
+    turn.save().await?;
+    Ok(Json(cursor))
+}
+
+/// The same place with its history, if this peer has delivered those very events.
+async fn verify(node: &Node, place: Bookmark) -> Result<Bookmark, ApiError> {
+    let (place, status) = (node.check(place)?, node.status());
+    if place.history.is_none_or(|it| it > status.history) {
+        return Err(Stopped::UnknownHistory(place.history.unwrap_or(status.history)).into());
+    } else if place.position > status.position {
+        let message =
+            format!("this peer is at position {}; commit only what it delivered", status.position);
+        return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
+    }
+    node.compare(place).await?;
+    Ok(place)
+}
+
+fn moved(what: String) -> ApiError {
+    let advice = "read the cursor again and go on from there, or delete it to start over";
+    ApiError::new(StatusCode::CONFLICT, "cursor_moved", format!("{what}; {advice}"))
 }
 
 pub(super) async fn delete(State(api): Shared, name: Name) -> Result<StatusCode, ApiError> {
     let name = checked(name)?;
-    change(api, move |table| Ok(table.remove(&name))).await?;
+    let mut turn = api.cursors.take_turn(&api.node).await?;
+    turn.cursors.reset(&name);
+    turn.save().await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -24,7 +24,7 @@ fn render(api: &Api) -> prometheus::Result<String> {
             if name == SYNC_MICROS { ("log_sync_seconds", value / 1e6) } else { (name, value) };
         scrape.counter(&format!("{name}_total"), help, value)?;
     }
-    let cursors = api.cursors.all(&api.node).unwrap_or_default();
+    let cursors = api.cursors.read(&api.node).unwrap_or_default().places;
     let cursors = cursors.into_iter().map(|(name, at)| (name, at.position.0 as f64));
     scrape.labelled("cursor_position", "How far a named consumer has got.", "cursor", cursors)?;
     TextEncoder::new().encode_to_string(&[scrape.0.gather(), api.monitor.metrics()].concat())

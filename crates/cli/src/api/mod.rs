@@ -1,5 +1,6 @@
 //! The local HTTP API, as `docs/openapi.yaml` describes it.
 
+mod cursor_file;
 mod cursors;
 mod error;
 mod game;
@@ -26,7 +27,7 @@ use axum::routing::{get, post, put};
 use axum::{Router, middleware};
 use murmuration::Node;
 
-use self::cursors::Cursors;
+use self::cursor_file::CursorFile;
 use self::error::ApiError;
 use self::guard::Guard;
 use self::monitor::Monitor;
@@ -36,7 +37,7 @@ use crate::{PeerArgs, data_dir};
 pub(crate) struct Api {
     node: Node,
     guard: Arc<Guard>,
-    cursors: Cursors,
+    cursors: CursorFile,
     socket_slots: Arc<tokio::sync::Semaphore>,
     snapshot_upload: tokio::sync::Mutex<()>,
     pub monitor: Monitor,
@@ -48,7 +49,7 @@ impl Api {
     /// `node` must already run in `args.data`, since its lock is what protects the API's files.
     pub fn open(node: Node, args: &PeerArgs) -> anyhow::Result<Arc<Self>> {
         let token = data_dir::read_or_create_token(&args.data)?;
-        let cursors = Cursors::open(&args.data, &node.world_name())?;
+        let cursors = CursorFile::open(&args.data, &node.world_name())?;
         Ok(Arc::new(Self {
             node,
             guard: Arc::new(Guard::new(&token, args)?),

@@ -42,11 +42,11 @@ impl Start {
         let after = self.after.map(|position| Bookmark {
             position,
             history: self.history,
-            checksum: self.checksum,
+            checksum: self.checksum.filter(|&it| it != 0),
         });
         let Some(name) = &self.cursor else { return Ok(after) };
         cursors::check_name(name)?;
-        Ok(Some(api.cursors.get(&api.node, name)?.or(after).unwrap_or_default()))
+        Ok(Some(api.cursors.read(&api.node)?.places.remove(name).or(after).unwrap_or_default()))
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Args {
 
 struct Progress {
     after: Bookmark,
+    /// That of the cursor when it was read.
+    generation: u32,
     events_left: u64,
     /// The position after which printing is yet to start, if the user named none.
     recent: Option<Position>,
@@ -49,9 +51,10 @@ struct Progress {
 impl Args {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let mut client = self.peer.client()?;
-        let after = self.start(&client).await?;
+        let (after, generation) = self.start(&client).await?;
         let recent = (self.after.is_none() && self.cursor.is_none()).then_some(after.position);
-        let mut progress = Progress { after, events_left: self.count.unwrap_or(u64::MAX), recent };
+        let events_left = self.count.unwrap_or(u64::MAX);
+        let mut progress = Progress { after, generation, events_left, recent };
         loop {
             match self.follow(&client, &mut progress, output).await {
                 Err(error) if matches!(error.downcast_ref(), Some(ClientError::NoAnswer(_))) => {
@@ -66,17 +69,16 @@ impl Args {
         }
     }
 
-    async fn start(&self, client: &Client) -> Result<Bookmark, ClientError> {
+    async fn start(&self, client: &Client) -> Result<(Bookmark, u32), ClientError> {
         let status = client.status().await?;
         let recent = status.position.saturating_sub(RECENT_EVENTS).max(status.retained_after);
         let recent = Bookmark::new(Position(recent), HistoryId(status.history));
         let (history, checksum) = (self.history.map(HistoryId), self.checksum.map(u32::from));
         let after =
             self.after.map(|after| Bookmark { position: Position(after), history, checksum });
-        Ok(match &self.cursor {
-            Some(name) => client.cursor(name).await?.or(after).unwrap_or_default(),
-            None => after.unwrap_or(recent),
-        })
+        let Some(name) = &self.cursor else { return Ok((after.unwrap_or(recent), 0)) };
+        let (stored, generation) = client.cursor(name).await?;
+        Ok((stored.or(after).unwrap_or_default(), generation))
     }
 
     async fn follow(
@@ -117,7 +119,7 @@ impl Args {
             if let Some(name) =
                 self.cursor.as_ref().filter(|_| progress.after.position > before.position)
             {
-                client.commit(name, progress.after).await?;
+                client.commit(name, progress.after, progress.generation).await?;
             }
         }
         Ok(())

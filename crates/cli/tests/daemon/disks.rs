@@ -306,10 +306,12 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_st
         (host.status()["retained_after"] != 0).then_some(())
     });
     drop(host);
-    let host = world.start("a", "--trust-folder").live();
+    let host = world.start("a", "").live();
     let edge = host.status()["retained_after"].as_u64().unwrap();
     let checksum = &events[&edge]["checksum"];
     commit(&host, &json!({ "position": edge, "history": 0, "checksum": checksum }));
+    drop(host);
+    let host = world.start("a", "--trust-folder").live();
     let (place, id) = (format!("after={edge}&checksum={checksum}"), format!("{edge}@0:{checksum}"));
     for (path, headers) in [
         (format!("events?{place}"), &[][..]),

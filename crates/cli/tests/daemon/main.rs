@@ -9,6 +9,7 @@ mod browser;
 mod commands;
 mod council;
 mod crashes;
+mod cursors;
 mod demo;
 mod disks;
 mod friends;
