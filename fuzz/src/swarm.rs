@@ -55,10 +55,10 @@ pub fn from_edited_records(input: &[u8]) {
 /// The log abridges a block whose parcels a note holds.
 fn restore_edited(block: &Block, edit: Edit) {
     let (note, mut bytes) = (Note::holding(block), Vec::new());
-    block.abridge(&note, &mut bytes);
-    Block::restore(&bytes, &note).expect("what was written can be read");
+    note.abridge(block, &mut bytes);
+    note.restore(&bytes).expect("what was written can be read");
     edit.apply(&mut bytes);
-    let _ = Block::restore(&bytes, &note);
+    let _ = note.restore(&bytes);
 }
 
 fn owner() -> Identity {

@@ -11,7 +11,8 @@
 //! # The protocol
 //!
 //! Time is cut into *rounds*, of 100 ms by default. The 32 rounds after a peer's *head* are open, and
-//! go through these rules side by side. Paths are below `src`, and the [glossary](#glossary) has the words.
+//! go through these rules side by side. The [glossary](#glossary) has the words. Paths are
+//! below `src`, but `chain/` stands for the sources of `murmuration-chain`, which has all that peers compute alike.
 //!
 //! **Every member publishes and gossips.**
 //!
@@ -32,12 +33,12 @@
 //! 5. *Upon its hub's draft of a round,* which lists what all the hubs admitted, prevote that (`order/draft.rs`).
 //!    If the round becomes stable first, prevote the parcels in its pool, and sync those with the
 //!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
-//! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`vote.rs`).
+//! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
 //!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
-//!    certificate of prevotes from a later attempt than its lock (`vote.rs`).
+//!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
 //! **Every member delivers.** A certificate of precommits is the round's *proof*.
 //!
@@ -135,7 +136,7 @@
 //!
 //! 1. `peer/tick.rs`: the loop that calls everything else.
 //! 2. `gossip/tree.rs`: how a parcel reaches everyone in a large world.
-//! 3. `vote.rs`: all the rules that safety rests on, with no time, network or signatures.
+//! 3. `chain/vote.rs`: all the rules that safety rests on, with no time, network or signatures.
 //! 4. `order/round.rs`: when a seat votes, and how a peer gets the sealed set.
 //! 5. `chain/ledger.rs`: what a sealed set does. Start at `Ledger::apply`.
 //! 6. `chain/block.rs`: the sort.
@@ -154,17 +155,14 @@
 //! | `net` | Links, the clock, and congestion control |
 //! | `io` | Outputs, and what waits for the disk |
 //! | `wire`, `store` | The formats of datagrams and of the log |
-//! | `chain` | What all peers compute alike. It knows no time and no link |
 //! | `timeouts` | The waits that are counted in rounds |
-//! | [`params`] | The numbers that follow from a world's size |
-//! | `types`, `vote` | Plain values; the rules of the vote |
+//! | `chain`, with its `types`, `vote` and [`params`] | The crate `murmuration-chain`. It knows no time and no link |
 //!
 //! The `lab` feature adds what only the simulator and the fuzzers need: hooks for faults, a memo that
 //! simulated peers share, signatures that are fast and insecure, and public access to `vote` and `wire`.
 
 #![forbid(unsafe_code)]
 
-mod chain;
 mod council;
 pub mod forecast;
 mod gossip;
@@ -172,23 +170,23 @@ mod io;
 mod members;
 mod net;
 mod order;
-pub mod params;
 mod peer;
 mod publish;
 mod store;
 mod sync;
 mod timeouts;
-mod types;
 
 // The lab plays liars, so it needs the votes and the frames.
 #[cfg(feature = "lab")]
-pub mod vote;
+pub use chain::vote;
 #[cfg(not(feature = "lab"))]
-mod vote;
+use chain::vote;
 #[cfg(feature = "lab")]
 pub mod wire;
 #[cfg(not(feature = "lab"))]
 mod wire;
+
+use murmuration_chain::{self as chain, types};
 
 pub use chain::block::Block;
 pub use chain::change::Recovery;
@@ -197,6 +195,7 @@ pub use chain::histories::{Histories, Lineage};
 pub use chain::marks::Mark;
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
+pub use chain::params;
 pub use chain::recovery::{OwnerCommand, Rejected};
 pub use council::watermark::Watermark;
 pub use io::output::{Output, Read};

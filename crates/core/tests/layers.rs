@@ -1,4 +1,5 @@
 //! The core is layered: a file names only its own folder and lower levels, and no files form a cycle.
+//! The chain's crate, which is below it, is held to the same.
 //!
 //! Comments and unit tests are not read, since neither makes one part of the protocol depend on
 //! another.
@@ -8,11 +9,12 @@ use std::fs;
 use std::path::Path;
 
 /// The top-level modules, from the lowest level up. Those of one level may not name each other.
-const LEVELS: &[&[&str]] = &[
-    &["types", "vote"],
-    &["params"],
+type Levels = &'static [&'static [&'static str]];
+
+/// The lowest are what the core's root takes from the chain's crate.
+const CORE: Levels = &[
+    &["types", "vote", "params", "chain"],
     &["timeouts"],
-    &["chain"],
     &["wire", "store"],
     &["io"],
     &["net"],
@@ -21,6 +23,21 @@ const LEVELS: &[&[&str]] = &[
     &["order"],
     &["sync", "members", "publish"],
     &["peer", "forecast"],
+];
+
+const CHAIN: Levels = &[
+    &["types", "vote"],
+    &["params", "numbering", "gate"],
+    &["change", "census"],
+    &["parcel", "roster"],
+    &["sum", "recovery", "shares"],
+    &["council", "histories"],
+    &["proof", "draw", "small_councils", "snapshots"],
+    &["block"],
+    &["keys"],
+    &["ledger"],
+    &["marks", "memo", "lab"],
+    &["verifier"],
 ];
 
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.
@@ -146,10 +163,10 @@ fn folder(module: &str) -> &str {
 }
 
 /// The root is above everything: its exports hide where a name comes from.
-fn level(module: &str) -> usize {
-    let listed = LEVELS.iter().position(|level| level.contains(&folder(module)));
-    assert!(listed.is_some() || module.is_empty(), "give `{module}` a place in LEVELS");
-    listed.unwrap_or(LEVELS.len())
+fn level(levels: Levels, module: &str) -> usize {
+    let listed = levels.iter().position(|level| level.contains(&folder(module)));
+    assert!(listed.is_some() || module.is_empty(), "give `{module}` a place among the levels");
+    listed.unwrap_or(levels.len())
 }
 
 /// Whether imports within one folder lead from `from` to `to`. Any other cycle breaks the levels.
@@ -164,27 +181,31 @@ fn leads_to(imports: &Imports, from: &str, to: &str) -> bool {
     seen.contains(to)
 }
 
-fn fault(imports: &Imports, (from, to): &(String, String)) -> Option<&'static str> {
+fn fault(levels: Levels, imports: &Imports, (from, to): &(String, String)) -> Option<&'static str> {
     if folder(from) == folder(to) {
         leads_to(imports, to, from).then_some("in a cycle")
     } else {
-        (level(to) >= level(from)).then_some("not downward")
+        (level(levels, to) >= level(levels, from)).then_some("not downward")
     }
 }
 
-fn faults(sources: &Sources) -> Vec<String> {
+fn faults(levels: Levels, sources: &Sources) -> Vec<String> {
     let all = imports(sources);
     let describe =
-        |it @ (from, to): &_| fault(&all, it).map(|why| format!("{from} -> {to}: {why}"));
+        |it @ (from, to): &_| fault(levels, &all, it).map(|why| format!("{from} -> {to}: {why}"));
     all.iter().filter_map(describe).collect()
 }
 
 #[test]
 fn imports_go_downward_and_form_no_cycle() {
-    let mut sources = Sources::new();
-    read_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), "", &mut sources);
-    let faults = faults(&sources);
-    assert!(faults.is_empty(), "\n{}\n", faults.join("\n"));
+    for (name, levels) in [("chain", CHAIN), ("core", CORE)] {
+        let mut sources =
+            Sources::from_iter(levels[0].iter().map(|&it| (it.into(), String::new())));
+        let src = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{name}/src"));
+        read_sources(&src, "", &mut sources);
+        let faults = faults(levels, &sources);
+        assert!(faults.is_empty(), "in {name}:\n{}\n", faults.join("\n"));
+    }
 }
 
 #[test]
@@ -200,7 +221,7 @@ fn each_kind_of_wrong_import_is_found() {
             ("store/b", "use super::c::C;"),
             ("store/c", "use crate::store::a::A;"),
         ];
-        faults(&files.map(|(name, code)| (name.into(), shipped_code(code))).into())
+        faults(CORE, &files.map(|(name, code)| (name.into(), shipped_code(code))).into())
     };
     let sound = "use crate::types::Round; // crate::net\n#[cfg(test)]\nmod tests {\n crate::net\n}";
     assert_eq!(with(sound), [""; 0]);
@@ -220,7 +241,11 @@ fn files_named(page: &str) -> impl Iterator<Item = &str> {
 fn the_guides_name_files_that_exist_and_the_reading_order_fits_one_sitting() {
     let core = Path::new(env!("CARGO_MANIFEST_DIR"));
     let read = |name: &str| {
-        let base = if name.starts_with("crates/") { "../.." } else { "src" };
+        let (base, name) = match name.split_once('/') {
+            Some(("crates", _)) => ("../..", name),
+            Some(("chain", name)) => ("../chain/src", name),
+            _ => ("src", name),
+        };
         fs::read_to_string(core.join(base).join(name)).unwrap_or_else(|_| panic!("no {name}"))
     };
     let (front_page, map) = (read("lib.rs"), read("../../../ARCHITECTURE.md"));

@@ -4,8 +4,11 @@ use std::path::Path;
 
 const ROOT: &str = env!("CARGO_MANIFEST_DIR");
 /// The enums that cross the border as the core and the library define them.
-const SHARED: [&str; 3] =
-    ["../core/src/types/cause.rs", "../murmuration/src/code.rs", "../murmuration/src/net/reach.rs"];
+const SHARED: [&str; 3] = [
+    "../chain/src/types/cause.rs",
+    "../murmuration/src/code.rs",
+    "../murmuration/src/net/reach.rs",
+];
 
 #[test]
 fn the_header_matches_the_code() {

@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::Path;
 
-use murmuration_core::{Branch, Histories, Position, Record, rewind};
+use murmuration_core::{Branch, Position, Record, rewind};
 use serde::{Deserialize, Serialize};
 
 use crate::data_dir::DataDir;
@@ -62,7 +62,7 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     doubts.dropped =
         doubts.dropped.or((head > stands).then_some((first.min(stands), last.max(head))));
     // The log may be cut to before the game's position, and then miss that a later recovery gave that up.
-    doubts.begin(Histories::of(&notes).latest());
+    doubts.begin(Record::histories(&notes).latest());
     dir.set_doubts(&doubts)?;
 
     // Its checkpoint and its members may be of the history that was given up.

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::chain::block::Block;
-use crate::chain::change::{Abdication, Change, Line, Slot};
+use crate::chain::change::{Change, Line, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
@@ -34,21 +33,6 @@ pub struct Bearings {
     pub sequence: u16,
     /// How many members the world has.
     pub members: usize,
-}
-
-impl Block {
-    /// The abdications that it has sealed, which any member can show again.
-    pub fn abdications(&self) -> Vec<Abdication> {
-        let items = self.set.parcels().iter().flat_map(|parcel| parcel.items());
-        let word =
-            |item| if let Item::Change(Change::Abdicate(it)) = item { Some(*it) } else { None };
-        items.filter_map(word).collect()
-    }
-
-    /// The proof that sealed it, which any member can show again.
-    pub fn proof(&self) -> Option<Arc<Sum>> {
-        self.proof.clone()
-    }
 }
 
 impl Peer {

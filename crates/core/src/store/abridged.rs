@@ -57,43 +57,41 @@ impl Note {
             certificates: Vec::new(),
         }))
     }
-}
 
-impl Block {
-    /// Appends bytes from which [`Block::restore`] can make the block again, given the same note.
-    pub fn abridge(&self, note: &Note, out: &mut Vec<u8>) {
+    /// Appends bytes from which [`restore`](Self::restore) can make `block` again, given this same note.
+    pub fn abridge(&self, block: &Block, out: &mut Vec<u8>) {
         let (noted, key) =
-            (note.parcels(), |parcel: &Arc<Parcel>| (parcel.header.name, parcel.hash));
+            (self.parcels(), |parcel: &Arc<Parcel>| (parcel.header.name, parcel.hash));
         let entry = |parcel: &Arc<Parcel>| match noted.binary_search_by_key(&key(parcel), key) {
             Ok(place) if noted[place].author == parcel.author => Entry::Noted(place),
             _ => Entry::Whole(parcel.clone()),
         };
         let abridged = Abridged {
-            round: self.round(),
-            after: self.after(),
-            presence: self.presence().to_vec(),
-            skips: self.skips,
-            chain: self.chain,
-            set: *self.set.hash(),
-            parcels: self
+            round: block.round(),
+            after: block.after(),
+            presence: block.presence().to_vec(),
+            skips: block.skips,
+            chain: block.chain,
+            set: *block.set.hash(),
+            parcels: block
                 .set
                 .parcels()
                 .iter()
                 .map(entry)
-                .zip(self.counted.iter().copied())
+                .zip(block.counted.iter().copied())
                 .collect(),
-            proof: self.proof.clone(),
+            proof: block.proof.clone(),
         };
         postcard::to_io(&abridged, out).expect("blocks always encode into memory");
     }
 
     /// The block that `abridge` wrote as exactly these bytes.
-    pub fn restore(bytes: &[u8], note: &Note) -> Result<Self, DecodeError> {
+    pub fn restore(&self, bytes: &[u8]) -> Result<Block, DecodeError> {
         let Ok((abridged, [])) = postcard::take_from_bytes::<Abridged>(bytes) else {
             return Err(DecodeError);
         };
         let parcel = |(entry, counted)| match entry {
-            Entry::Noted(place) => Some((note.parcels().get(place)?.clone(), counted)),
+            Entry::Noted(place) => Some((self.parcels().get(place)?.clone(), counted)),
             Entry::Whole(parcel) => Some((parcel, counted)),
         };
         let parcels: Option<(Vec<_>, _)> = abridged.parcels.into_iter().map(parcel).collect();
@@ -103,7 +101,7 @@ impl Block {
             return Err(DecodeError);
         }
         let Abridged { round, after, presence, .. } = abridged;
-        let mut block = Self::assemble(round, after, presence, Arc::new(set), counted);
+        let mut block = Block::assemble(round, after, presence, Arc::new(set), counted);
         (block.skips, block.chain, block.proof) = (abridged.skips, abridged.chain, abridged.proof);
         Ok(block)
     }

@@ -268,7 +268,7 @@ fn write_body((record, repeats, source): Entry, out: &mut Vec<u8>) {
         out.push(ABRIDGED);
         out.extend(label.as_flattened());
         out.extend([bytes.start, bytes.end].map(|at| small(at).to_le_bytes()).as_flattened());
-        block.abridge(note, out);
+        note.abridge(block, out);
     } else {
         out.push(if is_empty { EMPTY_BLOCK } else { kind as u8 });
         out.extend(label.as_flattened());

@@ -1,0 +1,218 @@
+//! One sealed round, as events in their final order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::parcel::{Item, Parcel, ParcelSet};
+use crate::sum::Sum;
+use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Round, Timestamp};
+
+/// The events that one round delivered. There may be none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Stored")]
+pub struct Block {
+    round: Round,
+    after: Position,
+    presence: Vec<(PeerId, bool)>,
+    /// How many earlier rounds clocks jumped over, and whether they jumped over this one.
+    #[doc(hidden)]
+    pub skips: (u64, bool),
+    #[doc(hidden)]
+    pub chain: Hash,
+    #[doc(hidden)]
+    pub set: Arc<ParcelSet>,
+    /// For each parcel of `set`, whether it counted or was void.
+    #[doc(hidden)]
+    pub counted: Arc<[bool]>,
+    /// The certificate that sealed it. A round that the owner dictated has none.
+    #[doc(hidden)]
+    pub proof: Option<Arc<Sum>>,
+    #[serde(skip)]
+    events: Arc<[Event]>,
+    /// For each event, the hash of its idempotency key.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub keys: Arc<[Option<u64>]>,
+}
+
+/// What is written of a block. Its events follow from this.
+#[derive(Deserialize)]
+struct Stored(
+    Round,
+    Position,
+    Vec<(PeerId, bool)>,
+    (u64, bool),
+    Hash,
+    Arc<ParcelSet>,
+    Vec<bool>,
+    Option<Arc<Sum>>,
+);
+
+impl From<Stored> for Block {
+    fn from(Stored(round, after, presence, skips, chain, set, counted, proof): Stored) -> Self {
+        Self { skips, chain, proof, ..Self::assemble(round, after, presence, set, counted) }
+    }
+}
+
+impl Block {
+    /// A block of one made-up publisher's events, for testing logs.
+    #[cfg(feature = "lab")]
+    pub fn of_payloads(round: Round, after: Position, payloads: &[&[u8]]) -> Self {
+        use crate::change::Slot;
+        use crate::parcel::{Header, ParcelId};
+        let identity = crate::types::Identity::from_secret([7; 32]);
+        let mut items = Vec::new();
+        for payload in payloads {
+            let (pieces, last) = payload.as_chunks::<1000>();
+            items.extend(pieces.iter().map(|piece| Item::Piece(piece)));
+            items.push(Item::Event(last, None));
+        }
+        let parcel = |(item, index): (&Item, u32)| {
+            let (name, mut bytes) = (ParcelId { slot: Slot(0), index }, Vec::new());
+            item.write(&mut bytes);
+            let header = Header { round, name, sequence: index as u16, fraction: 0 };
+            Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
+        };
+        let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
+        Self::assemble(round, after, Vec::new(), Arc::new(parcels.into()), vec![true; items.len()])
+    }
+
+    /// The same block with all its parcels void, for testing logs.
+    #[cfg(feature = "lab")]
+    pub fn voided(self) -> Self {
+        Self::assemble(
+            self.round,
+            self.after,
+            self.presence,
+            self.set,
+            vec![false; self.counted.len()],
+        )
+    }
+
+    /// A block of any events at all, for other protocols and for planted bugs. It has no parcels
+    /// behind it, so its events do not survive encoding.
+    #[cfg(feature = "lab")]
+    pub fn new(round: Round, after: Position, events: Vec<Event>) -> Self {
+        Self {
+            events: events.into(),
+            ..Self::assemble(round, after, Vec::new(), Arc::default(), Vec::new())
+        }
+    }
+
+    /// Unpacks the parcels that counted and sorts their events by key, as EpTO does.
+    #[doc(hidden)]
+    pub fn assemble(
+        round: Round,
+        after: Position,
+        presence: Vec<(PeerId, bool)>,
+        set: Arc<ParcelSet>,
+        counted: Vec<bool>,
+    ) -> Self {
+        let parcels = set.parcels().iter().zip(&counted).filter(|(_, counted)| **counted);
+        let parcels: Vec<&Parcel> = parcels.map(|(parcel, _)| &**parcel).collect();
+        let mut unpacked = Vec::new();
+        for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
+            unpack(round, own, &mut unpacked);
+        }
+        unpacked.sort_unstable_by_key(|&(id, ..)| id);
+        let number =
+            |((id, payload, key), count)| (Event { position: after + count, id, payload }, key);
+        let (events, keys): (Vec<_>, Vec<_>) =
+            unpacked.into_iter().zip(1 + presence.len() as u64..).map(number).unzip();
+        let (counted, events, keys) = (counted.into(), events.into(), keys.into());
+        let (skips, chain) = ((0, false), Hash::default());
+        Self { round, after, presence, skips, chain, set, counted, proof: None, events, keys }
+    }
+
+    /// The same block a round later, with the chain that follows from this one.
+    #[doc(hidden)]
+    pub fn repeated(&self) -> Self {
+        Self { round: self.round + 1, chain: chained(&self.chain, &self.set), ..self.clone() }
+    }
+
+    /// The hash of the whole history through its round.
+    pub fn chain(&self) -> Hash {
+        self.chain
+    }
+
+    /// The round that it seals.
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// World time at its start and at its end, in rounds. A round that clocks jumped over takes none.
+    pub fn time(&self) -> Range<u64> {
+        let start = self.round.0.saturating_sub(self.skips.0);
+        start..start.saturating_add(u64::from(!self.skips.1))
+    }
+
+    /// The last position before it.
+    pub fn after(&self) -> Position {
+        self.after
+    }
+
+    /// Its last position.
+    pub fn through(&self) -> Position {
+        self.after + (self.presence.len() + self.events.len()) as u64
+    }
+
+    /// Who joined (true) or left as the round began, if the world announces that. These take the first
+    /// positions.
+    pub fn presence(&self) -> &[(PeerId, bool)] {
+        &self.presence
+    }
+
+    /// Whether no parcel was sealed. A block with no events may still be full of void parcels.
+    pub fn is_empty(&self) -> bool {
+        self.set.parcels().is_empty()
+    }
+
+    /// The size of its parcels, void ones included.
+    pub fn parcel_bytes(&self) -> usize {
+        self.set.parcels().iter().map(|parcel| parcel.bytes.len()).sum()
+    }
+
+    /// Its events, at consecutive positions.
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+}
+
+/// The chain after a round that was sealed with `set`.
+pub fn chained(base: &Hash, set: &ParcelSet) -> Hash {
+    blake3::keyed_hash(base, set.hash()).into()
+}
+
+/// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
+/// Pieces that no event ends are dropped.
+fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
+    let (mut pieces, mut fraction, mut sequence) = (Vec::new(), 0, 0);
+    for parcel in parcels {
+        fraction = parcel.header.fraction.max(fraction);
+        for item in parcel.events() {
+            let (payload, key) = match item {
+                Item::Change(()) => continue,
+                Item::Piece(piece) => {
+                    pieces.push(piece);
+                    continue;
+                }
+                Item::Event(payload, key) if pieces.is_empty() => {
+                    (parcel.bytes.slice_ref(payload), key)
+                }
+                Item::Event(last, key) => {
+                    pieces.push(last);
+                    (std::mem::take(&mut pieces).concat().into(), key)
+                }
+            };
+            if payload.len() <= MAX_PAYLOAD_BYTES {
+                let timestamp = Timestamp(round.0 << 8 | u64::from(fraction));
+                let id = EventId { timestamp, broadcaster: parcel.author, sequence };
+                events.push((id, payload, key));
+                sequence += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! What members and the owner can do to the roster, as it is written in a parcel.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::params::WINDOW;
+use crate::types::codec::{pack, prefix};
+use crate::types::{
+    Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, Offer, PeerId, Position,
+    Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature, World,
+};
+
+/// How long a signed application can be used. Joining and leaving each take a window, so it has
+/// expired before its peer can be off the roster again, and have erased its vote key.
+pub const APPLICATION_ROUNDS: u64 = 2 * WINDOW;
+/// A recovery has a bit for each of this many slots, which fills its parcel. Survivors in higher slots
+/// join again by themselves.
+const RECOVERED_SLOTS: u32 = 3200;
+/// Each of a publisher's budgets for a round, in changes that take a walk of the rings, and what checking a
+/// signature counts for. An honest peer accuses at most 48 at once.
+const WORK_PER_ROUND: u32 = 128;
+const SIGNED_CHANGE_WORK: u32 = 8;
+
+/// A member's short name. It is given to another once no open round knows the member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+/// What a member's connection can do for others. It decides the member's role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Line {
+    /// Under 5 Mbit/s, or not yet measured. Its peer is a *leaf*, which does nothing for others.
+    Weak,
+    /// Its peer gossips.
+    Ordinary,
+    /// About 25 Mbit/s or more, and it can be dialled. Hubs are drawn from these.
+    Strong,
+}
+
+impl Line {
+    /// The class of a line with this measured rate, which is about nine tenths of the true one.
+    pub fn of(bytes_per_s: f64) -> Self {
+        match bytes_per_s * 8.0 {
+            20e6.. => Self::Strong,
+            3e6.. => Self::Ordinary,
+            _ => Self::Weak,
+        }
+    }
+}
+
+/// What a member can do to the roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Let this newcomer in.
+    Join(Box<Application>),
+    /// Take me off.
+    Leave,
+    /// This neighbour of mine has gone silent.
+    Accuse(Slot),
+    /// I have a new address and relay.
+    Move(SocketAddr, Option<SocketAddr>),
+
+    /// I have a newer certificate.
+    Renew(Box<Certificate>),
+    /// The owner has revoked this player's certificate.
+    Revoke(Box<Revocation>),
+    /// The owner recovers the world. From a member this does nothing.
+    Recovery(Box<Recovery>),
+    /// I am running, and this is the nonce of this run. It goes in a parcel of its own.
+    Hello(u64),
+    /// My game has this snapshot, or it lacks events and is waiting for one.
+    Snapshot(Option<Offer>),
+    /// I can vote: I am live, and my fence is on my disk. Councils may be drawn with me from now on.
+    Ready,
+    /// My line is now of this class.
+    Line(Line),
+    /// The publisher leaves, and asks that clocks jump past its last rounds.
+    LeaveSoon,
+    /// I sat in a small council, which has ended.
+    Abdicate(Box<Abdication>),
+    /// My player vouched for a log, which may have been a backup. It goes with a hello.
+    Trusted,
+}
+
+/// Names a council by the hash of the history that fixed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CouncilName(pub(crate) [u8; 16]);
+
+/// A seat's signed word that a round has fixed another council in place of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abdication {
+    #[doc(hidden)]
+    pub council: CouncilName,
+    #[doc(hidden)]
+    pub round: Round,
+    signature: Signature,
+}
+
+impl Abdication {
+    fn statement(world: &Hash, council: CouncilName, round: Round) -> Vec<u8> {
+        pack(&("abdication", world, council, round))
+    }
+
+    #[doc(hidden)]
+    pub fn sign(world: &Hash, seat: &Identity, council: CouncilName, round: Round) -> Self {
+        Self { council, round, signature: seat.sign(&Self::statement(world, council, round)) }
+    }
+
+    #[doc(hidden)]
+    pub fn is_by(&self, world: &Hash, peer: PeerId) -> bool {
+        peer.signed(&Self::statement(world, self.council, self.round), &self.signature)
+    }
+}
+
+/// What one publisher's changes have cost every peer in a round. Those beyond its budget do nothing, and
+/// honest ones are asked for again. Others choose how many joins it sponsors, so those have a budget of their own.
+#[derive(Default)]
+pub(crate) struct Work {
+    publisher: Option<Slot>,
+    joins: u32,
+    others: u32,
+}
+
+impl Work {
+    /// Charges for a change, and says whether it is within the budget. Publishers come one after another.
+    pub fn allows(&mut self, publisher: Slot, change: &Change) -> bool {
+        if self.publisher != Some(publisher) {
+            *self = Self { publisher: Some(publisher), ..Self::default() };
+        }
+        let (spent, cost) = match change {
+            Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
+            Change::Renew(_) | Change::Revoke(_) => (&mut self.others, SIGNED_CHANGE_WORK),
+            _ => (&mut self.others, 1),
+        };
+        *spent += cost;
+        *spent <= WORK_PER_ROUND
+    }
+}
+
+/// A newcomer's signed wish to join, which any member can publish for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    /// Who it is.
+    pub contact: Contact,
+    /// The first round that may seal it.
+    pub from: Round,
+    /// Its certificate, if it has one.
+    pub certificate: Option<Certificate>,
+    /// Its vote key and the proof that it has the secret, unless it is never to sit.
+    pub vote_key: Option<(VoteKey, VoteSignature)>,
+    /// As in [`Change::Hello`].
+    pub nonce: u64,
+    signature: Signature,
+}
+
+impl Application {
+    /// Signs an application for this run of a peer.
+    pub fn new(
+        (world, scheme): (&Hash, Scheme),
+        identity: &Identity,
+        contact: Contact,
+        from: Round,
+        nonce: u64,
+    ) -> Self {
+        let vote_key =
+            identity.vote_secret().map(|it| (scheme.key(it), scheme.prove_possession(it)));
+        let (certificate, signature) = (identity.certificate().copied(), Signature([[0; 32]; 2]));
+        let unsigned = Self { contact, from, certificate, vote_key, nonce, signature };
+        Self { signature: identity.sign(&unsigned.statement(world)), ..unsigned }
+    }
+
+    /// Whether its peer signed it, and `round` may seal it.
+    #[doc(hidden)]
+    pub fn is_valid(&self, world: &Hash, round: Round) -> bool {
+        (self.from..self.from + APPLICATION_ROUNDS).contains(&round)
+            && self.contact.id.signed(&self.statement(world), &self.signature)
+    }
+
+    /// Whether it has the secret of its vote key. This takes as long as checking a proof.
+    #[doc(hidden)]
+    pub fn possesses_its_key(&self, scheme: Scheme) -> bool {
+        self.vote_key.as_ref().is_none_or(|(key, proof)| scheme.is_possessed(key, proof))
+    }
+
+    fn statement(&self, world: &Hash) -> Vec<u8> {
+        pack(&("join", world, self.contact, self.from, &self.vote_key, self.nonce))
+    }
+}
+
+/// A hash picks one of these for a recovery. Names stay under 2⁵³, which JSON carries exactly, until 2109.
+const NAMES_PER_MS: u64 = 2048;
+
+/// The owner's signed order to one peer to go on from its history, with some of the members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The history that it begins, and the one that it goes on from.
+    #[doc(hidden)]
+    pub history: HistoryId,
+    #[doc(hidden)]
+    pub previous: HistoryId,
+    /// The only peer that can put it into effect.
+    #[doc(hidden)]
+    pub peer: PeerId,
+    /// The last round that it keeps, and the position and the chain there.
+    #[doc(hidden)]
+    pub after: Round,
+    #[doc(hidden)]
+    pub position: Position,
+    #[doc(hidden)]
+    pub chain: ChainHash,
+    /// A bit for each slot that stays.
+    survivors: Vec<u8>,
+    signature: Signature,
+}
+
+impl Recovery {
+    /// Recovers the world at the peer that called the `roll`, with that and its survivors as members.
+    pub fn sign(world: &World, owner: &Identity, roll: &Roll, now: Date) -> Self {
+        // It stands over every recovery that the peer knows of, even if the owner's clock has gone back.
+        // Two that are signed after the same one still get two names, the later one the greater.
+        let latest = roll.latest_history.0 / NAMES_PER_MS;
+        let date = if now.0 > latest { now.0 } else { latest + 1 + now.0 / 1000 };
+        let hash = blake3::hash(&pack(&(now, roll.caller, roll.head, roll.chain)));
+        let lot = u64::from_le_bytes(prefix(hash.as_bytes())) % NAMES_PER_MS;
+        Self::named(world, owner, roll, HistoryId(date.saturating_mul(NAMES_PER_MS) | lot))
+    }
+
+    #[doc(hidden)]
+    pub fn named(world: &World, owner: &Identity, roll: &Roll, history: HistoryId) -> Self {
+        let mut survivors = Vec::new();
+        let slots = roll.survivors.iter().filter_map(|survivor| survivor.slot);
+        for slot in slots.filter(|&slot| slot < RECOVERED_SLOTS) {
+            survivors.resize(survivors.len().max(slot as usize / 8 + 1), 0);
+            survivors[slot as usize / 8] |= 1 << (slot % 8);
+        }
+        let &Roll { caller: peer, history: previous, head: after, position, chain, .. } = roll;
+        let signature = Signature([[0; 32]; 2]);
+        let unsigned =
+            Self { history, previous, peer, after, position, chain, survivors, signature };
+        Self { signature: owner.sign(&unsigned.statement(&world.id())), ..unsigned }
+    }
+
+    /// The history that it begins.
+    pub fn history(&self) -> HistoryId {
+        self.history
+    }
+
+    #[doc(hidden)]
+    pub fn is_authentic(&self, world: &Hash, owner: PeerId) -> bool {
+        self.survivors.len() <= RECOVERED_SLOTS as usize / 8
+            && self.previous < self.history
+            && owner.signed(&self.statement(world), &self.signature)
+    }
+
+    /// Whether it is another of the same name, and is the one of the two that stands.
+    #[doc(hidden)]
+    pub fn displaces(&self, other: &Self) -> bool {
+        let terms = |it: &Self| it.statement(&Hash::default());
+        self.history == other.history && terms(self) > terms(other)
+    }
+
+    pub(crate) fn keeps(&self, Slot(slot): Slot) -> bool {
+        self.survivors.get(slot as usize / 8).is_some_and(|bits| bits >> (slot % 8) & 1 == 1)
+    }
+
+    fn statement(&self, world: &Hash) -> Vec<u8> {
+        let Self { history, previous, peer, after, position, chain, survivors, .. } = self;
+        pack(&("recover", world, history, previous, peer, after, position, chain, survivors))
+    }
+}

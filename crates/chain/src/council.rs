@@ -1,0 +1,316 @@
+//! The council: the committee whose votes seal a round, and the check of what it has signed.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::change::Slot;
+use crate::params::{self, MAX_SEATS};
+use crate::roster::{Member, Roster};
+use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
+use crate::types::bls::Cosigners;
+use crate::types::codec::prefix;
+use crate::types::{Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
+use crate::vote::{Memory, Step, Thresholds};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Council {
+    /// The lot that ranked its members.
+    pub seed: Hash,
+    /// Its members, in the order of their keys. A place in this list is a *seat*.
+    slots: Vec<Slot>,
+    liars: usize,
+    rollbacks: u8,
+    /// Every seat, in the order in which they serve: first the hubs, and then one crew after another.
+    hubs: Vec<u16>,
+    /// How many of them are hubs. Each other crew is as large.
+    crew_size: usize,
+    #[serde(skip)]
+    members: Vec<(PeerId, VoteKey)>,
+    /// The keys of the hubs, in order.
+    #[serde(skip)]
+    hub_ids: Vec<PeerId>,
+
+    /// The members from which the trees grow, in the order of their keys.
+    feeders: Vec<PeerId>,
+}
+
+/// A member's place in a lot. The lowest come first.
+pub fn rank(seed: &Hash, member: PeerId) -> u128 {
+    u128::from_le_bytes(prefix(blake3::keyed_hash(seed, &member.0).as_bytes()))
+}
+
+impl Council {
+    /// A council of these members, who must all have vote keys.
+    pub fn new(
+        roster: &Roster,
+        seed: Hash,
+        mut slots: Vec<Slot>,
+        liars: usize,
+        rollbacks: u8,
+    ) -> Self {
+        slots.sort_by_key(|&slot| roster.member(slot).map(|member| member.contact.id));
+        let liars = liars.min(slots.len().saturating_sub(1));
+        // The lot picks the hubs from the strongest lines that can be dialled.
+        let member = |seat: u16| roster.member(slots[usize::from(seat)]).expect("it is a member");
+        let mut hubs = Vec::from_iter(0..slots.len() as u16);
+        hubs.sort_by_cached_key(|&seat| {
+            let Member { contact, line, .. } = *member(seat);
+            (Reverse(contact.can_be_dialled().then_some(line)), rank(&seed, contact.id))
+        });
+        let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
+        let relays = hubs[..dialled].iter().map(|&it| member(it));
+        let relays = relays.filter(|it| it.contact.relay.is_some()).map(Member::is_strong);
+        let crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+
+        let (members, hub_ids, feeders) = Default::default();
+        let mut council =
+            Self { seed, slots, liars, rollbacks, hubs, crew_size, members, hub_ids, feeders };
+        council.index(roster).expect("a council has members, who have vote keys");
+        council.feeders = council.choose_feeders(roster);
+        council
+    }
+
+    /// The strong members with the lowest lots, other than hubs. Few of those change from one council to
+    /// the next, so the trees outlast councils. There are none unless all the hubs are strong too.
+    fn choose_feeders(&self, roster: &Roster) -> Vec<PeerId> {
+        let is_strong = |&seat: &u16| {
+            roster.member(self.slots[usize::from(seat)]).is_some_and(Member::is_strong)
+        };
+        if !self.is_large() || !self.hubs().iter().all(is_strong) {
+            return Vec::new();
+        }
+        let members = roster.members().map(|(_, it)| it);
+        let fit =
+            members.filter(|it| it.is_strong() && it.until.is_none() && it.suspected.is_none());
+        let mut lots = Vec::from_iter(
+            fit.map(|it| (it.lot(), it.contact.id)).filter(|&(_, id)| !self.is_hub(id)),
+        );
+        lots.sort_unstable();
+        let mut feeders = Vec::from_iter(lots.into_iter().take(params::FEEDERS).map(|(_, id)| id));
+        feeders.sort_unstable();
+        feeders
+    }
+
+    /// Works out the fields that are not stored.
+    pub fn index(&mut self, roster: &Roster) -> Result<(), Malformed> {
+        let member = |&slot: &Slot| {
+            let member = roster.member(slot)?;
+            Some((member.contact.id, member.vote_key.clone()?))
+        };
+        self.members = self.slots.iter().map(member).collect::<Option<_>>().ok_or(Malformed)?;
+        let is_sorted = self.members.is_sorted_by(|a, b| a.0 < b.0);
+        let has_hubs = self.hubs.len() == self.len()
+            && (1..=self.len()).contains(&self.crew_size)
+            && self.hubs.iter().all(|&seat| usize::from(seat) < self.len());
+        let has_feeders = self.feeders.len() <= params::FEEDERS && self.feeders.is_sorted();
+        if !is_sorted
+            || !has_hubs
+            || !has_feeders
+            || self.len() > MAX_SEATS
+            || self.liars >= self.len()
+        {
+            return Err(Malformed);
+        }
+        self.hub_ids = self.hubs().iter().map(|&seat| self.id(seat)).collect();
+        self.hub_ids.sort_unstable();
+
+        Ok(())
+    }
+
+    #[expect(clippy::len_without_is_empty, reason = "a council always has a seat")]
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds { seats: self.len(), liars: self.liars, rollbacks: self.rollbacks.into() }
+    }
+
+    /// Whether each takes the other's certificates for its own.
+    pub fn checks_like(&self, other: &Self) -> bool {
+        self.thresholds() == other.thresholds() && self.members == other.members
+    }
+
+    pub fn slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// Whether it is too large for every seat to add up the votes itself. Hubs then do that.
+    pub fn is_large(&self) -> bool {
+        self.len() > params::ALL_COLLECT
+    }
+
+    /// The seats that add up the others' votes. In a small council that is every seat, or all that can be dialled.
+    pub fn hubs(&self) -> &[u16] {
+        &self.hubs[..self.crew_size]
+    }
+
+    /// Whether there are fewer than three hubs, because no more seats can be dialled.
+    pub fn has_few_hubs(&self) -> bool {
+        self.crew_size < self.len().min(3)
+    }
+
+    /// The crews that can add up votes, in turn. The first is the hubs.
+    pub fn crews(&self) -> impl ExactSizeIterator<Item = &[u16]> {
+        self.hubs.chunks_exact(self.crew_size)
+    }
+
+    pub fn feeders(&self) -> impl Iterator<Item = PeerId> {
+        self.feeders.iter().copied()
+    }
+
+    pub fn is_feeder(&self, member: PeerId) -> bool {
+        self.feeders.binary_search(&member).is_ok()
+    }
+
+    /// The seats with which a seat swaps sums: its crew, if it is in one.
+    pub fn crew_of(&self, seat: u16) -> &[u16] {
+        self.crews().find(|it| it.contains(&seat)).unwrap_or_default()
+    }
+
+    pub fn hub_ids(&self) -> impl ExactSizeIterator<Item = PeerId> + Clone {
+        self.hub_ids.iter().copied()
+    }
+
+    /// Whether its hubs admit parcels and draft sets, and trees carry the parcels. That takes strong lines.
+    /// Otherwise publishers gossip their parcels, and each seat prevotes those that it has.
+    pub fn has_ingress(&self) -> bool {
+        !self.feeders.is_empty()
+    }
+
+    pub fn is_hub(&self, member: PeerId) -> bool {
+        self.hub_ids.binary_search(&member).is_ok()
+    }
+
+    pub fn seat_of(&self, member: PeerId) -> Option<u16> {
+        self.members.binary_search_by_key(&member, |&(id, _)| id).ok().map(|seat| seat as u16)
+    }
+
+    pub fn id(&self, seat: u16) -> PeerId {
+        self.members[usize::from(seat)].0
+    }
+
+    pub fn key(&self, seat: u16) -> &VoteKey {
+        &self.members[usize::from(seat)].1
+    }
+
+    /// Whether these signers are a quorum. A seat counts once, with the best memory that it signed.
+    pub fn is_quorum<'a>(&self, signers: impl Iterator<Item = &'a Signer>) -> bool {
+        let mut best = vec![None; self.len()];
+        for signer in signers {
+            let known = &mut best[usize::from(signer.seat)];
+            *known = Some(known.map_or(signer.memory, |it: Memory| it.min(signer.memory)));
+        }
+        self.thresholds().is_quorum(best.into_iter().flatten())
+    }
+
+    /// Whether a proof has doubtful or blank votes, which may be of seats that sealed its round before.
+    pub fn may_have_forgotten(&self, proof: &Sum) -> bool {
+        let signers = || proof.signers.unpack(self.len()).unwrap_or_default();
+        !self.is_large() && signers().iter().any(|it| it.memory > Memory::Restarted)
+    }
+}
+
+/// A run of [`WINDOW`](params::WINDOW) rounds with one council.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Term {
+    /// The history when the council was fixed, a whole term before this one begins.
+    pub anchor: Anchor,
+    pub council: Arc<Council>,
+}
+
+/// What a sum shows about a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// A quorum signed it.
+    Certificate,
+    /// A quorum signed it in another history, so the council has broken its word.
+    OtherHistory,
+    False,
+}
+
+/// Signs and checks one world's votes, and counts the processor time that this takes.
+#[derive(Clone)]
+pub struct Notary {
+    world: Hash,
+    pub scheme: Scheme,
+    /// An estimate, from the measurements in [`params`].
+    pub spent_us: u64,
+}
+
+impl Notary {
+    pub fn new(world: Hash, scheme: Scheme) -> Self {
+        Self { world, scheme, spent_us: 0 }
+    }
+
+    /// One seat's vote.
+    pub fn sign(&mut self, secret: &VoteSecret, statement: Statement, signer: Signer) -> Sum {
+        self.spent_us += params::SIGN_US;
+        let signature = self.scheme.sign(secret, &statement.message(&self.world, signer.memory));
+        let signers = Signers::pack([signer].into_iter()).expect("one signer fits");
+        Sum { statement, signers, signature }
+    }
+
+    /// The sum of some sums for one statement, unless one is malformed or the whole is too long.
+    pub fn add<'a>(
+        &mut self,
+        parts: impl Iterator<Item = (&'a Sum, &'a [Signer])> + Clone,
+    ) -> Option<Sum> {
+        self.spent_us += params::ADD_US * parts.clone().count() as u64;
+        Some(Sum {
+            statement: parts.clone().next()?.0.statement,
+            signers: Signers::pack(parts.clone().flat_map(|(_, signers)| signers).copied())?,
+            signature: self.scheme.sum(parts.map(|(sum, _)| sum.signature))?,
+        })
+    }
+
+    /// Whether the signers that a sum lists did sign it.
+    pub fn is_authentic(&mut self, council: &Council, sum: &Sum) -> bool {
+        sum.signers.unpack(council.len()).is_ok_and(|signers| self.verify(council, sum, &signers))
+    }
+
+    fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
+        self.spent_us += params::check_us(signers.len());
+        let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
+        let groups = signers.chunk_by(Signer::is_like).map(|group| Cosigners {
+            message: &messages[group[0].memory as usize],
+            keys: group.iter().map(|signer| council.key(signer.seat)).collect(),
+            times: group[0].times,
+        });
+        self.scheme.verify(&sum.signature, &Vec::from_iter(groups))
+    }
+
+    /// Whether a sum is a certificate of a term's council.
+    pub fn judge(&mut self, term: &Term, sum: &Sum) -> Verdict {
+        let council = &term.council;
+        let is_signed = sum.signers.unpack(council.len()).is_ok_and(|signers| {
+            council.is_quorum(signers.iter()) && self.verify(council, sum, &signers)
+        });
+        let (statement, anchor) = (sum.statement, sum.statement.anchor);
+        let counts = is_signed && statement.is_sound() && anchor.recovered == term.anchor.recovered;
+        match (counts, anchor == term.anchor) {
+            (true, true) => Verdict::Certificate,
+            (true, false) => Verdict::OtherHistory,
+            (false, _) => Verdict::False,
+        }
+    }
+}
+
+/// Whether a sum would seal `round`, if it is a certificate.
+pub fn would_seal(sum: &Sum, round: Round) -> bool {
+    sum.statement.step == Step::Precommit && sum.statement.rounds().any(|its| its == round)
+}
+
+/// The members that signed both of two conflicting certificates, if those are for the same step of
+/// the same attempt. Each lied, or forgot its first vote.
+pub fn equivocators(council: &Council, [a, b]: [&Sum; 2]) -> Vec<PeerId> {
+    let seats = |sum: &Sum| {
+        let signers = sum.signers.unpack(council.len()).unwrap_or_default();
+        std::collections::BTreeSet::from_iter(signers.into_iter().map(|signer| signer.seat))
+    };
+    let same_step =
+        (a.statement.attempt, a.statement.step) == (b.statement.attempt, b.statement.step);
+    seats(a).intersection(&seats(b)).filter(|_| same_step).map(|&seat| council.id(seat)).collect()
+}

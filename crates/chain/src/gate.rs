@@ -1,0 +1,274 @@
+//! Whom a world lets in: certificates, their expiry, and revocations.
+//!
+//! Whether a certificate has expired must come out the same at every peer, and wall clocks are
+//! not trusted. So the ledger keeps its own date. It moves on by a round's length each
+//! round, and jumps to any later date that the owner has signed. No cheater can move it. It lags
+//! the real date by any time that the world was stopped since the owner last signed something.
+//! A jump cannot be undone, so an honest peer publishes nothing that its own clock shows to be dated far ahead.
+//!
+//! A barred member must go on voting until it is off the roster, like any leaver: if many expired
+//! at once and lost their links at once, the rest would hold for want of them. So links go by the
+//! date of the milestone before last, which is at least two windows ago.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{
+    Certificate, Date, Hash, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity, World,
+};
+
+/// How wrong a clock may be and still pass for right. A wrong time zone is within this.
+const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
+
+/// Why a player is not let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Barred {
+    /// It has no certificate.
+    #[error("this world admits only players with a certificate; ask its owner for one")]
+    Uncertified,
+    /// The certificate is for another key.
+    #[error("the certificate is another player's; ask the world's owner for one for this peer")]
+    OtherPlayer,
+    /// The owner did not sign it for this world.
+    #[error("the certificate is not from this world's owner; ask the owner for a new one")]
+    Forged,
+    /// Its time is up.
+    #[error("the certificate has expired; ask the world's owner for a new one")]
+    Expired,
+    /// The owner has revoked it.
+    #[error("the world's owner has revoked the certificate")]
+    Revoked,
+}
+
+/// Whom a world lets in, as of some round. Clones are cheap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gate {
+    world: Hash,
+    #[doc(hidden)]
+    pub owner: PeerId,
+    /// Without this the invite is enough, and the gate stands open.
+    certified: bool,
+    round_ms: u32,
+    date: Date,
+    /// The date at the milestone before last, and at the last.
+    milestones: [Date; 2],
+    /// Only the owner can add to this.
+    revoked: Arc<BTreeMap<PeerId, Revoked>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Revoked {
+    /// Certificates issued up to this date are void...
+    through: Date,
+    /// ...from this one on.
+    since: Date,
+}
+
+impl Gate {
+    /// The gate of a world of which only the settings are known. It can tell a forged certificate,
+    /// but not yet an expired or a revoked one.
+    pub fn new(world: &World) -> Self {
+        Self {
+            world: world.id(),
+            owner: world.owner,
+            certified: world.certified,
+            round_ms: world.round_ms,
+            date: Date(0),
+            milestones: [Date(0); 2],
+            revoked: Arc::default(),
+        }
+    }
+
+    /// Whether `player` may join now.
+    pub fn admits(&self, player: PeerId, certificate: Option<&Certificate>) -> Result<(), Barred> {
+        self.standing(player, self.verify(player, certificate)?)
+    }
+
+    /// Checks that the owner certified `player`, and says for when. `None` if no certificate is needed.
+    pub fn verify(
+        &self,
+        player: PeerId,
+        certificate: Option<&Certificate>,
+    ) -> Result<Option<Validity>, Barred> {
+        match certificate {
+            _ if !self.certified => Ok(None),
+            None => Err(Barred::Uncertified),
+            Some(certificate) if certificate.player != player => Err(Barred::OtherPlayer),
+            Some(certificate) if !certificate.is_authentic(&self.world, self.owner) => {
+                Err(Barred::Forged)
+            }
+            Some(certificate) => Ok(Some(certificate.validity)),
+        }
+    }
+
+    /// Whether a verified player is still welcome.
+    pub fn standing(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
+        self.standing_on(self.date, player, validity)
+    }
+
+    /// Whether a verified player may have a link. This lags [`Gate::standing`] by 64 to 128 rounds.
+    pub fn allows_link(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
+        self.standing_on(self.milestones[0], player, validity)
+    }
+
+    fn standing_on(
+        &self,
+        date: Date,
+        player: PeerId,
+        when: Option<Validity>,
+    ) -> Result<(), Barred> {
+        let Some(Validity { issued, expires }) = when.filter(|_| self.certified) else {
+            return Ok(());
+        };
+        match self.revoked.get(&player) {
+            Some(revoked) if issued <= revoked.through && revoked.since <= date => {
+                Err(Barred::Revoked)
+            }
+            _ if expires <= date => Err(Barred::Expired),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether `issued` is far ahead of both the world's date and a wall clock. The world's date is never early,
+    /// so a clock that is far behind it is wrong, and has no say.
+    #[doc(hidden)]
+    pub fn is_dated_ahead(&self, issued: Date, clock: Option<Date>) -> bool {
+        let clock = clock.filter(|&it| self.certified && it + CLOCK_SLACK >= self.date);
+        clock.is_some_and(|it| issued > it.max(self.date) + CLOCK_SLACK)
+    }
+
+    /// Whether a member whose clock is as far behind as the world's date would find `issued` dated ahead.
+    #[doc(hidden)]
+    pub fn may_seem_ahead(&self, issued: Date) -> bool {
+        self.is_dated_ahead(issued, Some(self.date))
+    }
+
+    pub(crate) fn is_certified(&self) -> bool {
+        self.certified
+    }
+
+    /// Checks a certificate as [`Gate::admits`] does, and takes the news of its date.
+    pub(crate) fn let_in(
+        &mut self,
+        player: PeerId,
+        certificate: Option<&Certificate>,
+    ) -> Result<Option<Validity>, Barred> {
+        let validity = self.verify(player, certificate)?;
+        self.standing(player, validity)?;
+        self.date = validity.map_or(self.date, |validity| validity.issued.max(self.date));
+        Ok(validity)
+    }
+
+    #[doc(hidden)]
+    pub fn has_revoked(&self, revocation: &Revocation) -> bool {
+        self.revoked.get(&revocation.player).is_some_and(|known| known.through >= revocation.issued)
+    }
+
+    /// Returns whether the revocation is authentic and new. Only a player that `is_listed` keeps its
+    /// links for a while.
+    pub(crate) fn revoke(&mut self, revocation: &Revocation, is_listed: bool) -> bool {
+        let counts = self.certified
+            && !self.has_revoked(revocation)
+            && revocation.is_authentic(&self.world, self.owner);
+        if counts {
+            self.date = self.date.max(revocation.issued);
+            let since = if is_listed { self.date } else { Date(0) };
+            let revoked = Revoked { through: revocation.issued, since };
+            Arc::make_mut(&mut self.revoked).insert(revocation.player, revoked);
+        }
+        counts
+    }
+
+    /// Call this before a round's changes.
+    pub(crate) fn pass_round(&mut self) {
+        self.date = self.date + Duration::from_millis(self.round_ms.into());
+    }
+
+    pub(crate) fn pass_milestone(&mut self) {
+        self.milestones = [self.milestones[1], self.date];
+        let needed =
+            |revoked: &Revoked| revoked.through + MAX_CERTIFICATE_LIFE > self.milestones[0];
+        if !self.revoked.values().all(needed) {
+            Arc::make_mut(&mut self.revoked).retain(|_, revoked| needed(revoked));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Identity;
+
+    const PLAYER: PeerId = PeerId([1; 32]);
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn world() -> (World, Identity) {
+        let owner = Identity::from_secret([9; 32]);
+        (World { certified: true, ..World::new(owner.id()) }, owner)
+    }
+
+    #[test]
+    fn only_the_owners_certificate_for_this_key_and_world_is_honoured() {
+        let (world, owner) = world();
+        let sign = |world, signer| Certificate::sign(world, signer, PLAYER, Date(5), MINUTE);
+        let (gate, good) = (Gate::new(&world), sign(&world, &owner));
+        assert_eq!(gate.admits(PLAYER, Some(&good.to_string().parse().unwrap())), Ok(()));
+        assert_eq!(gate.admits(PLAYER, None), Err(Barred::Uncertified));
+        assert_eq!(gate.admits(PeerId([2; 32]), Some(&good)), Err(Barred::OtherPlayer));
+
+        let mut extended = good;
+        extended.validity.expires.0 += 1;
+        let (other_world, stranger) = (World::new(owner.id()), Identity::from_secret([8; 32]));
+        for forged in [extended, sign(&other_world, &owner), sign(&world, &stranger)] {
+            assert_eq!(gate.admits(PLAYER, Some(&forged)), Err(Barred::Forged));
+        }
+        assert_eq!(Gate::new(&other_world).admits(PLAYER, None), Ok(()));
+    }
+
+    #[test]
+    fn the_date_follows_the_rounds_and_the_owner_and_links_follow_later() {
+        let (world, owner) = world();
+        let sign = |now| Certificate::sign(&world, &owner, PLAYER, Date(now), MINUTE);
+        let (mut gate, first) = (Gate::new(&world), sign(1_000_000));
+        gate.let_in(PLAYER, Some(&first)).unwrap();
+        (0..599).for_each(|_| gate.pass_round());
+        assert_eq!(gate.admits(PLAYER, Some(&first)), Ok(()));
+        gate.pass_round();
+        assert_eq!(gate.admits(PLAYER, Some(&first)), Err(Barred::Expired));
+
+        let second = sign(1_060_000);
+        gate.let_in(PLAYER, Some(&sign(9_000_000))).unwrap();
+        assert_eq!(gate.admits(PLAYER, Some(&second)), Err(Barred::Expired));
+        for allowed in [true, true, false] {
+            assert_eq!(gate.allows_link(PLAYER, Some(second.validity)).is_ok(), allowed);
+            gate.pass_milestone();
+        }
+    }
+
+    #[test]
+    fn only_a_plausible_clock_can_show_a_date_to_be_ahead_and_a_world_may_stand_still() {
+        let ((world, owner), day) = (world(), |days: u64| Date(days * 24 * 3_600_000));
+        let mut gate = Gate::new(&world);
+        let first = Certificate::sign(&world, &owner, PLAYER, day(100), MINUTE);
+        gate.let_in(PLAYER, Some(&first)).unwrap();
+        assert!(gate.is_dated_ahead(day(102), Some(day(100))));
+        for (issued, clock) in [(101, 100), (101, 99), (465, 465), (465, 0)] {
+            assert!(!gate.is_dated_ahead(day(issued), Some(day(clock))), "{issued} on {clock}");
+        }
+    }
+
+    #[test]
+    fn a_revocation_voids_what_was_issued_before_it_and_only_the_owner_can_sign_one() {
+        let (world, owner) = world();
+        let sign = |now| Certificate::sign(&world, &owner, PLAYER, Date(now), MINUTE);
+        let revocation = |signer| Revocation::sign(&world, signer, PLAYER, Date(20));
+        let (mut gate, stranger) = (Gate::new(&world), Identity::from_secret([8; 32]));
+        assert!(!gate.revoke(&revocation(&stranger), true));
+        assert!(gate.revoke(&revocation(&owner), true) && !gate.revoke(&revocation(&owner), true));
+        assert_eq!(gate.admits(PLAYER, Some(&sign(10))), Err(Barred::Revoked));
+        assert_eq!(gate.admits(PLAYER, Some(&sign(21))), Ok(()));
+    }
+}

@@ -1,0 +1,39 @@
+//! What only tests and the lab's liars need.
+
+use std::sync::Arc;
+
+use crate::block::Block;
+use crate::change::{Abdication, Change};
+use crate::ledger::Ledger;
+use crate::parcel::Item;
+use crate::sum::Sum;
+use crate::types::{Contact, Identity, Scheme, VoteSecret, World};
+
+impl Ledger {
+    /// The first checkpoint of a world of so many founders, who share one vote key.
+    pub fn of(members: u32) -> Self {
+        let key = Scheme::Insecure.key(&VoteSecret([0; 32]));
+        let contact = |number: u32| Contact {
+            id: Identity::from_secret(blake3::hash(&number.to_le_bytes()).into()).id(),
+            addr: ([127, 0, 0, 1], 1).into(),
+            relay: None,
+        };
+        let founders = Vec::from_iter((0..members).map(|it| (contact(it), key.clone())));
+        Self::founded(&World::new(contact(0).id), &founders, &[0; 32])
+    }
+}
+
+impl Block {
+    /// The abdications that it has sealed, which any member can show again.
+    pub fn abdications(&self) -> Vec<Abdication> {
+        let items = self.set.parcels().iter().flat_map(|parcel| parcel.items());
+        let word =
+            |item| if let Item::Change(Change::Abdicate(it)) = item { Some(*it) } else { None };
+        items.filter_map(word).collect()
+    }
+
+    /// The proof that sealed it, which any member can show again.
+    pub fn proof(&self) -> Option<Arc<Sum>> {
+        self.proof.clone()
+    }
+}

@@ -1,0 +1,644 @@
+//! What every peer knows alike after a round, and the one rule that takes it to the next.
+//!
+//! [`Ledger::apply`] is a pure function of the ledger and a sealed set. It settles everything that
+//! a set leaves open: first-in-first-out order, two versions of one parcel, rate limits and changes
+//! to the roster. Sealed rounds form a hash chain, so equal chains mean equal histories.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Block, chained};
+use crate::change::{Change, Line, Recovery, Slot, Work};
+use crate::council::{Council, Term};
+use crate::draw::Succession;
+use crate::gate::Gate;
+use crate::keys::RecentKeys;
+use crate::numbering::Numbering;
+use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
+use crate::parcel::{HELLO_INDEX, Header, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet, Scope};
+use crate::recovery::{Countersigned, Enacted, OWNER};
+use crate::roster::{FalseKey, Member, Roster};
+use crate::shares::Shares;
+use crate::small_councils::SmallCouncils;
+use crate::snapshots::Snapshots;
+use crate::sum::Anchor;
+use crate::types::codec::{pack, prefix};
+use crate::types::snapshot::outline;
+use crate::types::{
+    Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, MAX_PAYLOAD_BYTES,
+    Malformed, PeerId, Position, Round, Scheme, VoteKey, World,
+};
+
+/// Certificates expire and checkpoints are written only at multiples of this.
+const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
+/// How many of those that a recovery dismisses are remembered. One that hears of it tells the rest.
+const MAX_DISMISSED: usize = 32;
+/// How many checkpoints a ledger can name: at least an hour's, at the reference workload.
+pub(super) const MAX_CHECKPOINTS: usize = 1024;
+/// A member may say hello once in this many rounds. No rate limit or suspension stops it otherwise.
+const HELLO_ROUNDS: u64 = WINDOW / 2;
+/// A publisher's usage is its bytes of about this many recent rounds.
+pub const USAGE_ROUNDS: u64 = 32;
+/// What sponsoring a false vote key adds to a publisher's usage. By default that voids its parcels for
+/// 200 rounds, so a thousand liars cost each peer 6% of a core.
+const FALSE_KEY_BYTES: usize = 1 << 30;
+/// Parcels enough for the largest event, wherever in a parcel it starts.
+const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
+/// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
+/// about 160 bytes of a checkpoint, so they add at most a third to the log.
+pub(crate) const CHECKPOINT_ROUNDS: u64 = 4096;
+const CHECKPOINT_BYTES_PER_MEMBER: u64 = 512;
+const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
+
+/// Up to this many seats, a leaver is spared the wait for its last rounds. More would leave too often.
+const FRIENDS: usize = 8;
+
+/// The limits that a world puts on each publisher, and on all together.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    pub bytes_per_round: u32,
+    pub parcels_per_round: u8,
+    pub capacity_per_round: u64,
+}
+
+impl Limits {
+    pub fn of(world: &World) -> Self {
+        let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
+        let parcels =
+            (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, HELLO_INDEX.into());
+        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
+        Self {
+            bytes_per_round: bytes.min(1 << 20) as u32,
+            parcels_per_round: parcels as u8,
+            capacity_per_round: capacity,
+        }
+    }
+
+    /// The usage above which a publisher's parcels are void. It leaves room for one full round.
+    pub fn usage(&self) -> u64 {
+        u64::from(self.bytes_per_round) * USAGE_ROUNDS
+            + u64::from(self.parcels_per_round) * MAX_PARCEL_BYTES as u64
+    }
+}
+
+/// Bytes published, fading by a 32nd each round.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    bytes: u32,
+    /// The low bits of the round in which `bytes` was right.
+    round: u32,
+}
+
+impl Usage {
+    /// In whole numbers, so that every machine gets the same answer.
+    pub fn at(self, round: Round) -> u64 {
+        let mut rounds = (round.0 as u32).wrapping_sub(self.round);
+        let (mut bytes, mut factor) =
+            (u64::from(self.bytes), (1u64 << 32) - (1u64 << 32) / USAGE_ROUNDS);
+        while rounds > 0 && bytes > 0 {
+            if rounds & 1 == 1 {
+                bytes = (bytes * factor) >> 32;
+            }
+            (rounds, factor) = (rounds >> 1, (factor * factor) >> 32);
+        }
+        bytes
+    }
+
+    pub fn add(&mut self, round: Round, bytes: usize) {
+        let bytes = u32::try_from(self.at(round) + bytes as u64).unwrap_or(u32::MAX);
+        *self = Self { bytes, round: round.0 as u32 };
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    /// The sequence number that the publisher's next parcel must have.
+    pub sequence: u16,
+    pub usage: Usage,
+    /// The first round for which peers pass on a hello of its own.
+    pub next_hello: Round,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    pub world: Hash,
+    /// Drawn at the founding.
+    nonce: [u8; 16],
+    pub limits: Limits,
+    numbering: Numbering,
+    /// [`World::voters`].
+    voters: Arc<Vec<PeerId>>,
+    /// The last round applied.
+    pub head: Round,
+    pub position: Position,
+    /// World time at the end of the head, in rounds.
+    pub time: u64,
+    /// Clocks jump to this round, and the rounds before it that are yet to be applied take no world time.
+    pub hurry_to: Round,
+    /// The last round that had parcels, and room for more.
+    pub heard: Round,
+    /// The bytes of all parcels ever sealed.
+    pub bytes: u64,
+    /// `head`, `position` and `bytes` at the last checkpoint.
+    pub checkpoint: (Round, Position, u64),
+    pub roster: Arc<Roster>,
+    pub gate: Gate,
+    pub shares: Shares,
+    pub keys: RecentKeys,
+    pub snapshots: Snapshots,
+    /// Every recovery in this history, oldest first.
+    pub recoveries: Arc<Vec<Enacted>>,
+    pub small_councils: Arc<SmallCouncils>,
+    accounts: Vec<Account>,
+    /// The hash of all history up to `head`.
+    pub chain: Hash,
+    /// The term of the next round, and the one after. Every open round is in one of them.
+    terms: [Term; 2],
+    pub succession: Succession,
+    /// The first head from which every council that is fixed has had the same seats, keys and quorum.
+    pub council_since: Round,
+    /// The checkpoints before `head`, oldest first. The founding's stays for good.
+    checkpoints: Arc<VecDeque<CheckpointId>>,
+    /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
+    /// ledger. Peers whose ledgers differed would thus soon vote on different chains, and stop.
+    #[serde(skip)]
+    pub base: Hash,
+}
+
+impl Ledger {
+    pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
+        let (roster, mut succession) =
+            (Roster::founded(founders, seed), Succession::new(world, founders.len()));
+        let anchor = Anchor { chain: prefix(seed), recovered: None };
+        let term = Term { anchor, council: succession.draw(&roster, *seed) };
+        let mut small_councils = SmallCouncils::default();
+        small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
+        let mut ledger = Self {
+            world: world.id(),
+            nonce: prefix(seed),
+            limits: Limits::of(world),
+            numbering: if world.presence {
+                Numbering::EventsAndPresence
+            } else {
+                Numbering::Events
+            },
+            voters: Arc::new(world.voters.clone()),
+            time: 1,
+            hurry_to: Round(0),
+            heard: Round(0),
+            head: Round(0),
+            position: Position(0),
+            bytes: 0,
+            checkpoint: Default::default(),
+            roster: Arc::new(roster),
+            gate: Gate::new(world),
+            shares: Shares::default(),
+            keys: RecentKeys::new(world),
+            snapshots: Snapshots::default(),
+            recoveries: Arc::default(),
+            small_councils: Arc::new(small_councils),
+            accounts: vec![Account::default(); founders.len()],
+            chain: *seed,
+            terms: [term.clone(), term],
+            succession,
+            council_since: Round(0),
+            checkpoints: Arc::default(),
+            base: Hash::default(),
+        };
+        ledger.base = ledger.fingerprint();
+        ledger
+    }
+
+    /// A new world whose one founder has this certificate, which gives the world its first date.
+    pub fn certified(mut self, founder: Option<&Certificate>) -> Self {
+        if let Some(certificate) = founder {
+            Arc::make_mut(&mut self.roster).certify(&mut self.gate, Slot(0), certificate);
+            self.base = self.fingerprint();
+        }
+        self
+    }
+
+    /// A new world whose founders have already declared these lines, as in one that has long run.
+    #[cfg(feature = "lab")]
+    pub fn with_lines(mut self, lines: impl Iterator<Item = Line>) -> Self {
+        let roster = Arc::make_mut(&mut self.roster);
+        (0..).zip(lines).for_each(|(slot, line)| roster.set_line(Slot(slot), line));
+        let council = self.succession.draw(roster, self.chain);
+        self.terms.iter_mut().for_each(|term| term.council = council.clone());
+        self.base = self.fingerprint();
+        self
+    }
+
+    /// Checks a decoded ledger far enough that using it cannot panic, and indexes it.
+    pub fn validated(mut self) -> Result<Self, Malformed> {
+        Arc::make_mut(&mut self.roster).index()?;
+        self.index_councils()?;
+        let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.checkpoints.len() <= MAX_CHECKPOINTS
+            && self.is_checkpoint();
+        self.base = self.fingerprint();
+        sound.then_some(self).ok_or(Malformed)
+    }
+
+    fn index_councils(&mut self) -> Result<(), Malformed> {
+        for term in &mut self.terms {
+            Arc::make_mut(&mut term.council).index(&self.roster)?;
+        }
+        self.succession.index(&self.roster)
+    }
+
+    fn last_recovery(&self) -> Option<&Countersigned> {
+        self.recoveries.last().map(|last| &last.recovery)
+    }
+
+    /// When the owner last recovered the world.
+    fn recovered(&self) -> Option<Date> {
+        self.last_recovery().map(|last| Date(last.terms.history.0))
+    }
+
+    /// The history that it is in.
+    pub fn history(&self) -> HistoryId {
+        self.last_recovery().map_or(HistoryId::default(), |last| last.terms.history)
+    }
+
+    /// Whether this round of a history is in this ledger's past.
+    pub fn leads_through(&self, history: HistoryId, round: Round) -> bool {
+        let branches = self.recoveries.iter().map(|it| &it.recovery.terms);
+        let mut ends =
+            branches.map(|it| (it.previous, it.after)).chain([(self.history(), self.head)]);
+        ends.any(|(own, last)| own == history && round <= last)
+    }
+
+    /// What parcels are signed for: the world and its last recovery. One from a history that the owner
+    /// gave up thus counts in no other.
+    pub fn generation(&self) -> Hash {
+        self.generation_after(self.recovered())
+    }
+
+    fn generation_after(&self, recovered: Option<Date>) -> Hash {
+        let since = |date: Date| blake3::keyed_hash(&self.world, &date.0.to_le_bytes()).into();
+        recovered.map_or(self.world, since)
+    }
+
+    /// What the parcels of an open round are signed for.
+    pub fn scope(&self, round: Round) -> Scope {
+        self.scope_at(Anchor { recovered: self.recovered(), ..self.term(round).anchor })
+    }
+
+    /// The same for a round with this anchor. A false checkpoint can give its own two terms any anchors,
+    /// but those are before the fence of a peer that took it.
+    pub fn scope_at(&self, anchor: Anchor) -> Scope {
+        let generation = self.generation_after(anchor.recovered);
+        let mut history = generation;
+        history.iter_mut().zip(anchor.chain).for_each(|(byte, other)| *byte ^= other);
+        Scope { generation, history }
+    }
+
+    /// Whether every peer writes a checkpoint now.
+    pub fn is_checkpoint(&self) -> bool {
+        self.checkpoint.0 == self.head
+    }
+
+    /// The checkpoints that it remembers, oldest first. There is always one.
+    pub fn checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> + Clone {
+        self.checkpoints.iter().copied().chain(self.own_id())
+    }
+
+    /// The founding that it says it is of. Only the first checkpoint proves that.
+    pub fn founding(&self) -> Founding {
+        Founding(prefix(&self.checkpoints().next().expect("there is always one").hash))
+    }
+
+    /// Its own name, if it is a checkpoint.
+    pub fn own_id(&self) -> Option<CheckpointId> {
+        let (round, position, hash) = (self.head, self.position, self.base);
+        self.is_checkpoint().then_some(CheckpointId { round, position, hash })
+    }
+
+    /// The term of a round in `head + 1 ..= head + WINDOW`.
+    pub fn term(&self, round: Round) -> &Term {
+        assert!(self.head < round && round <= self.head + WINDOW, "only open rounds have terms");
+        &self.terms[usize::from((round.0 - 1) / WINDOW > self.head.0 / WINDOW)]
+    }
+
+    /// The anchor that so many empty `rounds` lead to, from a later checkpoint with no new recovery.
+    pub fn anchor_after(&self, checkpoint: &CheckpointId, rounds: u64) -> Anchor {
+        let empty = ParcelSet::from(Vec::new());
+        let chain = (0..rounds).fold(checkpoint.hash, |base, _| chained(&base, &empty));
+        Anchor { chain: prefix(&chain), recovered: self.recovered() }
+    }
+
+    /// Whether a member is a feeder of a council that sits or is to come.
+    pub fn is_feeder(&self, member: PeerId) -> bool {
+        self.councils().any(|council| council.is_feeder(member))
+    }
+
+    /// Whether a member may be a feeder's child. Its lot decides, so liars cannot take all those places, and
+    /// a new council leaves the rest of the trees as they are.
+    pub fn may_follow_feeders(&self, member: PeerId) -> bool {
+        let places = (FEEDER_FOLLOWERS * FEEDERS) as u64;
+        self.roster.find(member).is_some_and(|(_, it)| {
+            it.line == Line::Strong && it.lot() / (u64::MAX / self.roster.listed() as u64) < places
+        })
+    }
+
+    /// The last round in which a seat with this head may vote. A council that is smaller than its
+    /// predecessor's quorum waits until all that one's rounds are sealed. A seat of it that loses its log
+    /// meanwhile thus knows that it has not voted yet, and may be the only seat.
+    pub fn votes_through(&self) -> Round {
+        let [sitting, next] = self.terms.each_ref().map(|term| term.council.thresholds());
+        let end_of_term = Round((self.head.0 + 1).next_multiple_of(WINDOW));
+        if next.seats < sitting.quorum() { end_of_term } else { self.head + WINDOW }
+    }
+
+    /// The round after the leavers' last, and after the first batch without them, if clocks are to jump
+    /// there. Where liars are borne, one could use that to hurry the rounds in which an accused must answer.
+    fn end_of_leaves(&self) -> Option<Round> {
+        let council = self.terms[0].council.thresholds();
+        let is_small = council.seats <= FRIENDS && self.roster.candidates().nth(FRIENDS).is_none();
+        let gone = self.roster.leavers_gone_from().filter(|_| is_small && council.liars == 0);
+        gone.map(|round| round + QUIET_BATCH)
+    }
+
+    /// The councils that are fixed, in the order in which they sit.
+    pub fn councils(&self) -> impl Iterator<Item = &Arc<Council>> + Clone {
+        self.terms.iter().map(|term| &term.council).chain(&self.succession.successors)
+    }
+
+    /// The end of a term, after which only the council that sits has sealed rounds.
+    pub fn settled(&self) -> Round {
+        self.council_since.min(Round(self.head.0 / WINDOW * WINDOW))
+    }
+
+    /// How many members there will be once every sealed change has taken effect.
+    pub fn members(&self) -> usize {
+        self.roster.staying()
+    }
+
+    pub fn account(&self, slot: Slot) -> Account {
+        self.accounts.get(slot.0 as usize).copied().unwrap_or_default()
+    }
+
+    /// Every member's usage.
+    pub fn usages(&self) -> impl Iterator<Item = (Slot, u64)> {
+        (0..).map(Slot).zip(self.accounts.iter().map(|account| account.usage.at(self.head)))
+    }
+
+    /// A parcel of the next round, with its author. Its signature is not checked.
+    pub fn parse(&self, bytes: Bytes) -> Option<Arc<Parcel>> {
+        let slot = Header::peek(&bytes).ok()?.name.slot;
+        if slot == OWNER {
+            return Some(Countersigned::try_from(bytes).ok()?.parcel);
+        }
+        Parcel::parse(self.roster.active(slot, self.head + 1)?.contact.id, bytes).ok().map(Arc::new)
+    }
+
+    fn account_mut(&mut self, slot: Slot) -> &mut Account {
+        let index = slot.0 as usize;
+        self.accounts.resize(self.accounts.len().max(index + 1), Account::default());
+        &mut self.accounts[index]
+    }
+
+    /// Whether the owner has decided that the next round is `set`, which then needs no proof.
+    pub fn is_dictated(&self, set: &ParcelSet) -> bool {
+        self.recovery_in(set).is_some() || (self.is_recovering() && set.parcels().is_empty())
+    }
+
+    /// Whether the next round is one of those that a recovery declares empty.
+    pub fn is_recovering(&self) -> bool {
+        self.last_recovery().is_some_and(|last| self.head < last.through())
+    }
+
+    /// Delivers the next round, which was sealed with `set`.
+    pub fn apply(&mut self, set: Arc<ParcelSet>, scheme: Scheme) -> Block {
+        let (round, after) = (self.head + 1, self.position);
+        if let Some(id) = self.own_id() {
+            let checkpoints = Arc::make_mut(&mut self.checkpoints);
+            if checkpoints.len() >= MAX_CHECKPOINTS {
+                // One in the middle of a stretch with no events goes before the second oldest.
+                let mut threes = checkpoints.make_contiguous().windows(3);
+                let quiet = threes.position(|it| it[0].position == it[2].position);
+                checkpoints.remove(quiet.unwrap_or_default() + 1);
+            }
+            checkpoints.push_back(id);
+        }
+        if round >= self.hurry_to {
+            self.gate.pass_round();
+        }
+        if let Some(recovery) = self.recovery_in(&set) {
+            self.recover(recovery, scheme);
+        }
+        self.chain = chained(&self.base, &set);
+        // Nobody can publish in the rounds that a recovery declares empty, so they take no time.
+        let is_timeless = round < self.hurry_to || self.is_recovering();
+        let skips = (round.0.saturating_sub(self.time), is_timeless);
+        let presence =
+            if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
+        let mut work = Work::default();
+        let counted =
+            set.parcels().iter().map(|it| self.count(round, it, scheme, &mut work)).collect();
+        self.shares.settle(round, &set, self.limits.capacity_per_round);
+        let mut block = Block::assemble(round, after, presence, set.clone(), counted);
+        block.skips = skips;
+        (self.head, self.time) = (round, block.time().end);
+        self.heard = if set.is_empty_or_full() { self.heard } else { round };
+        self.keys.add(&block);
+        self.position = block.through();
+        self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
+        self.snapshots.count(&self.terms[0].council, round, self.position);
+
+        if is_milestone(round) && self.gate.is_certified() {
+            self.gate.pass_milestone();
+            Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
+        }
+        if self.roster.is_untidy(round) {
+            Arc::make_mut(&mut self.roster).tidy(round);
+        }
+        if round.0.is_multiple_of(WINDOW) {
+            self.end_term();
+        }
+        if is_milestone(round) {
+            self.pass_milestone();
+        }
+        self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
+        block.chain = self.chain;
+        block
+    }
+
+    /// Whether a recovery goes on from exactly this history.
+    pub fn fits(&self, recovery: &Recovery) -> bool {
+        (recovery.previous, recovery.after, recovery.position, recovery.chain)
+            == (self.history(), self.head, self.position, prefix(&self.chain))
+    }
+
+    /// The owner's recovery of this history, if that is what `set` is.
+    pub fn recovery_in(&self, set: &ParcelSet) -> Option<Countersigned> {
+        let recovery = Countersigned::of(set)?;
+        (self.fits(&recovery.terms) && recovery.is_authentic(&self.world, self.gate.owner))
+            .then_some(recovery)
+    }
+
+    /// Seats the peer that countersigned a recovery, and dismisses all but that and the survivors.
+    fn recover(&mut self, recovery: Countersigned, scheme: Scheme) {
+        let (round, Countersigned { terms, application, .. }) = (self.head + 1, &recovery);
+        _ = self.change(round, OWNER, &Change::Join(application.clone()), scheme);
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.reinstate(application);
+        let goes = |slot, it: &Member| it.contact.id != terms.peer && !terms.keeps(slot);
+        let going = Vec::from_iter(roster.members().filter(|&(slot, it)| goes(slot, it)));
+        let spread = going.iter().step_by(going.len().div_ceil(MAX_DISMISSED).max(1));
+        let dismissed = spread.map(|(_, member)| member.contact);
+        let dismissed = dismissed.chain(roster.former().iter().copied()).collect();
+        roster.dismiss_all(round, goes);
+        self.succession.forget_evictions(roster);
+        Arc::make_mut(&mut self.small_councils).on_recovery();
+        self.index_councils().expect("every seat still has a vote key");
+        Arc::make_mut(&mut self.recoveries).push(Enacted { recovery, dismissed });
+    }
+
+    /// Evicts the silent, and fixes the council of the term after next.
+    fn end_term(&mut self) {
+        // Nobody could answer an accusation in the rounds that a recovery declared empty.
+        let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
+        // Nor in those that clocks jumped over.
+        let could_answer = could_answer && self.hurry_to + WINDOW <= self.head;
+        let roster = Arc::make_mut(&mut self.roster);
+        let (council, when) = (&self.terms[0].council, (self.head, self.heard));
+        let seats = (council.slots(), council.len().saturating_sub(council.thresholds().quorum()));
+        let evicted = if could_answer { roster.evict(when, seats) } else { 0 };
+        self.succession.count(roster, self.head, evicted);
+        let council = self.succession.next(roster, &self.terms[1].council, self.head, &self.chain);
+        let is_new = !council.checks_like(&self.terms[1].council);
+        // The anchors of a recovery's own terms differ too, even if the same seats sit on.
+        if is_new || self.terms[1].anchor.recovered != self.recovered() {
+            self.council_since = self.head + WINDOW;
+        }
+        let small_councils = Arc::make_mut(&mut self.small_councils);
+        small_councils.on_council((self.head, &self.chain), (&council, is_new), &self.roster);
+        self.terms.rotate_left(1);
+        let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
+        self.terms[1] = Term { anchor, council };
+    }
+
+    /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
+    /// number or passes the rate limit is void; an honest publisher then stamps its events again.
+    fn count(&mut self, round: Round, parcel: &Parcel, scheme: Scheme, work: &mut Work) -> bool {
+        let (name, slot) = (parcel.header.name, parcel.header.name.slot);
+        if parcel.header.round != round || self.roster.active(slot, round).is_none() {
+            return false;
+        }
+        if self.roster.is_accused(slot) {
+            Arc::make_mut(&mut self.roster).acquit(slot);
+        }
+        if name.index == HELLO_INDEX {
+            self.account_mut(slot).next_hello = round + HELLO_ROUNDS;
+            self.note_trust(parcel);
+        }
+        if !name.is_ordinary() || self.shares.is_suspended(slot, round) {
+            return false;
+        }
+        let limit = self.limits.usage();
+        let account = self.account_mut(slot);
+        account.usage.add(round, parcel.bytes.len());
+        if parcel.header.sequence != account.sequence || account.usage.at(round) > limit {
+            return false;
+        }
+        account.sequence = account.sequence.wrapping_add(1);
+        for item in parcel.items() {
+            match item {
+                Item::Change(Change::Snapshot(report)) => {
+                    self.snapshots.report(parcel.author, report)
+                }
+                // Every peer spends a millisecond on each such key, and an honest sponsor checks it first.
+                Item::Change(change) => {
+                    if work.allows(slot, &change)
+                        && self.change(round, slot, &change, scheme).is_err()
+                    {
+                        self.account_mut(slot).usage.add(round, FALSE_KEY_BYTES);
+                        return false;
+                    }
+                }
+                Item::Event(..) | Item::Piece(_) => {}
+            }
+        }
+        true
+    }
+
+    /// Whether seats have gone on from trusted logs, so that a position may have had two events.
+    pub fn may_reuse_positions(&self) -> bool {
+        matches!(self.numbering, Numbering::Reused { .. })
+    }
+
+    /// Takes a seat's word that its log was trusted. Liars could use that to turn readers away for good, so it takes
+    /// more seats than may lie. Fewer old logs than that are within the bound, and lose nothing.
+    fn note_trust(&mut self, hello: &Parcel) {
+        let council = &self.terms[0].council;
+        if self.may_reuse_positions()
+            || council.seat_of(hello.author).is_none()
+            || !hello.items().any(|it| it == Item::Change(Change::Trusted))
+        {
+            return;
+        }
+        let presence = self.numbering.has_presence();
+        let mut by = match &mut self.numbering {
+            Numbering::Doubted { by, .. } => std::mem::take(by),
+            _ => Vec::new(),
+        };
+        by.retain(|&it| it != hello.author && council.seat_of(it).is_some());
+        by.push(hello.author);
+        self.numbering = if by.len() > council.thresholds().liars {
+            Numbering::Reused { presence }
+        } else {
+            Numbering::Doubted { presence, by }
+        };
+    }
+
+    fn change(
+        &mut self,
+        round: Round,
+        author: Slot,
+        change: &Change,
+        scheme: Scheme,
+    ) -> Result<(), FalseKey> {
+        if let Change::Join(it) = change
+            && it.vote_key.is_some()
+            && !(self.voters.is_empty() || self.voters.contains(&it.contact.id) || author == OWNER)
+        {
+            return Ok(());
+        }
+        let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
+        if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
+            *self.account_mut(new) = Account::default();
+            self.shares.forget(new);
+        }
+        if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {
+            Arc::make_mut(&mut self.small_councils).on_abdication(member.contact.id, **abdication);
+        }
+        // Members with no vote are outside the bound on liars, so they must not move the clock.
+        if matches!(change, Change::LeaveSoon) && self.roster.has_vote_key(author) {
+            self.hurry_to = self.hurry_to.max(self.end_of_leaves().unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    fn pass_milestone(&mut self) {
+        self.keys.trim(self.time, self.roster.staying());
+        let due = CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64;
+        if self.head.since(self.checkpoint.0) >= CHECKPOINT_ROUNDS
+            || self.bytes.saturating_sub(self.checkpoint.2) >= due.max(MIN_CHECKPOINT_BYTES)
+        {
+            self.checkpoint = (self.head, self.position, self.bytes);
+        }
+    }
+
+    fn fingerprint(&self) -> Hash {
+        blake3::hash(&outline(&pack(self))).into()
+    }
+}
+
+fn is_milestone(round: Round) -> bool {
+    round.0.is_multiple_of(MILESTONE_ROUNDS)
+}

@@ -1,0 +1,46 @@
+//! What all peers of a Murmuration world compute alike: parcels, the roster, councils, proofs, and the ledger that
+//! sealed rounds advance.
+//!
+//! Nothing here knows the time, a link or a disk, so it builds for WebAssembly. `murmuration-core` has the
+//! protocol that seals rounds, and its front page has the glossary.
+//!
+//! | Modules | Have |
+//! |---|---|
+//! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
+//! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
+//! | [`roster`], [`change`], [`gate`] | Who is a member |
+//! | [`recovery`], [`histories`] | What the owner can overrule |
+//! | [`parcel`] | Signed events |
+//! | [`params`] | The numbers that follow from a world's size |
+//! | [`types`], [`vote`] | Plain values; the rules of the vote |
+
+#![forbid(unsafe_code)]
+#![expect(
+    missing_docs,
+    reason = "much is public only for the core, and is named by its type's comment"
+)]
+
+pub mod block;
+mod census;
+pub mod change;
+pub mod council;
+pub mod draw;
+pub mod gate;
+pub mod histories;
+pub mod keys;
+#[cfg(feature = "lab")]
+mod lab;
+pub mod ledger;
+pub mod marks;
+pub mod memo;
+mod numbering;
+pub mod params;
+pub mod parcel;
+pub mod recovery;
+pub mod roster;
+pub mod shares;
+pub mod small_councils;
+pub mod snapshots;
+pub mod sum;
+pub mod types;
+pub mod vote;

@@ -1,0 +1,356 @@
+//! BLS signatures, of which any number on one message add up to a single one.
+//!
+//! The scheme is BLS12-381 with signatures in G1 and proofs of possession
+//! (draft-irtf-cfrg-bls-signature, section 3.3), as the `blst` library implements it.
+
+use std::sync::{Arc, OnceLock};
+
+use blst::BLST_ERROR::BLST_SUCCESS;
+use blst::min_sig::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// In the lab, a secret that ends like this is the negative of the one that ends in zeros.
+#[cfg(feature = "lab")]
+const NEGATIVE: [u8; 8] = *b"negative";
+
+/// The secret with which a peer signs its votes.
+#[derive(Clone, Copy)]
+pub struct VoteSecret(pub [u8; 32]);
+
+/// The public half of a [`VoteSecret`]. Clones share the work of decompressing it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoteKey(Arc<Key>);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Key {
+    bytes: [[u8; 32]; 3],
+    #[serde(skip)]
+    point: OnceLock<Option<Box<PublicKey>>>,
+}
+
+/// One signature, or the sum of several.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteSignature(pub [[u8; 16]; 3]);
+
+/// Keys that each signed one message the same number of times.
+pub struct Cosigners<'a> {
+    pub message: &'a [u8],
+    pub keys: Vec<&'a VoteKey>,
+    pub times: u8,
+}
+
+/// How votes are signed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scheme {
+    /// With BLS.
+    #[default]
+    Bls,
+    /// With the same algebra in 64-bit integers, which anyone could forge. Simulations use it to
+    /// save time: a signature has its true size, and a false sum fails as it would.
+    #[cfg(feature = "lab")]
+    Insecure,
+}
+
+impl PartialEq for VoteKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.bytes == other.0.bytes
+    }
+}
+
+impl Eq for VoteKey {}
+
+impl VoteKey {
+    fn from_bytes(bytes: &[u8; 96]) -> Self {
+        let bytes = bytes.as_chunks().0.try_into().expect("three thirds");
+        Self(Arc::new(Key { bytes, point: OnceLock::new() }))
+    }
+
+    fn point(&self) -> Option<&PublicKey> {
+        let decompress = || PublicKey::uncompress(self.0.bytes.as_flattened()).ok().map(Box::new);
+        self.0.point.get_or_init(decompress).as_deref()
+    }
+}
+
+impl VoteSignature {
+    fn from_bytes(bytes: [u8; 48]) -> Self {
+        Self(bytes.as_chunks().0.try_into().expect("three thirds"))
+    }
+
+    fn point(&self) -> Option<Signature> {
+        Signature::uncompress(self.0.as_flattened()).ok()
+    }
+}
+
+impl VoteSecret {
+    /// Two secrets whose BLS keys are k and −k, as two liars can arrange.
+    #[cfg(feature = "lab")]
+    pub fn cancelling_pair(seed: [u8; 24]) -> [Self; 2] {
+        [[0; 8], NEGATIVE].map(|end| Self([&seed[..], &end].concat().try_into().expect("32 bytes")))
+    }
+
+    /// The compressed point that `compute` makes with this secret's scalar.
+    fn point<const N: usize>(&self, compute: impl Fn(SecretKey) -> [u8; N]) -> [u8; N] {
+        #[cfg(feature = "lab")]
+        if self.0.ends_with(&NEGATIVE) {
+            let mut point = Self::cancelling_pair(super::codec::prefix(&self.0))[0].point(compute);
+            point[0] ^= 1 << 5; // The sign.
+            return point;
+        }
+        compute(SecretKey::key_gen(&self.0, &[]).expect("32 bytes are enough"))
+    }
+}
+
+impl Scheme {
+    /// The public half of a secret.
+    pub fn key(self, secret: &VoteSecret) -> VoteKey {
+        match self {
+            Self::Bls => VoteKey::from_bytes(&secret.point(|it| it.sk_to_pk().compress())),
+            #[cfg(feature = "lab")]
+            Self::Insecure => Integers::key(secret),
+        }
+    }
+
+    #[doc(hidden)]
+    pub fn sign(self, secret: &VoteSecret, message: &[u8]) -> VoteSignature {
+        self.sign_as(VOTE_SUITE, secret, message)
+    }
+
+    /// Shows that a key's owner has its secret, so that the key cannot have been chosen to cancel
+    /// others in a sum.
+    pub(crate) fn prove_possession(self, secret: &VoteSecret) -> VoteSignature {
+        self.sign_as(POSSESSION_SUITE, secret, self.key(secret).0.bytes.as_flattened())
+    }
+
+    fn sign_as(self, suite: &[u8], secret: &VoteSecret, message: &[u8]) -> VoteSignature {
+        match self {
+            Self::Bls => VoteSignature::from_bytes(
+                secret.point(|it| it.sign(message, suite, &[]).compress()),
+            ),
+            #[cfg(feature = "lab")]
+            Self::Insecure => Integers::sign(secret, message),
+        }
+    }
+
+    pub(crate) fn is_possessed(self, key: &VoteKey, proof: &VoteSignature) -> bool {
+        let message = key.0.bytes.as_flattened();
+        match self {
+            Self::Bls => key.point().zip(proof.point()).is_some_and(|(key, proof)| {
+                proof.verify(true, message, POSSESSION_SUITE, &[], key, true) == BLST_SUCCESS
+            }),
+            #[cfg(feature = "lab")]
+            Self::Insecure => {
+                Integers::verify(proof, &[Cosigners { message, keys: vec![key], times: 1 }])
+            }
+        }
+    }
+
+    /// Decompresses a key ahead of its first use.
+    #[doc(hidden)]
+    pub fn prepare(self, key: &VoteKey) {
+        if self == Self::Bls {
+            key.point();
+        }
+    }
+
+    /// The sum of some signatures, unless there are none or one is malformed.
+    pub fn sum(self, signatures: impl Iterator<Item = VoteSignature>) -> Option<VoteSignature> {
+        match self {
+            Self::Bls => {
+                let points: Vec<_> = signatures.map(|it| it.point()).collect::<Option<_>>()?;
+                let sum = AggregateSignature::aggregate(&Vec::from_iter(&points), false).ok()?;
+                Some(VoteSignature::from_bytes(sum.to_signature().compress()))
+            }
+            #[cfg(feature = "lab")]
+            Self::Insecure => Integers::add(signatures),
+        }
+    }
+
+    /// Whether `sum` is exactly what these keys signed. Their possession must have been checked.
+    #[doc(hidden)]
+    pub fn verify(self, sum: &VoteSignature, groups: &[Cosigners]) -> bool {
+        match self {
+            Self::Bls => verify_bls(sum, groups).is_some(),
+            #[cfg(feature = "lab")]
+            Self::Insecure => Integers::verify(sum, groups),
+        }
+    }
+}
+
+fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
+    let (mut messages, mut keys) = (Vec::new(), Vec::new());
+    for groups in groups.chunk_by(|a, b| a.message == b.message) {
+        // Liars choose the times, so the work must not grow with their sum.
+        let [mut total, mut at_least] =
+            [AggregatePublicKey::from_public_key(&PublicKey::default()); 2];
+        for times in (1..=groups.iter().map(|group| group.times).max()?).rev() {
+            for group in groups.iter().filter(|group| group.times == times) {
+                let points: Vec<_> =
+                    group.keys.iter().map(|key| key.point()).collect::<Option<_>>()?;
+                at_least.add_aggregate(&AggregatePublicKey::aggregate(&points, false).ok()?);
+            }
+            total.add_aggregate(&at_least);
+        }
+        // Two liars' keys may cancel, and then so do their signatures. That must not spoil the rest.
+        if total.to_public_key() != PublicKey::default() {
+            messages.push(groups[0].message);
+            keys.push(total.to_public_key());
+        }
+    }
+    // If all the keys cancel, the true sum is the point at infinity, which the library rejects.
+    if keys.is_empty() && !groups.is_empty() {
+        let infinity = Signature::uncompress(&[&[0xc0][..], &[0; 47]].concat()).ok()?;
+        return (sum.point()? == infinity).then_some(());
+    }
+    let keys = Vec::from_iter(&keys);
+    (sum.point()?.aggregate_verify(true, &messages, VOTE_SUITE, &keys, false) == BLST_SUCCESS)
+        .then_some(())
+}
+
+/// The arithmetic of [`Scheme::Insecure`].
+#[cfg(feature = "lab")]
+struct Integers;
+
+#[cfg(feature = "lab")]
+impl Integers {
+    fn number(bytes: &[u8]) -> u64 {
+        u64::from_le_bytes(*bytes.first_chunk().expect("every value here has eight bytes"))
+    }
+
+    fn hash(message: &[u8]) -> u64 {
+        Self::number(blake3::hash(message).as_bytes()) | 1
+    }
+
+    fn signature(number: u64) -> VoteSignature {
+        VoteSignature([u128::from(number).to_le_bytes(), [0; 16], [0; 16]])
+    }
+
+    fn key(secret: &VoteSecret) -> VoteKey {
+        let mut bytes = [0; 96];
+        bytes[..8].copy_from_slice(&Self::hash(&secret.0).to_le_bytes());
+        VoteKey::from_bytes(&bytes)
+    }
+
+    fn sign(secret: &VoteSecret, message: &[u8]) -> VoteSignature {
+        Self::signature(Self::hash(&secret.0).wrapping_mul(Self::hash(message)))
+    }
+
+    fn add(signatures: impl Iterator<Item = VoteSignature>) -> Option<VoteSignature> {
+        signatures.map(|it| Self::number(&it.0[0])).reduce(u64::wrapping_add).map(Self::signature)
+    }
+
+    fn verify(sum: &VoteSignature, groups: &[Cosigners]) -> bool {
+        let signed = groups.iter().map(|group| {
+            let key = group
+                .keys
+                .iter()
+                .map(|key| Self::number(&key.0.bytes[0]))
+                .fold(0, u64::wrapping_add);
+            Self::signature(
+                key.wrapping_mul(Self::hash(group.message)).wrapping_mul(group.times.into()),
+            )
+        });
+        Self::add(signed) == Some(*sum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sum_holds_only_for_exactly_those_who_signed() {
+        let scheme = Scheme::Bls;
+        let secrets = [1, 2, 3].map(|byte| VoteSecret([byte; 32]));
+        let [a, b, c] = &secrets.map(|secret| scheme.key(&secret));
+        let signed = [(0, b"x"), (1, b"x"), (1, b"x"), (2, b"y")];
+        let sum = scheme.sum(signed.iter().map(|&(by, text)| scheme.sign(&secrets[by], text)));
+        let holds = |claims: &[(&[u8; 1], &VoteKey, u8)]| {
+            let groups = claims.iter().map(|&(message, key, times)| Cosigners {
+                message,
+                keys: vec![key],
+                times,
+            });
+            scheme.verify(&sum.unwrap(), &Vec::from_iter(groups))
+        };
+        assert!(holds(&[(b"x", a, 1), (b"x", b, 2), (b"y", c, 1)]));
+        assert!(!holds(&[(b"x", a, 1), (b"x", b, 1), (b"y", c, 1)]));
+        assert!(!holds(&[(b"x", a, 1), (b"x", b, 2), (b"x", c, 1)]));
+        assert!(!holds(&[(b"x", a, 1), (b"x", b, 2)]));
+        assert!(!holds(&[]));
+    }
+
+    /// A collector passes on a sum of votes that it has checked one by one, so every such sum must hold.
+    #[test]
+    fn a_true_sum_holds_whichever_keys_cancel_in_it_and_a_false_one_never_does() {
+        let (scheme, [k, minus_k]) = (Scheme::Bls, VoteSecret::cancelling_pair([7; 24]));
+        let secrets = [k, minus_k, VoteSecret([1; 32])];
+        let keys = secrets.map(|secret| scheme.key(&secret));
+        assert!(scheme.is_possessed(&keys[1], &scheme.prove_possession(&minus_k)));
+        let claims = [(b"x", 0), (b"x", 1), (b"x", 2), (b"y", 0), (b"y", 1)];
+        let signatures = claims.map(|(message, by)| scheme.sign(&secrets[by], message));
+        let infinity = scheme.sum(signatures[..2].iter().copied()).unwrap();
+        assert_eq!(infinity.0[0][0], 0xc0);
+        // Each signature is in the sum up to twice.
+        for digits in 1..3u8.pow(5) {
+            let times = [1, 3, 9, 27, 81].map(|place| digits / place % 3);
+            let parts = (0..5).flat_map(|it| std::iter::repeat_n(signatures[it], times[it].into()));
+            let groups = claims.iter().zip(times).filter(|&(_, times)| times > 0);
+            let groups = Vec::from_iter(groups.map(|(&(message, by), times)| Cosigners {
+                message,
+                keys: vec![&keys[by]],
+                times,
+            }));
+            let sum = scheme.sum(parts).unwrap();
+            assert!(scheme.verify(&sum, &groups), "{times:?}");
+            let other = if sum == infinity { signatures[0] } else { infinity };
+            assert!(!scheme.verify(&other, &groups), "{times:?}");
+        }
+    }
+
+    /// The source of the times in [`crate::params`]. Run it with `--release`, `--ignored` and
+    /// `--nocapture`.
+    #[test]
+    #[ignore = "measures, and checks no speed"]
+    #[expect(clippy::disallowed_methods, reason = "it times the library")]
+    fn print_how_long_signatures_take() {
+        fn time<T>(what: &str, each: u32, work: impl Fn() -> T) {
+            let once = |_| {
+                let start = std::time::Instant::now();
+                std::hint::black_box(work());
+                start.elapsed() / each
+            };
+            let mut times = Vec::from_iter((0..201).map(once));
+            times.sort_unstable();
+            println!("{what}: least {:?}, median {:?}", times[0], times[100]);
+        }
+        let (scheme, message) = (Scheme::Bls, &[7; 100]);
+        let secret = |seat: u16| VoteSecret(blake3::hash(&seat.to_le_bytes()).into());
+        let keys = Vec::from_iter((0..1201).map(|seat| scheme.key(&secret(seat))));
+        let votes = Vec::from_iter((0..1201).map(|seat| scheme.sign(&secret(seat), message)));
+        time("sign", 1, || scheme.sign(&secret(0), message));
+        time("add", 32, || scheme.sum(votes[..32].iter().copied()));
+        for signers in [1, 1201] {
+            let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
+            let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];
+            time(&format!("check {signers}"), 1, || assert!(scheme.verify(&sum, &group)));
+        }
+        // The worst that liars can make: each of 255 is in the sum a different number of times.
+        let many = |times: u8| std::iter::repeat_n(votes[usize::from(times)], times.into());
+        let sum = scheme.sum((1..=255).flat_map(many)).unwrap();
+        let group = |times| Cosigners { message, keys: vec![&keys[usize::from(times)]], times };
+        let groups = Vec::from_iter((1..=255).map(group));
+        time("check 255, padded", 1, || assert!(scheme.verify(&sum, &groups)));
+    }
+
+    #[test]
+    fn a_proof_of_possession_is_for_one_key_and_is_no_vote() {
+        let (scheme, secret) = (Scheme::Bls, VoteSecret([1; 32]));
+        let (key, proof) = (scheme.key(&secret), scheme.prove_possession(&secret));
+        assert!(scheme.is_possessed(&key, &proof));
+        assert!(!scheme.is_possessed(&scheme.key(&VoteSecret([2; 32])), &proof));
+        assert!(!scheme.is_possessed(&key, &scheme.sign(&secret, key.0.bytes.as_flattened())));
+    }
+}

@@ -1,0 +1,118 @@
+//! Reading and writing the numbers of the hand-packed formats.
+
+/// Bytes that do not parse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed input")]
+pub struct Malformed;
+
+/// A BLAKE3 hash.
+pub type Hash = [u8; 32];
+
+/// Enough of a chain hash that no one can match a given history with another. To make *two* that match
+/// takes 2⁶⁴ tries.
+pub type ChainHash = [u8; 16];
+
+/// Text that is not a key, a contact or an event ID.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected {0}")]
+pub struct ParseError(pub(crate) &'static str);
+
+/// The unread part of some input.
+#[derive(Clone, Debug)]
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn take(&mut self, count: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..count).ok_or(Malformed)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        self.take(N)?.try_into().map_err(|_| Malformed)
+    }
+
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.0.split_off_first().copied().ok_or(Malformed)
+    }
+
+    pub fn short(&mut self) -> Result<u16, Malformed> {
+        self.array().map(u16::from_le_bytes)
+    }
+
+    /// A LEB128 number of at most 56 bits, so that sums and small products of them cannot overflow.
+    pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
+        let mut value = 0;
+        for shift in (0..56).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return T::try_from(value).map_err(|_| Malformed);
+            }
+        }
+        Err(Malformed)
+    }
+
+    /// A length, then that many bytes.
+    pub fn sized(&mut self) -> Result<&'a [u8], Malformed> {
+        let length = self.number()?;
+        self.take(length)
+    }
+}
+
+pub fn put_number(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+pub fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_number(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// The postcard form of one of our own values.
+pub fn pack(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types always encode")
+}
+
+/// The value whose postcard form is exactly `bytes`.
+pub fn unpack<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// The first `N` bytes of a hash.
+pub fn prefix<const N: usize>(hash: &[u8; 32]) -> [u8; N] {
+    *hash.first_chunk().expect("a prefix is no longer than its hash")
+}
+
+/// Lets people copy and paste a value, as `murmuration-KIND-1:` and its postcard form in hex.
+macro_rules! text_form {
+    ($name:ident, $kind:literal) => {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(
+                    f,
+                    "murmuration-{}-1:{}",
+                    $kind,
+                    hex::encode(crate::types::codec::pack(self))
+                )
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = crate::types::codec::ParseError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let digits = text.trim().strip_prefix(concat!("murmuration-", $kind, "-1:"));
+                let bytes = digits.and_then(|digits| hex::decode(digits).ok());
+                let expected = concat!("a whole line that starts with murmuration-", $kind, "-1:");
+                let value = bytes.and_then(|bytes| crate::types::codec::unpack(&bytes).ok());
+                value.ok_or(crate::types::codec::ParseError(expected))
+            }
+        }
+    };
+}
+pub(crate) use text_form;

@@ -1,0 +1,9 @@
+//! Order statistics over small samples.
+
+/// The value that this share of the values does not pass.
+pub fn quantile<T: PartialOrd + Copy>(values: impl Iterator<Item = T>, share: f64) -> Option<T> {
+    let mut values: Vec<T> = values.collect();
+    let index = (values.len().checked_sub(1)? as f64 * share).round() as usize;
+    let order = |a: &T, b: &T| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal);
+    Some(*values.select_nth_unstable_by(index, order).1)
+}
