@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::parcel::{Item, Parcel, ParcelSet};
-use crate::sum::Sum;
+use crate::proof::Proof;
 use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Round, Timestamp};
 
 /// The events that one round delivered. There may be none.
@@ -29,7 +29,7 @@ pub struct Block {
     pub counted: Arc<[bool]>,
     /// The certificate that sealed it. A round that the owner dictated has none.
     #[doc(hidden)]
-    pub proof: Option<Arc<Sum>>,
+    pub proof: Option<Proof>,
     #[serde(skip)]
     events: Arc<[Event]>,
     /// For each event, the hash of its idempotency key.
@@ -48,7 +48,7 @@ struct Stored(
     Hash,
     Arc<ParcelSet>,
     Vec<bool>,
-    Option<Arc<Sum>>,
+    Option<Proof>,
 );
 
 impl From<Stored> for Block {

@@ -11,8 +11,8 @@ use crate::roster::{Member, Roster};
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, PeerId, Round, Scheme, VoteKey, VoteSecret};
-use crate::vote::{Memory, Step, Thresholds};
+use crate::types::{Hash, Malformed, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::vote::{Memory, Thresholds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Council {
@@ -296,11 +296,6 @@ impl Notary {
             (false, _) => Verdict::False,
         }
     }
-}
-
-/// Whether a sum would seal `round`, if it is a certificate.
-pub fn would_seal(sum: &Sum, round: Round) -> bool {
-    sum.statement.step == Step::Precommit && sum.statement.rounds().any(|its| its == round)
 }
 
 /// The members that signed both of two conflicting certificates, if those are for the same step of

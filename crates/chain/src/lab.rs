@@ -12,7 +12,7 @@ use crate::types::{Contact, Identity, Scheme, VoteSecret, World};
 impl Ledger {
     /// The first checkpoint of a world of so many founders, who share one vote key.
     pub fn of(members: u32) -> Self {
-        let key = Scheme::Insecure.key(&VoteSecret([0; 32]));
+        let key = Scheme::Bls.key(&VoteSecret([0; 32]));
         let contact = |number: u32| Contact {
             id: Identity::from_secret(blake3::hash(&number.to_le_bytes()).into()).id(),
             addr: ([127, 0, 0, 1], 1).into(),
@@ -34,6 +34,6 @@ impl Block {
 
     /// The proof that sealed it, which any member can show again.
     pub fn proof(&self) -> Option<Arc<Sum>> {
-        self.proof.clone()
+        Some(self.proof.as_ref()?.sum().clone())
     }
 }

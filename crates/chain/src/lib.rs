@@ -6,6 +6,7 @@
 //!
 //! | Modules | Have |
 //! |---|---|
+//! | [`verifier`], [`proof`] | The check of a round from anyone, and what *sealed* means |
 //! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
 //! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
 //! | [`roster`], [`change`], [`gate`] | Who is a member |
@@ -36,6 +37,7 @@ pub mod memo;
 mod numbering;
 pub mod params;
 pub mod parcel;
+pub mod proof;
 pub mod recovery;
 pub mod roster;
 pub mod shares;
@@ -43,4 +45,5 @@ pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
 pub mod types;
+pub mod verifier;
 pub mod vote;

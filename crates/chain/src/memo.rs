@@ -13,7 +13,7 @@ use bytes::Bytes;
 use crate::block::Block;
 use crate::ledger::Ledger;
 use crate::parcel::{Parcel, ParcelSet, Scope};
-use crate::sum::Sum;
+use crate::proof::Sealed;
 use crate::types::{Hash, PeerId, Scheme};
 
 /// How a peer computes pure results. A real peer has the default, which remembers nothing.
@@ -77,12 +77,7 @@ impl Shared {
 
     /// Applies the next round's sealed set to `ledger`.
     #[doc(hidden)]
-    pub fn apply(
-        &self,
-        ledger: &mut Arc<Ledger>,
-        set: Arc<ParcelSet>,
-        proof: Option<Arc<Sum>>,
-    ) -> Arc<Block> {
+    pub fn apply(&self, ledger: &mut Arc<Ledger>, Sealed { set, proof }: Sealed) -> Arc<Block> {
         #[cfg(feature = "lab")]
         if let Some(tables) = &self.tables {
             return tables.apply(ledger, (set, proof), self.scheme);

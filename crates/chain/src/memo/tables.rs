@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use crate::block::Block;
 use crate::ledger::Ledger;
 use crate::parcel::{Parcel, ParcelSet};
-use crate::sum::Sum;
+use crate::proof::Proof;
 use crate::types::codec::{pack, prefix};
 use crate::types::{Hash, PeerId, Round, Scheme};
 
@@ -113,7 +113,7 @@ impl Tables {
     pub fn apply(
         &self,
         ledger: &mut Arc<Ledger>,
-        (set, proof): (Arc<ParcelSet>, Option<Arc<Sum>>),
+        (set, proof): (Arc<ParcelSet>, Option<Proof>),
         scheme: Scheme,
     ) -> Arc<Block> {
         let application = (ledger.head, ledger.base, *set.hash());

@@ -8,7 +8,7 @@ use crate::chain::block::Block;
 use crate::chain::council::Term;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, Parcel, ParcelId, ParcelSet};
-use crate::chain::sum::Sum;
+use crate::chain::proof::Proof;
 use crate::net::Net;
 use crate::order::round::OpenRound;
 use crate::params::{QUIET_BATCH, WINDOW};
@@ -144,7 +144,7 @@ impl Window {
     }
 
     /// The proof of a round that is open or recent, if this peer has it.
-    pub fn proof(&self, round: Round) -> Option<&Arc<Sum>> {
+    pub fn proof(&self, round: Round) -> Option<&Proof> {
         match self.recent(round) {
             Some(recent) => recent.block.proof.as_ref(),
             None => self.open(round)?.proof.as_ref(),

@@ -8,6 +8,7 @@ use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
+use crate::chain::proof::{Proof, Sealed};
 use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
 use crate::order::suggestion::{self, Choice, attempt_of};
@@ -131,7 +132,8 @@ impl Peer {
         let (round, step, digest) = (ledger.head + 1, Step::Precommit, set.digest());
         let anchor = ledger.term(round).anchor;
         let statement = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
-        self.deliver(set, self.sign_vote(statement, Memory::Sure).map(Arc::new));
+        let proof = self.sign_vote(statement, Memory::Sure).and_then(|it| Proof::of(&Arc::new(it)));
+        self.deliver(Sealed { set, proof });
     }
 
     /// Where the vote on the next round stands here, for whoever is debugging it.

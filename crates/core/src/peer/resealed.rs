@@ -10,9 +10,10 @@
 use std::sync::Arc;
 
 use super::{End, Peer, Replica};
-use crate::chain::council::{Term, Verdict, equivocators, would_seal};
+use crate::chain::council::{Term, equivocators};
 use crate::chain::histories::Lineage;
 use crate::chain::parcel::ParcelSet;
+use crate::chain::proof::Proof;
 use crate::chain::sum::Sum;
 use crate::io::output::{Output, Read};
 use crate::params::WINDOW;
@@ -37,7 +38,7 @@ fn tag(digest: Digest) -> u32 {
 #[derive(Default)]
 pub(super) struct Resealed {
     /// The rounds that this run has helped to seal before it found its fence, oldest first.
-    rounds: Vec<(Round, Term, Arc<Sum>)>,
+    rounds: Vec<(Round, Term, Proof)>,
     /// The history that they are in. If the owner recovers the world from them, they stand.
     history: HistoryId,
     /// The head from which this run has known its fence, and that the owner has gone on from a later round.
@@ -47,7 +48,7 @@ pub(super) struct Resealed {
 
 impl Peer {
     /// Takes the proof of the round after the head.
-    pub(super) fn note_resealed(&mut self, proof: &Arc<Sum>) {
+    pub(super) fn note_resealed(&mut self, proof: &Proof) {
         let Some(Replica { ledger, window, .. }) = &self.replica else { return };
         let round = ledger.head + 1;
         let term = ledger.term(round);
@@ -80,7 +81,7 @@ impl Peer {
             && set.parcels().iter().any(|it| self.publisher.has_in_flight(&it.hash))
     }
 
-    fn resealed_rounds(&self) -> &[(Round, Term, Arc<Sum>)] {
+    fn resealed_rounds(&self) -> &[(Round, Term, Proof)] {
         let is_current = self.replica.iter().any(|it| it.ledger.history() == self.resealed.history);
         if is_current { &self.resealed.rounds } else { &[] }
     }
@@ -117,7 +118,7 @@ impl Peer {
             block.proof.clone().filter(|it| tag(it.statement.digest) != theirs.1)
         });
         if let Some(proof) = rival {
-            self.net.send_message(peer, None, Message::Rival(proof));
+            self.net.send_message(peer, None, Message::Rival(proof.sum().clone()));
         }
     }
 
@@ -125,11 +126,11 @@ impl Peer {
     pub(super) fn on_rival(&mut self, rival: &Arc<Sum>) {
         let theirs = rival.statement;
         let conflict = self.resealed_rounds().iter().find(|(round, term, own)| {
-            would_seal(rival, *round)
+            rival.would_seal(*round)
                 && theirs.anchor == term.anchor
                 && theirs.digest != own.statement.digest
         });
-        let (Some((_, term, own)), Some(replica)) = (conflict.cloned(), &self.replica) else {
+        let (Some((round, term, own)), Some(replica)) = (conflict.cloned(), &self.replica) else {
             return;
         };
         let (ledger, council) = (&replica.ledger, &term.council);
@@ -142,7 +143,7 @@ impl Peer {
                 .any(|it| council.id(it.seat) == self.me && it.memory != Memory::Blank);
         let sits = !self.catchup.is_wary(ledger)
             && council.checks_like(&ledger.term(ledger.head + 1).council);
-        if !(has_forgotten || sits) || self.notary.judge(&term, rival) != Verdict::Certificate {
+        if !(has_forgotten || sits) || self.notary.prove(&term, round, rival).is_err() {
             return;
         }
         let others = (0..council.len() as u16).map(|seat| council.id(seat));

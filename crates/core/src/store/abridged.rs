@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::block::Block;
 use crate::chain::parcel::{Parcel, ParcelSet};
-use crate::chain::sum::Sum;
+use crate::chain::proof::Proof;
 use crate::store::record::{DecodeError, Note, NoteKind};
 use crate::types::{Hash, PeerId, Position, Round};
 
@@ -24,7 +24,7 @@ struct Abridged {
     set: Hash,
     /// Each parcel, and whether it counted.
     parcels: Vec<(Entry, bool)>,
-    proof: Option<Arc<Sum>>,
+    proof: Option<Proof>,
 }
 
 #[derive(Serialize, Deserialize)]

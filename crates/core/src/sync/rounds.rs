@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::council::{Notary, Verdict, would_seal};
+use crate::chain::council::Notary;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
-use crate::chain::parcel::ParcelSet;
+use crate::chain::proof::{Sealed, Unproved};
 use crate::chain::sum::Sum;
+use crate::chain::verifier::Verifier;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::store::record::Record;
@@ -27,8 +28,6 @@ const FIRST_ROUND_BYTES: u64 = 32 << 10;
 /// About how much is fetched ahead of the round that is next.
 const AHEAD_BYTES: u64 = 16 << 20;
 const MAX_AHEAD_ROUNDS: u64 = 8192;
-/// What a parcel's signature takes to check in a batch.
-const SIGNATURE_US: u64 = 27;
 
 /// One round, as a server sends it.
 #[derive(Serialize, Deserialize)]
@@ -50,16 +49,6 @@ impl TryFrom<Bytes> for ServedParcel {
     }
 }
 
-/// What a round that was served turns out to be.
-pub(super) enum Checked {
-    /// This set, with its proof unless the owner dictated it.
-    Sealed(Arc<ParcelSet>, Option<Arc<Sum>>),
-    /// The council has signed it in another history.
-    OtherHistory,
-    /// This server lied.
-    False(PeerId),
-}
-
 /// About the size of a round with these parcels.
 fn size<'a>(parcels: impl Iterator<Item = &'a ServedParcel>) -> u64 {
     (parcels.map(|it| it.0.len()).sum::<usize>() + size_of::<Sum>()) as u64
@@ -78,7 +67,7 @@ pub(super) fn pack_sets(shared: &Shared, from: Round, records: &[Record]) -> Opt
             Vec::from_iter(block.set.parcels().iter().map(|it| ServedParcel(it.bytes.clone())));
         bytes += size(parcels.iter());
         let is_new = last_proof.replace(&block.proof) != Some(&block.proof);
-        let proof = block.proof.clone().filter(|_| is_new);
+        let proof = block.proof.as_ref().filter(|_| is_new).map(|it| it.sum().clone());
         name.update(&block.chain).update(&pack(&proof));
         rounds.push(ServedRound { parcels, proof });
     }
@@ -103,8 +92,7 @@ pub(super) struct Rounds {
     held_bytes: u64,
     /// The size of the rounds that came last.
     round_bytes: u64,
-    /// The last proof that held. A quiet batch has one for all its rounds.
-    checked: Option<Arc<Sum>>,
+    verifier: Verifier,
     /// Who sent the round that was checked last.
     pub last_server: Option<PeerId>,
 }
@@ -115,7 +103,7 @@ impl Default for Rounds {
             served: BTreeMap::new(),
             held_bytes: 0,
             round_bytes: FIRST_ROUND_BYTES,
-            checked: None,
+            verifier: Verifier::default(),
             last_server: None,
         }
     }
@@ -170,45 +158,21 @@ impl Rounds {
         }
     }
 
-    /// Checks the round after the ledger's head, if it is here. No proof stands in for a publisher's signature.
+    /// Checks the round after the ledger's head, if it is here, and says who sent it.
     pub fn check_next(
         &mut self,
         ledger: &Ledger,
         notary: &mut Notary,
         shared: &Shared,
-    ) -> Option<Checked> {
+    ) -> Option<(PeerId, Result<Sealed, Unproved>)> {
         let round = ledger.head + 1;
         while let Some(&old) = self.served.keys().next().filter(|&&first| first < round) {
             self.remove(old);
         }
         let (server, ServedRound { parcels, proof }) = self.remove(round)?;
         self.last_server = Some(server);
-        let parse = |ServedParcel(bytes)| ledger.parse(bytes);
-        let Some(parcels) = parcels.into_iter().map(parse).collect::<Option<Vec<_>>>() else {
-            return Some(Checked::False(server));
-        };
-        let set = Arc::new(ParcelSet::from(parcels));
-        if ledger.is_dictated(&set) {
-            return Some(Checked::Sealed(set, None));
-        }
-        let fits = |it: &Arc<Sum>| would_seal(it, round) && it.statement.digest == set.digest();
-        let verdict = match proof.as_ref().filter(|it| fits(it) && !ledger.is_recovering()) {
-            Some(_) if proof == self.checked => Verdict::Certificate,
-            Some(proof) => notary.judge(ledger.term(round), proof),
-            None => Verdict::False,
-        };
-        Some(match verdict {
-            Verdict::Certificate => {
-                notary.spent_us += SIGNATURE_US * set.parcels().len() as u64;
-                if !shared.verify_set(&ledger.scope(round), &set) {
-                    return Some(Checked::False(server));
-                }
-                self.checked.clone_from(&proof);
-                Checked::Sealed(set, proof)
-            }
-            Verdict::OtherHistory => Checked::OtherHistory,
-            Verdict::False => Checked::False(server),
-        })
+        let parcels = parcels.into_iter().map(|it| it.0);
+        Some((server, self.verifier.check((notary, shared), ledger, parcels, proof.as_ref())))
     }
 }
 

@@ -21,14 +21,13 @@
 //! make those, or the owner has listed peers that promise to stay.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::block::chained;
 use crate::chain::ledger::Ledger;
 use crate::chain::marks::Mark;
 use crate::chain::parcel::ParcelSet;
-use crate::chain::sum::Sum;
+use crate::chain::proof::Sealed;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
@@ -60,14 +59,13 @@ const MOST_BYTES: (u64, u64) = (32 << 20, 16 * WINDOW);
 
 /// A round whose proof holds.
 pub(super) struct Held {
-    pub set: Arc<ParcelSet>,
-    pub proof: Option<Arc<Sum>>,
+    pub round: Sealed,
     pub server: Option<PeerId>,
 }
 
 impl Held {
     fn bytes(&self) -> u64 {
-        self.set.parcels().iter().map(|it| it.bytes.len() as u64).sum()
+        self.round.set.parcels().iter().map(|it| it.bytes.len() as u64).sum()
     }
 }
 
@@ -321,7 +319,7 @@ impl Vetting {
             let (rounds, bytes, marks, chains, is_stuck) = Default::default();
             Run { rounds, bytes, tip: own.clone(), marks, chains, is_stuck }
         });
-        run.tip.apply(held.set.clone(), scheme);
+        run.tip.apply(held.round.set.clone(), scheme);
         run.marks.extend(Mark::of(&run.tip));
         run.chains.push_back(run.tip.chain);
         run.bytes += held.bytes();
