@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use super::{Peer, Replica};
-use crate::chain::block::Block;
-use crate::chain::change::{Abdication, Change, Line, Slot};
+use crate::chain::change::{Change, Line, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
+use crate::chain::proof::{Proof, Sealed};
 use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
 use crate::order::suggestion::{self, Choice, attempt_of};
@@ -34,21 +34,6 @@ pub struct Bearings {
     pub sequence: u16,
     /// How many members the world has.
     pub members: usize,
-}
-
-impl Block {
-    /// The abdications that it has sealed, which any member can show again.
-    pub fn abdications(&self) -> Vec<Abdication> {
-        let items = self.set.parcels().iter().flat_map(|parcel| parcel.items());
-        let word =
-            |item| if let Item::Change(Change::Abdicate(it)) = item { Some(*it) } else { None };
-        items.filter_map(word).collect()
-    }
-
-    /// The proof that sealed it, which any member can show again.
-    pub fn proof(&self) -> Option<Arc<Sum>> {
-        self.proof.clone()
-    }
 }
 
 impl Peer {
@@ -147,7 +132,8 @@ impl Peer {
         let (round, step, digest) = (ledger.head + 1, Step::Precommit, set.digest());
         let anchor = ledger.term(round).anchor;
         let statement = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
-        self.deliver(set, self.sign_vote(statement, Memory::Sure).map(Arc::new));
+        let proof = self.sign_vote(statement, Memory::Sure).and_then(|it| Proof::of(&Arc::new(it)));
+        self.deliver(Sealed { set, proof });
     }
 
     /// Where the vote on the next round stands here, for whoever is debugging it.
