@@ -5,10 +5,12 @@
 #![cfg(unix)]
 
 mod api;
+mod batches;
 mod browser;
 mod commands;
 mod council;
 mod crashes;
+mod cursors;
 mod demo;
 mod disks;
 mod friends;
