@@ -35,7 +35,7 @@ PUBLISHERS = ["python-peer", "python-client", "node-peer", "node-client", "cshar
 class Daemon:
     def __init__(self, folder: Path, name: str, *how: str) -> None:
         self.data = folder / name
-        self.command = [PROGRAM, "run", "--world", folder / "world", "--data", self.data, *how]
+        self.command = [PROGRAM, "run", f"--world={folder}/world", f"--data={self.data}", *how]
         self.start()
 
     def start(self) -> None:
@@ -89,9 +89,9 @@ def command(publisher: str, folder: Path) -> list[str]:
     return ["env", *paths, "mono", str(program)]
 
 
-def usage(process: subprocess.Popen[Any]) -> tuple[int, float]:
-    """Its resident MiB, and its seconds of processor time."""
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+def usage(pid: int) -> tuple[int, float]:
+    """A process's resident MiB, and its seconds of processor time."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     return int(fields[21]) * os.sysconf("SC_PAGESIZE") >> 20, seconds
 
@@ -99,7 +99,7 @@ def usage(process: subprocess.Popen[Any]) -> tuple[int, float]:
 def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        subprocess.run([PROGRAM, "world", "new", "--out", folder / "world"], capture_output=True)
+        subprocess.check_output([PROGRAM, "world", "new", "--out", folder / "world"])
         host = Daemon(folder, "witness", "--found")
         cleanup.callback(host.kill)
         witness, contact, daemon = Witness(host), host.addresses["contact"], None
@@ -110,11 +110,11 @@ def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
         game = subprocess.Popen(words, cwd=folder, stdout=subprocess.PIPE, text=True)
         cleanup.callback(game.kill)
         assert game.stdout and game.stdout.readline() == "started\n"
-        watched = {"game": game, **({"daemon": daemon.process} if daemon else {})}
+        watched = {"game": game.pid, **({"daemon": daemon.process.pid} if daemon else {})}
         began, samples = time.monotonic(), []
         for part in range(1, 6):
             time.sleep(max(began + seconds * part / 5 - 0.5 - time.monotonic(), 0))
-            samples.append({name: usage(process) for name, process in watched.items()})
+            samples.append({name: usage(pid) for name, pid in watched.items()})
         assert game.stdout.readline() == "crash\n"
         if daemon:
             daemon.kill()
@@ -122,7 +122,9 @@ def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
         counts = json.loads(game.stdout.readline())
         position = json.load(host.get("/v1/status"))["position"]
         give_up_at = time.monotonic() + 60
-        while len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at:
+        while (
+            len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at
+        ):
             time.sleep(0.1)
         minutes = [witness.by_minute[it] / 60 for it in range(seconds // 60)]
         return {
