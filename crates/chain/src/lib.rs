@@ -2,7 +2,7 @@
 //! sealed rounds advance.
 //!
 //! Nothing here knows the time, a link or a disk, so it builds for WebAssembly. `murmuration-core` has the
-//! protocol that seals rounds, and its front page has the glossary.
+//! protocol that seals rounds, and `docs/glossary.md` has the words.
 //!
 //! | Modules | Have |
 //! |---|---|

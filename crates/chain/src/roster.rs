@@ -4,7 +4,7 @@
 //! takes effect at least [`WINDOW`] rounds after the round that sealed it. One roster therefore
 //! knows the members of every round that can be open.
 //!
-//! Members sit on [`RINGS`] rings, each in the order of a salted hash. A member's *neighbours* on
+//! Members sit on `RINGS` rings, each in the order of a salted hash. A member's *neighbours* on
 //! the rings watch it. If enough accuse it of silence, and it does not answer, it is evicted. A new
 //! application is an answer at any stage, and one that a peer can give before it has caught up.
 

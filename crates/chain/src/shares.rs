@@ -3,7 +3,7 @@
 //! This is fair queueing (Demers, Keshav and Shenker, SIGCOMM 1989), kept as accounts. Each sealed
 //! byte is a debt of its publisher's, and each round repays one round's capacity, split evenly among
 //! the debtors. A publisher within its max-min fair share is therefore never in debt. One that falls
-//! into debt may publish for [`OVERDRAFT_ROUNDS`] more, and must then wait until it has paid.
+//! into debt may publish for `OVERDRAFT_ROUNDS` more, and must then wait until it has paid.
 //!
 //! An honest publisher can always keep to that rule, so breaking it is proof of cheating, and the
 //! cheater is suspended. No peer's opinion plays a part.

@@ -11,7 +11,7 @@
 //! # The protocol
 //!
 //! Time is cut into *rounds*, of 100 ms by default. The 32 rounds after a peer's *head* are open, and
-//! go through these rules side by side. The [glossary](#glossary) has the words. Paths are
+//! go through these rules side by side. `docs/glossary.md` has the words. Paths are
 //! below `src`, but `chain/` stands for the sources of `murmuration-chain`, which has all that peers compute alike.
 //!
 //! **Every member publishes and gossips.**
@@ -84,51 +84,6 @@
 //! | Bears crashes and loss | Also bears Byzantine peers, a tenth by default, and disks that forget | The peers are players' machines | 35, 93 |
 //!
 //! The price is that a side without a quorum *holds*: it refuses events until enough seats return.
-//!
-//! # Glossary
-//!
-//! | Word | Meaning | Elsewhere |
-//! |---|---|---|
-//! | world | One order of events, with its own peers and settings | group, chain |
-//! | round | A span of logical time, whose events are sealed together | height, slot |
-//! | head, window | The last round that a peer has applied; the 32 open rounds after it | commit index, pipeline |
-//! | parcel | Some of one publisher's events of one round, in one datagram under one signature | signed batch |
-//! | stamp | To give events their round and timestamp, by signing them in a parcel | |
-//! | ball, reach | A parcel that is being pushed; how many more copies are to be made of it | EpTO's ball |
-//! | pool, set | The parcels that a peer has for a round; those that a vote names, by their digest | mempool, value |
-//! | stable | Old enough that its parcels have almost surely all arrived | EpTO's stable |
-//! | council, seat | The members that vote, 2,048 at most by default; one of them | committee, validator |
-//! | term, epoch | 32 rounds with one council; the rounds between two draws | |
-//! | anchor | The hash of the history that fixed a term's council. Every vote signs it | |
-//! | attempt | One try at sealing a round | Tendermint's round, view |
-//! | suggestion | A set that is put forward for a later attempt | proposal |
-//! | sum, collector | Votes added up into one BLS signature; a seat that adds them | aggregate, aggregator |
-//! | hub, crew, standby | A seat on a strong line that admits parcels and collects votes; the hubs, or as many seats that can collect in their place; one of the second crew | super-peer |
-//! | cutoff, draft | When hubs stop admitting a round's parcels; a hub's list of what all of them admitted | |
-//! | feeder, parent, child | One of 32 strong members at the tops of the trees; the link that pushes this peer every parcel; one that it pushes to | broadcast tree |
-//! | leaf | A peer on a weak line, which does nothing for others | |
-//! | certificate | A sum with a quorum of signers. The type [`Certificate`] is something else: the owner's admission of a player | quorum certificate |
-//! | proof, seal | A certificate of precommits; to make a round final with one | commit, finalise |
-//! | notary | What signs and checks votes | |
-//! | block, ledger | A sealed round's events in order; the state that all peers compute from the blocks | replicated state |
-//! | position | An event's number in the order, the same at every peer | offset |
-//! | roster, slot | The ledger's list of members; a member's index in it | membership |
-//! | link, neighbour | A peer that exchanges heartbeats with this one; one of the 32 that it chose at random | partial view |
-//! | source, listener | A near link that announces parcels to this peer; one that it announces to | lazy push |
-//! | hedge | To ask more peers without waiting for the first | hedged request |
-//! | hello | A small parcel that answers an accusation, or carries a restarted peer's nonce | |
-//! | fence | The first round that no earlier run of a peer can have voted in | |
-//! | note | A log record for the peer's own use, such as its votes | write-ahead record |
-//! | checkpoint, snapshot | A copy of the ledger; a copy of the *game's* state | |
-//! | root, witness | What a peer believes without a proof; a peer whose word on a checkpoint it counts | trust anchor |
-//! | lasting contact | A peer that the owner lists as honest and as keeping its address | seed node |
-//! | outline | The hashes of the pieces of a checkpoint or a snapshot, which is named by the hash of this | hash list |
-//! | desync | A game's snapshot differs from the hash that the seats' reports sealed | |
-//! | milestone | Every 64th round, at which the ledger expires things and may be checkpointed | |
-//! | bar, throttle, suspension | One peer's ban on an equivocator; its limit on all publishers in a flood; the ledger's ban on a flooder | |
-//! | uplink | A peer's line out, which all its links share | |
-//! | history, branch | The rounds as one recovery left them; where one history leaves another | timeline, fork point |
-//! | owner, recovery | Who holds the world's key; its command to go on without a lost quorum | forced reconfiguration |
 //!
 //! # Reading order
 //!
