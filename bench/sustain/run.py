@@ -46,13 +46,14 @@ class Daemon:
             assert self.process.poll() is None, "the daemon has failed to start"
             time.sleep(0.05)
         self.addresses = json.loads(file.read_text())
+        self.token = (self.data / "api-token").read_text().strip()
 
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()
 
     def get(self, path: str) -> Any:
-        token = {"Authorization": f"Bearer {(self.data / 'api-token').read_text().strip()}"}
+        token = {"Authorization": f"Bearer {self.token}"}
         request = urllib.request.Request(f"http://{self.addresses['api']}{path}", headers=token)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures_util::future::{Either, select};
-use murmuration::{Bookmark, Desync, Node, Pending, Stopped, Subscription};
+use murmuration::{Bookmark, Delivery, Desync, Node, Pending, Stopped, Subscription};
 
 use crate::Item;
 
@@ -34,26 +34,27 @@ impl Reader {
     /// is dropped.
     pub async fn next_items(&mut self) -> Result<Vec<Item>, Stopped> {
         let (mut items, mut bytes) = (Vec::new(), 0);
-        let mut next = Some(self.next().await?);
-        while let Some(item) = next {
+        let take = |_, item: &dyn Fn() -> Item| {
+            let item = item();
             bytes += ITEM_BYTES;
             if let Item::Event { payload, .. } = &item {
                 bytes += payload.0.len();
             }
             items.push(item);
-            next = (bytes < BATCH_BYTES).then(|| self.ready()).flatten();
-        }
-        Ok(items)
+            bytes < BATCH_BYTES
+        };
+        self.read(take).await.map(|()| items)
     }
 
-    /// An error is left for the next call, which meets it again.
-    fn ready(&mut self) -> Option<Item> {
-        let delivery = self.subscription.try_next().ok()??;
-        Some(Item::new(delivery, &self.subscription))
-    }
-
-    async fn next(&mut self) -> Result<Item, Stopped> {
-        let delivery = loop {
+    /// Waits for the next item, and offers it and those that are ready with it until `take` returns false.
+    ///
+    /// An item is made only if `take` asks for it. An event comes with its place, and is the same item for
+    /// every reader that comes to that place. Nothing is lost if the future is dropped.
+    pub async fn read(
+        &mut self,
+        mut take: impl FnMut(Option<Bookmark>, &dyn Fn() -> Item) -> bool,
+    ) -> Result<(), Stopped> {
+        let mut next = Some(loop {
             let next = pin!(self.subscription.next());
             let Some(desynced) = &mut self.desynced else { break next.await? };
             let desync = match select(desynced, next).await {
@@ -63,9 +64,27 @@ impl Reader {
             self.desynced = None;
             // A peer that has stopped still gives what it had delivered.
             if let Ok(desync) = desync {
-                return Ok(desync.into());
+                take(None, &|| desync.into());
+                return Ok(());
             }
-        };
-        Ok(Item::new(delivery, &self.subscription))
+        });
+        while let Some(delivery) = next {
+            let place =
+                matches!(delivery, Delivery::Event(_)).then(|| self.subscription.bookmark());
+            let wants_more = take(place, &|| Item::new(delivery.clone(), &self.subscription));
+            // An error is left for the next call, which meets it again.
+            next = wants_more.then(|| self.subscription.try_next().ok()?).flatten();
+        }
+        Ok(())
+    }
+
+    /// See [`Subscription::is_behind`].
+    pub fn is_behind(&self) -> bool {
+        self.subscription.is_behind()
+    }
+
+    /// See [`Subscription::shrink`].
+    pub fn shrink(&mut self) {
+        self.subscription.shrink();
     }
 }

@@ -85,7 +85,7 @@ fn main() -> ExitCode {
         Err(error) => return fail(&error, false),
     };
     let json = program.json;
-    // One thread serves both the peer and its API. The disk has a thread of its own.
+    // This thread is the peer's. The disk and the API have their own.
     let runtime = murmuration::runtime().expect("a process can always make its first runtime");
     let outcome = runtime.block_on(execute(program.command, Output { json }));
     // A read of standard input cannot be cancelled, so it is not waited for.

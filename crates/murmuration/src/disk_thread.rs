@@ -120,13 +120,17 @@ fn serve(
     stats: &Mutex<LogStats>,
 ) -> Result<(), LogError> {
     let mut appends = Vec::new();
-    let mut queries = VecDeque::new();
+    let (mut own, mut queries) = (VecDeque::new(), VecDeque::new());
+    let mut is_own_turn = false;
     let mut open = true;
     while open {
-        let first = queries.is_empty().then(|| jobs.recv().unwrap_or(Job::Close));
+        let is_idle = own.is_empty() && queries.is_empty();
+        let first = is_idle.then(|| jobs.recv().unwrap_or(Job::Close));
         for job in first.into_iter().chain(jobs.try_iter()) {
             match job {
                 Job::Append(records) => appends.extend(records),
+                // However many readers there are, the peer waits for one at most.
+                Job::Read(query @ (Query::Core(..) | Query::Synced(_))) => own.push_back(query),
                 Job::Read(query) => queries.push_back(query),
                 // Doubts only lessen while a peer runs, so the old file errs on the safe side.
                 Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
@@ -146,7 +150,9 @@ fn serve(
             *lock(stats) = log.stats();
         }
         // One read between commits: appends wait for little, and readers are never starved.
-        match queries.pop_front() {
+        is_own_turn = queries.is_empty() || (!is_own_turn && !own.is_empty());
+        match if is_own_turn { own.pop_front() } else { queries.pop_front() } {
+            Some(Query::Reader(_, reply)) if reply.is_closed() => {}
             Some(Query::Core(ticket, read)) => {
                 let records = log.look(|log| log.read(read))?;
                 let records =

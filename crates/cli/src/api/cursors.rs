@@ -4,7 +4,6 @@
 //! vouch for its place, and only if it takes the cursor forward or away from a place that was given up.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
@@ -12,7 +11,8 @@ use murmuration::{Bookmark, HistoryId, Node, Position, Stopped};
 use serde::{Deserialize, Serialize};
 
 use super::cursor_file::{Cursors, MAX_CURSORS};
-use super::{ApiError, Shared, request};
+use super::request::Upload;
+use super::{ApiError, Shared};
 use crate::Cursor;
 
 const MAX_NAME_BYTES: usize = 64;
@@ -65,7 +65,7 @@ pub(super) async fn get(State(api): Shared, name: Name) -> Result<Json<Cursor>, 
 pub(super) async fn put(
     State(api): Shared,
     name: Name,
-    body: Body,
+    mut body: Upload,
 ) -> Result<Json<Cursor>, ApiError> {
     #[derive(Deserialize)]
     struct Commit {
@@ -77,7 +77,7 @@ pub(super) async fn put(
     let name = checked(name)?;
     // The body may take a minute to come.
     let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
-    let Commit { position, history, checksum, generation } = request::json(body, 1024).await?;
+    let Commit { position, history, checksum, generation } = body.json(1024).await?;
     let checksum = checksum.filter(|&it| it != 0);
     let place = verify(&api.node, Bookmark { position, history, checksum }).await?;
 

@@ -1,16 +1,18 @@
 //! The list of players, and showdowns.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use murmuration::ShowdownError;
 use murmuration_bridge::{PlayersReport, RevealedReport, ShowdownCall};
 
-use super::{ApiError, Shared, request};
+use super::request::Upload;
+use super::{ApiError, Shared};
 
 /// Room to name 10,000 players.
 const MAX_SHOWDOWN_BYTES: usize = 1 << 20;
+/// About what it takes to follow a showdown, besides its players.
+const FOLLOWER_BYTES: usize = 64 << 10;
 
 pub(super) async fn players(State(api): Shared) -> Json<PlayersReport> {
     Json(api.node.players().into())
@@ -18,9 +20,11 @@ pub(super) async fn players(State(api): Shared) -> Json<PlayersReport> {
 
 pub(super) async fn commit_reveal(
     State(api): Shared,
-    body: Body,
+    mut body: Upload,
 ) -> Result<Json<RevealedReport>, ApiError> {
-    let call: ShowdownCall = request::json(body, MAX_SHOWDOWN_BYTES).await?;
+    let call: ShowdownCall = body.json(MAX_SHOWDOWN_BYTES).await?;
+    let _room = api.memory.lasting(FOLLOWER_BYTES + body.room.bytes())?;
+    drop(body);
     let result = call.begin(&api.node).map_err(|problem| ApiError::bad_request(problem.message))?;
     Ok(Json(result.await?))
 }

@@ -3,8 +3,10 @@
 mod cursor_file;
 mod cursors;
 mod error;
+mod fanout;
 mod game;
 mod guard;
+mod memory;
 mod metrics;
 mod monitor;
 mod owner;
@@ -18,18 +20,20 @@ mod socket;
 mod status;
 mod stream;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
-use murmuration::Node;
+use murmuration::{Bytes, Node};
 
 use self::cursor_file::CursorFile;
 use self::error::ApiError;
+use self::fanout::Fanout;
 use self::guard::Guard;
+use self::memory::Memory;
 use self::monitor::Monitor;
 use crate::{PeerArgs, data_dir};
 
@@ -40,6 +44,9 @@ pub(crate) struct Api {
     cursors: CursorFile,
     socket_slots: Arc<tokio::sync::Semaphore>,
     snapshot_upload: tokio::sync::Mutex<()>,
+    snapshot_download: tokio::sync::Mutex<Weak<Bytes>>,
+    memory: Memory,
+    fanout: Fanout,
     pub monitor: Monitor,
 }
 
@@ -56,6 +63,9 @@ impl Api {
             cursors,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),
+            snapshot_download: Default::default(),
+            memory: Memory::new(),
+            fanout: Fanout::new(),
             monitor: Monitor::new(),
         }))
     }

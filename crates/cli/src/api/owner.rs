@@ -1,13 +1,13 @@
 //! The roll call, and the owner's commands.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use murmuration::{CommandError, OwnerKey, Rejected};
 use serde::Deserialize;
 
-use super::{ApiError, Shared, request};
+use super::request::Upload;
+use super::{ApiError, Shared};
 use crate::RollReport;
 
 /// A recovery is under one datagram's worth of bytes, in hex.
@@ -25,16 +25,16 @@ pub(super) async fn call_roll(State(api): Shared) -> Result<Json<RollReport>, Ap
     Ok(Json((&api.node.call_roll().await?).into()))
 }
 
-pub(super) async fn recover(State(api): Shared, body: Body) -> Result<StatusCode, ApiError> {
-    let Recovery { roll, owner_key } = request::json(body, MAX_ROLL_BYTES).await?;
+pub(super) async fn recover(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+    let Recovery { roll, owner_key } = body.json(MAX_ROLL_BYTES).await?;
     let roll = roll.parse().ok_or_else(|| ApiError::bad_request("pass the roll as it came"))?;
     let key: OwnerKey = owner_key.parse().map_err(ApiError::bad_request)?;
     api.node.recover(&key, &roll).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub(super) async fn enact(State(api): Shared, body: Body) -> Result<StatusCode, ApiError> {
-    let bytes = request::bytes(body, MAX_COMMAND_BYTES).await?.unwrap_or_default();
+pub(super) async fn enact(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+    let bytes = body.bytes(MAX_COMMAND_BYTES, |size| size).await?.unwrap_or_default();
     let command = String::from_utf8_lossy(&bytes).parse().map_err(ApiError::bad_request)?;
     api.node.enact(command).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -1,11 +1,11 @@
 //! Tickets, and giving a running peer a checkpoint or other contacts.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 
-use super::{ApiError, Shared, request};
+use super::request::Upload;
+use super::{ApiError, Shared};
 use crate::messages::TicketReport;
 
 /// Room for some hundreds of contacts.
@@ -15,7 +15,7 @@ pub(super) async fn ticket(State(api): Shared) -> Json<TicketReport> {
     Json(TicketReport { ticket: api.node.ticket().to_string() })
 }
 
-pub(super) async fn set(State(api): Shared, body: Body) -> Result<StatusCode, ApiError> {
-    api.node.set_roots(request::json(body, MAX_ROOTS_BYTES).await?);
+pub(super) async fn set(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+    api.node.set_roots(body.json(MAX_ROOTS_BYTES).await?);
     Ok(StatusCode::NO_CONTENT)
 }

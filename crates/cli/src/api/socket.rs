@@ -10,10 +10,11 @@ use axum::http::Uri;
 use axum::response::Response;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesOrdered;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::publish::Source;
+use super::fanout::Format;
+use super::publish::{CALL_BYTES, Source};
 use super::stream::{Reader, Start};
 use super::{Api, ApiError, Shared, publish, request};
 use crate::{MAX_BATCH_EVENTS, Outcome, Publication};
@@ -23,6 +24,8 @@ use crate::{MAX_BATCH_EVENTS, Outcome, Publication};
 pub(super) const MAX_SOCKETS: usize = 64;
 /// Room for a payload that is over the limit, so that it gets an answer and not a closed socket.
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
+/// A socket's open calls may come to this much, which is two seconds of a publisher's default limit.
+const MAX_OPEN_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -49,18 +52,20 @@ pub(super) async fn upgrade(
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
-    let reader = start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock));
+    let reader =
+        start.place(&api)?.map(|after| Reader::new(api.clone(), after, start.clock, Format::Line));
     let reader = OptionFuture::from(reader).await.transpose()?;
     let upgrade = upgrade.map_err(|_| ApiError::bad_request("open this path as a WebSocket"))?;
     let slot = api.socket_slots.clone().try_acquire_owned().map_err(|_| {
         let message = format!("a peer serves at most {MAX_SOCKETS} WebSockets; close one");
         ApiError::busy(message, Duration::from_secs(1))
     })?;
+    let room = api.memory.lasting(MAX_OPEN_BYTES + MAX_BATCH_EVENTS * CALL_BYTES)?;
     let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
         // An error means that the client has gone, and there is nobody to tell.
         let _ = converse(socket, api, caller, reader).await;
-        drop(slot);
+        drop((slot, room));
     }))
 }
 
@@ -71,26 +76,32 @@ async fn converse(
     mut reader: Option<Reader>,
 ) -> Result<(), axum::Error> {
     caller.iter().for_each(|caller| caller.begin_socket());
-    let mut replies = FuturesOrdered::new();
+    let (mut replies, mut open_bytes) = (FuturesOrdered::new(), 0);
     loop {
         tokio::select! {
-            Some(items) = OptionFuture::from(reader.as_mut().map(Reader::next_items)) => {
-                let Some(items) = items else { return socket.close().await };
-                for item in &items {
-                    socket.feed(text(item)).await?;
+            Some(lines) = OptionFuture::from(reader.as_mut().map(Reader::next_lines)) => {
+                let Some(lines) = lines else { return socket.close().await };
+                for line in lines {
+                    let text = line.slice(..line.len() - 1).try_into().expect("JSON is UTF-8");
+                    socket.feed(Message::Text(text)).await?;
                 }
                 socket.flush().await?;
                 tokio::task::yield_now().await;
             }
-            Some(reply) = replies.next() => socket.send(text(&reply)).await?,
+            Some((reply, bytes)) = replies.next() => {
+                open_bytes -= bytes;
+                socket.send(text(&reply)).await?;
+            }
             // At the bound the socket is not read, and TCP slows the client down.
-            message = socket.recv(), if replies.len() < MAX_BATCH_EVENTS => {
+            message = socket.recv(), if replies.len() < MAX_BATCH_EVENTS && open_bytes < MAX_OPEN_BYTES => {
                 let Some(message) = message.transpose()? else { return Ok(()) };
                 let is_call = matches!(message, Message::Text(_) | Message::Binary(_));
                 let data = message.into_data();
                 if is_call {
                     caller.iter().for_each(|caller| caller.take_message(data.len()));
-                    replies.push_back(answer(&api, &caller, &data));
+                    let bytes = data.len();
+                    open_bytes += bytes;
+                    replies.push_back(answer(&api, &caller, &data).map(move |it| (it, bytes)));
                 } else {
                     caller.iter().for_each(|caller| caller.take_control_frame(data.len()));
                 }

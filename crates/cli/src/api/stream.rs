@@ -1,26 +1,37 @@
 //! The ordered stream, as JSON lines or Server-Sent Events.
 //!
 //! A stream is pulled by its connection. While a reader does not read, nothing is queued for it; when
-//! it goes on, its subscription takes up from the log.
+//! it goes on, its subscription takes up from the log. Streams have [a thread of their own](crate::server), and
+//! [share what they can](super::fanout).
 
 use std::convert::Infallible;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Phase, Position, States, Stopped};
+use murmuration::{Bookmark, Bytes, Cause, GivenUp, HistoryId, Phase, Position, States, Stopped};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::fanout::{Format, SharedReader};
+use super::memory::Room;
 use super::{Api, ApiError, Shared, cursors, request};
+use crate::server::IsStream;
 use crate::{Item, Problem};
 
+/// A stream takes no more items at once than fill this. A round then costs a system call or two.
+const CHUNK_BYTES: usize = 56 << 10;
+/// What a stream can hold while its client does not read: a chunk, and the largest item.
+const STREAM_BYTES: usize = 96 << 10;
+/// Room for an event with a small payload.
+const USUAL_LINE_BYTES: usize = 640;
 const HEARTBEAT: Duration = Duration::from_secs(5);
 /// A read that fails is repeated for as long as clients repeat a call, and this often.
 const REREAD_FOR: Duration = Duration::from_secs(60);
@@ -53,16 +64,25 @@ impl Start {
 /// One client's stream.
 pub(super) struct Reader {
     api: Arc<Api>,
-    items: murmuration_bridge::Reader,
+    format: Format,
+    items: SharedReader,
     states: States,
+    state: (Phase, Cause),
     unreadable_since: Option<Instant>,
     has_ended: bool,
+    _room: Room,
 }
 
 impl Reader {
     /// A stream after a place, unless it could only say that the place was given up. A client that skips
     /// the item which says so thus gets an error when it connects again.
-    pub async fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
+    pub async fn new(
+        api: Arc<Api>,
+        after: Bookmark,
+        clock: bool,
+        format: Format,
+    ) -> Result<Self, ApiError> {
+        let _room = api.memory.lasting(STREAM_BYTES)?;
         api.node.check(after)?;
         // The stream compares too, and tells of any other outcome, or of one that a slow disk holds up.
         // In a history of which the peer has yet to hear, the position may have another event.
@@ -82,55 +102,77 @@ impl Reader {
             return Err(GivenUp { stands, needs_repair: true }.into());
         }
         api.monitor.streams.inc();
-        let items = murmuration_bridge::Reader::new(&api.node, after, clock);
+        let items = Arc::new(murmuration_bridge::Reader::new(&api.node, after, clock).into());
         let mut states = api.node.states();
-        states.try_next();
-        Ok(Self { items, states, api, unreadable_since: None, has_ended: false })
+        let state = states.try_next().unwrap_or((Phase::Stopped, Cause::Stopped));
+        Ok(Self {
+            api,
+            format,
+            items,
+            states,
+            state,
+            unreadable_since: None,
+            has_ended: false,
+            _room,
+        })
     }
 
-    /// Waits for the next item and takes those that are ready with it. `None` once the stream has
+    /// Waits for the text of the next item, and takes those that are ready with it. `None` once the stream has
     /// ended, which its last item explains. Nothing is lost if the future is dropped.
-    pub async fn next_items(&mut self) -> Option<Vec<Item>> {
+    pub async fn next_lines(&mut self) -> Option<Vec<Bytes>> {
         if self.has_ended {
             return None;
         }
+        let read = read(&self.api, (&self.items, self.format), &mut self.unreadable_since);
         let next = tokio::select! {
             biased;
-            Some((state, cause)) = self.states.next() => return Some(vec![Item::Heartbeat { state, cause }]),
-            next = timeout(HEARTBEAT, read(&mut self.items, &mut self.unreadable_since)) => next,
-        };
-        let items = match next {
-            Err(_) => {
-                let status = self.api.node.status();
-                vec![Item::Heartbeat { state: status.phase, cause: status.cause }]
+            Some(state) = self.states.next() => {
+                self.state = state;
+                None
             }
-            Ok(Err(stopped)) => {
+            next = timeout(HEARTBEAT, read) => next.ok(),
+        };
+        self.api.fanout.park(&self.items);
+        let item = match next {
+            Some(Ok(lines)) => return Some(lines),
+            Some(Err(stopped)) => {
                 self.has_ended = true;
-                return Some(vec![last_item(stopped)]);
+                last_item(stopped)
             }
-            Ok(Ok(items)) => items,
+            None => Item::Heartbeat { state: self.state.0, cause: self.state.1 },
         };
-        for item in &items {
-            if let Item::Gap(gap) = item {
-                self.api.monitor.reported(gap);
-            }
-        }
-        Some(items)
+        Some(vec![encode(&item, self.format)])
     }
 }
 
-/// The next items, even if the log cannot be read for a while.
+/// The text of the next items, even if the log cannot be read for a while.
 async fn read(
-    items: &mut murmuration_bridge::Reader,
+    api: &Api,
+    (items, format): (&SharedReader, Format),
     unreadable_since: &mut Option<Instant>,
-) -> Result<Vec<Item>, Stopped> {
+) -> Result<Vec<Bytes>, Stopped> {
+    let (mut lines, mut bytes) = (Vec::new(), 0);
+    let mut take = |place: Option<Bookmark>, item: &dyn Fn() -> Item| {
+        let own = || {
+            let item = item();
+            if let Item::Gap(gap) = &item {
+                api.monitor.reported(gap);
+            }
+            encode(&item, format)
+        };
+        let shared = place.filter(|_| api.monitor.streams.get() > 1);
+        let line = shared.map_or_else(own, |place| api.fanout.line(place, format, own));
+        bytes += line.len();
+        lines.push(line);
+        bytes < CHUNK_BYTES
+    };
     loop {
-        let outcome = items.next_items().await;
+        let outcome = api.fanout.read(items, &mut take).await;
         if !matches!(outcome, Err(Stopped::Unreadable(_)))
             || unreadable_since.get_or_insert_with(Instant::now).elapsed() >= REREAD_FOR
         {
             *unreadable_since = None;
-            return outcome;
+            return outcome.map(|()| lines);
         }
         sleep(REREAD_PAUSE).await;
     }
@@ -164,27 +206,21 @@ pub(super) async fn events(
     let after = last_event_id(&headers)?.map_or_else(|| start.place(&api), |it| Ok(Some(it)))?;
     let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
     let after = after.ok_or_else(|| ApiError::bad_request(advice))?;
-    let reader = Reader::new(api, after, start.clock).await?;
 
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
-    let (content_type, write): (_, fn(&Item, &mut Vec<u8>)) =
-        if accept.contains("text/event-stream") {
-            ("text/event-stream", write_server_sent_event)
-        } else {
-            ("application/x-ndjson", write_line)
-        };
-    let batches = stream::unfold(reader, async |mut reader| {
-        // The peer shares this thread, and a long replay must not keep it waiting.
-        tokio::task::yield_now().await;
-        Some((reader.next_items().await?, reader))
+    let (content_type, format) = match accept.contains("text/event-stream") {
+        true => ("text/event-stream", Format::ServerSentEvent),
+        false => ("application/x-ndjson", Format::Line),
+    };
+    let reader = Reader::new(api, after, start.clock, format).await?;
+    let chunks = stream::unfold(reader, async |mut reader| {
+        Some((Ok::<_, Infallible>(reader.next_lines().await?.concat()), reader))
     });
-    let chunks = batches.map(move |items| {
-        let mut chunk = Vec::new();
-        items.iter().for_each(|item| write(item, &mut chunk));
-        Ok::<_, Infallible>(chunk)
-    });
-    let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    // It reads nothing until its connection has moved to the streams' thread. No call may follow it there.
+    let moved = stream::once(tokio::task::yield_now()).flat_map(|()| stream::empty());
+    let headers =
+        [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store"), (CONNECTION, "close")];
+    Ok((headers, Extension(IsStream), Body::from_stream(moved.chain(chunks))).into_response())
 }
 
 /// An event's ID is `POSITION@HISTORY:CHECKSUM`. A gap has no checksum, and leaves out a world's first history.
@@ -207,6 +243,15 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
     });
     let advice = "Last-Event-ID must be a position, POSITION@HISTORY or POSITION@HISTORY:CHECKSUM";
     place.map(Some).ok_or_else(|| ApiError::bad_request(advice))
+}
+
+fn encode(item: &Item, format: Format) -> Bytes {
+    let mut text = Vec::with_capacity(USUAL_LINE_BYTES);
+    match format {
+        Format::Line => write_line(item, &mut text),
+        Format::ServerSentEvent => write_server_sent_event(item, &mut text),
+    }
+    text.into_boxed_slice().into()
 }
 
 fn write_line(item: &Item, out: &mut Vec<u8>) {

@@ -10,14 +10,14 @@ use tungstenite::{Message, WebSocket};
 use crate::harness::{PATIENCE, Peer, World, eventually};
 use crate::owner::{accepted, story, wait_for};
 
-fn connect(peer: &Peer) -> TcpStream {
+pub fn connect(peer: &Peer) -> TcpStream {
     let stream = TcpStream::connect(&peer.api).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream.set_nodelay(true).unwrap();
     stream
 }
 
-fn request(peer: &Peer, line: &str, header: &[u8], body: &str) -> Vec<u8> {
+pub fn request(peer: &Peer, line: &str, header: &[u8], body: &str) -> Vec<u8> {
     let (Peer { api, token, .. }, length) = (peer, body.len());
     let head = format!(
         "{line} HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n"
@@ -26,7 +26,7 @@ fn request(peer: &Peer, line: &str, header: &[u8], body: &str) -> Vec<u8> {
 }
 
 /// The body of the next response.
-fn response(stream: &TcpStream) -> String {
+pub fn response(stream: &TcpStream) -> String {
     let mut reader = BufReader::new(stream);
     let head =
         Vec::from_iter((&mut reader).lines().map(Result::unwrap).take_while(|it| !it.is_empty()));

@@ -17,6 +17,7 @@ mod friends;
 mod games;
 mod harness;
 mod keys;
+mod load;
 mod openapi;
 mod operating;
 mod owner;

@@ -1,0 +1,87 @@
+//! The one bound on what the API's clients can make the daemon hold: 768 MiB, in four shares.
+//!
+//! | Share | MiB | Past it |
+//! |---|---|---|
+//! | 8,192 connections, each with its buffers and one small request | 352 | A connection waits |
+//! | Larger requests that end by themselves, such as batches | 64 | A request waits, unread |
+//! | What lasts as long as a client likes: streams, sockets, showdowns and snapshots | 320 | 429 |
+//! | What all streams share: encoded lines, and what was read ahead | 32 | The oldest is dropped |
+//!
+//! A call to publish never gets 429 here, since that would speak for earlier calls with its keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use murmuration::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::ApiError;
+
+const PASSING_BYTES: usize = 64 << 20;
+/// The largest snapshot and 680 streams, or 3,400 streams.
+const LASTING_BYTES: usize = 320 << 20;
+/// A request that takes no more than this is within its connection's share, so it waits for no other.
+const SMALL_BYTES: usize = 20 << 10;
+
+pub(super) struct Memory {
+    passing: Arc<Semaphore>,
+    lasting: Arc<Semaphore>,
+}
+
+/// Some bytes of the bound, which are free again once this is dropped.
+#[derive(Default)]
+pub(super) struct Room(Option<OwnedSemaphorePermit>);
+
+impl Memory {
+    pub fn new() -> Self {
+        let [passing, lasting] = [PASSING_BYTES, LASTING_BYTES].map(|it| Semaphore::new(it).into());
+        Self { passing, lasting }
+    }
+
+    /// Waits for room for a request that ends by itself.
+    pub async fn passing(&self, bytes: usize) -> Room {
+        if bytes <= SMALL_BYTES {
+            return Room::default();
+        }
+        Room(self.passing.clone().acquire_many_owned(bytes.min(PASSING_BYTES) as u32).await.ok())
+    }
+
+    /// Takes room for as long as a client likes.
+    pub fn lasting(&self, bytes: usize) -> Result<Room, ApiError> {
+        let permit = self.lasting.clone().try_acquire_many_owned(bytes as u32).map_err(|_| {
+            let message = "this peer's memory for streams and snapshots is used up; close some";
+            ApiError::busy(message, Duration::from_secs(1))
+        })?;
+        Ok(Room(Some(permit)))
+    }
+}
+
+impl Room {
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    }
+
+    /// Gives back all but so many bytes.
+    pub fn keep(&mut self, bytes: usize) {
+        let surplus = self.bytes().saturating_sub(bytes);
+        drop(self.0.as_mut().and_then(|it| it.split(surplus)));
+    }
+
+    /// The same bytes, which keep their part of this room until the last copy of them is dropped.
+    pub fn hold(mut self, bytes: impl Into<Bytes>) -> Bytes {
+        let bytes = bytes.into();
+        self.keep(bytes.len());
+        Bytes::from_owner(Held { bytes, _room: self })
+    }
+}
+
+struct Held {
+    bytes: Bytes,
+    _room: Room,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,127 @@
+//! No crowd of clients stalls the peer, or takes its memory past the bound.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use crate::harness::{Peer, World, eventually, payload, payloads};
+use crate::keys::{connect, request, response};
+use crate::owner::accepted;
+
+/// Sends a request with no body, and reads nothing.
+fn ask(peer: &Peer, line: &str) -> TcpStream {
+    let mut stream = connect(peer);
+    stream.write_all(&request(peer, line, b"", "")).unwrap();
+    stream
+}
+
+fn status_of(stream: &TcpStream) -> u16 {
+    let mut start = [0; 12];
+    eventually("the answer begins", || (stream.peek(&mut start).unwrap() == 12).then_some(()));
+    str::from_utf8(&start[9..]).unwrap().parse().unwrap()
+}
+
+/// The most that the peer has had in memory, where the system tells.
+#[track_caller]
+fn assert_peak_is_under(peer: &Peer, mib: u64) {
+    if cfg!(target_os = "linux") {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", peer.process.0.id()));
+        let status = status.unwrap();
+        let kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+        assert!(kib.parse::<u64>().unwrap() < mib << 10, "it took {kib} KiB");
+    }
+}
+
+#[test]
+fn two_thousand_stalled_readers_delay_no_call_and_each_can_read_on() {
+    rlimit::increase_nofile_limit(8192).unwrap();
+    let world = World::with("--publisher-bytes-per-s 2000000 --capacity-bytes-per-s 8000000");
+    let peer = world.found("a");
+    let all = payloads(4000, 400);
+    peer.publish_all(&all);
+    let stalled = Vec::from_iter((0..2000).map(|_| ask(&peer, "GET /v1/events?after=0")));
+    for _ in 0..20 {
+        let called = Instant::now();
+        peer.publish(b"move").ok();
+        assert!(called.elapsed() < Duration::from_secs(4), "{:?}", called.elapsed());
+    }
+    assert!(stalled.iter().all(|it| status_of(it) == 200));
+    assert!(peer.events(0).take(all.len()).map(|it| payload(&it)).eq(all));
+    for stream in stalled.into_iter().step_by(500) {
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        let items = lines.filter_map(|it| serde_json::from_str::<serde_json::Value>(&it).ok());
+        assert!(items.filter_map(|it| it["position"].as_u64()).take(4020).eq(1..=4020));
+    }
+    assert_peak_is_under(&peer, 320);
+}
+
+#[test]
+fn streams_past_the_bound_are_busy_and_calls_go_on() {
+    rlimit::increase_nofile_limit(8192).unwrap();
+    let world = World::new();
+    let peer = world.found("a");
+    let open = || Some(ask(&peer, "GET /v1/events?after=0")).filter(|it| status_of(it) == 200);
+    let mut streams = Vec::from_iter(std::iter::from_fn(open).take(4000));
+    assert!((3000..4000).contains(&streams.len()), "{}", streams.len());
+    peer.get("/v1/events?after=0").is_error(429, "busy", "memory");
+    accepted(&peer, b"move");
+    peer.publish_all(&payloads(100, 1000));
+    streams.pop();
+    eventually("there is room again", open);
+}
+
+#[test]
+fn large_batches_wait_for_room() {
+    let world = World::new();
+    let peer = world.found("a");
+    let events = vec![json!({ "payload": "AAAA".repeat(5461) }); 190];
+    let batch = request(&peer, "POST /v1/batch", b"", &json!({ "events": events }).to_string());
+    std::thread::scope(|scope| {
+        for _ in 0..150 {
+            scope.spawn(|| {
+                let mut stream = connect(&peer);
+                stream.write_all(&batch).unwrap();
+                assert!(response(&stream).starts_with(r#"{"results":"#));
+            });
+        }
+    });
+    assert_peak_is_under(&peer, 200);
+}
+
+#[test]
+fn slow_downloads_share_one_copy_of_a_snapshot() {
+    let world = World::new();
+    let peer = world.found("a");
+    accepted(&peer, b"move");
+    let state = Vec::from_iter((0..32 << 20).map(|it: u32| (it % 251) as u8));
+    peer.call("PUT /v1/snapshots/1", &[], &state).ok();
+    let download = || Some(ask(&peer, "GET /v1/snapshot")).filter(|it| status_of(it) == 200);
+    let downloads = Vec::from_iter((0..12).map(|_| eventually("it is loaded", download)));
+    for stream in downloads {
+        let (mut reader, mut body) = (BufReader::new(stream), vec![0; state.len()]);
+        (&mut reader).lines().find(|it| it.as_ref().unwrap().is_empty());
+        reader.read_exact(&mut body).unwrap();
+        assert!(body == state);
+    }
+    assert_peak_is_under(&peer, 200);
+}
+
+#[test]
+fn a_body_that_announces_too_much_is_refused_before_it_is_sent() {
+    let world = World::new();
+    let peer = world.found("a");
+    let Peer { api, token, .. } = &peer;
+    let lines = ["PUT /v1/snapshots/1", "POST /v1/events", "POST /v1/batch", "PUT /v1/cursors/c"];
+    for (line, expect) in lines.iter().flat_map(|it| [(it, "Expect: 100-continue\r\n"), (it, "")]) {
+        let mut stream = connect(&peer);
+        let head = format!("{line} HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\n");
+        write!(stream, "{head}{expect}Content-Length: 10000000000\r\n\r\n").unwrap();
+        assert_eq!(status_of(&stream), 413, "{line} {expect}");
+    }
+    let mut stream = connect(&peer);
+    let call = request(&peer, "POST /v1/events", b"Expect: 100-continue\r\n", "x");
+    stream.write_all(&call[..call.len() - 1]).unwrap();
+    assert_eq!(status_of(&stream), 100);
+}
