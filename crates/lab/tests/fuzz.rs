@@ -2,6 +2,7 @@
 
 mod cases;
 mod known;
+mod seeds;
 
 use std::sync::LazyLock;
 

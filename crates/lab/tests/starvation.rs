@@ -3,6 +3,8 @@
 //! Simulated peers take no time to think, so here each is put behind a model of a crowded machine.
 //! Its costs are rounded from a profile of real peers (`journal/47-starvation.md`).
 
+mod seeds;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -24,6 +26,8 @@ use murmuration_lab::sim::{
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::seeds::each_seed;
 
 const RECEIVE_US: u64 = 15;
 const PARCEL_US: u64 = 35;
@@ -258,8 +262,8 @@ fn hubs_with_a_fortieth_of_a_core_hang_only_the_calls_of_the_onset() {
 #[should_panic(expected = "calls hang")]
 fn known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign() {
     assert_eq!(hung_calls_between(&HUBS_WITH_A_FORTIETH, None, None), 0, "calls hang");
-    for seed in 2..20 {
+    each_seed(2..20, |seed| {
         let history = famine_among("on.roles = ['hubs']", 0.025, seed);
         assert_eq!(hung_calls_between(&history, None, None), 0, "calls hang on seed {seed}");
-    }
+    });
 }

@@ -64,6 +64,21 @@ load.rate = 10
 churn.per_minute = 0
 "#;
 
+/// Enough seats to vote through hubs, in rounds that are long enough for two cores to hold them all.
+const MANY_SEATS: &str = r#"
+name = "many-seats"
+peers = 72
+seconds = 25
+calm_s = 20
+world.round_ms = 500
+load.rate = 20
+churn.per_minute = 0
+fault = [{ name = "crash", at_s = 8, for_s = 3, on.random = 4, do.stop = { how = "crash" } }]
+
+[[pass]]
+at_most = { lost_gaps = 0 }
+"#;
+
 /// Lifts the two standing limits that a busy machine can exceed.
 const UNTIMED: &str = "[[pass]]\nat_most = { world_stopped_ms = 60000, hung_calls = 1000 }\n";
 
@@ -186,6 +201,37 @@ fn the_shipped_program_keeps_one_world_with_the_faults_below_quic() {
     let routed: u64 = seconds.filter(|(at, _)| load.contains(at)).map(|(_, sent)| sent.bytes).sum();
     let ratio = routed as f64 / history.runner.usage[0].socket_bytes as f64;
     assert!((0.85..1.15).contains(&ratio), "{ratio}");
+}
+
+/// The harness judges order, skipped events and resuming, and that every accepted event is delivered.
+#[test]
+fn the_shipped_program_keeps_its_promises_with_hubs_and_over_64_seats() {
+    let Some(program) = shipped_program().filter(|_| have_namespaces()) else { return };
+    let folder = folder_with(MANY_SEATS);
+    let folder = folder.path();
+    std::os::unix::fs::symlink(program, folder.join("shipped")).unwrap();
+    let run = "swarm scenario.toml --program shipped --genesis --dir run \
+        --history history --report report.json";
+    let mut harness = lab(folder, run);
+
+    // The peers' APIs are in the harness's namespace.
+    let status = || {
+        let mut command = Command::new("nsenter");
+        command.current_dir(folder).args(["--net", "--target", &harness.0.id().to_string()]);
+        command.args(["--user", "--preserve-credentials"].iter().filter(|_| !geteuid().is_root()));
+        command.args("./shipped status --json --data run/data/peer-0".split(' '));
+        serde_json::from_slice::<Value>(&command.output().unwrap().stdout).unwrap_or_default()
+    };
+    wait_until("over 64 seats vote through hubs", || {
+        let status = status();
+        status["council"]["seats"].as_u64() > Some(64)
+            && status["totals"]["drafts_prevoted"].as_u64() > Some(0)
+    });
+
+    assert!(harness.0.wait().unwrap().success());
+    assert!(assert_sound(folder)["owed_pairs"].as_u64() > Some(0));
+    let history = History::load(&[folder.join("history")]).unwrap();
+    assert_eq!(starts(&history).iter().sum::<usize>(), 72 + 4);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use murmuration_lab::sim::{Options, Trace, simulate};
 use rayon::prelude::*;
 
 use super::file;
+use crate::seeds::each_seed;
 
 fn assert_passes(name: &str) {
     let failures = |seed| {
@@ -74,14 +75,15 @@ fn known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log() 
 #[test]
 #[should_panic(expected = "Stuck")]
 fn known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish() {
-    (0..6)
-        .for_each(|seed| assert_recover(vec![Scenario { peers: 20, ..file("slow-relay", seed) }]));
+    each_seed(0..6, |seed| {
+        assert_recover(vec![Scenario { peers: 20, ..file("slow-relay", seed) }]);
+    });
 }
 
 #[test]
 #[should_panic(expected = "Stuck")]
 fn known_issue_a_seat_whose_line_cannot_carry_its_votes_never_publishes_steadily() {
-    (1..12).for_each(|seed| assert_recover(vec![file("weak-seat", seed)]));
+    each_seed(1..12, |seed| assert_recover(vec![file("weak-seat", seed)]));
 }
 
 /// Each newcomer's contacts are behind NAT, and had no relay when it was given them.
