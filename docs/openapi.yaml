@@ -157,6 +157,7 @@ paths:
             trusted folder, so every position but 0 needs its checksum, and must be one that this peer can compare.
             In any world, a checksum of other events gets this too at a checkpoint's position.
           content: *error
+        "429": { $ref: "#/components/responses/NoRoom" }
         "503": { $ref: "#/components/responses/CursorsUnknown" }
 
   /v1/batch:
@@ -265,7 +266,7 @@ paths:
         "101": { description: The WebSocket is open. }
         "503": { $ref: "#/components/responses/CursorsUnknown" }
         "429":
-          description: "`busy`: a peer serves at most 64 WebSockets."
+          description: "`busy`: a peer serves at most 64 WebSockets, or its memory for them is used up."
           headers: *retry_after
           content: *error
         "400": { $ref: "#/components/responses/BadRequest" }
@@ -400,6 +401,7 @@ paths:
             `given_up`, `unknown_history`, `checksum_needed`: the state is not known to be of the history that stands.
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/NoRoom" }
         "503":
           description: "`stopped`."
           headers: *retry_after
@@ -440,6 +442,7 @@ paths:
         "409":
           description: "`given_up`: all four that it keeps are of given-up events. Repair the peer, and ask again."
           content: *error
+        "429": { $ref: "#/components/responses/NoRoom" }
         "503":
           description: "`fetching`: it has taken 5 s and goes on; the message has its progress. `disk`: its file could not be read just now. `stopped`."
           headers: *retry_after
@@ -523,6 +526,7 @@ paths:
           description: "`lost`: the peer lacks some of its events; load a snapshot from `through` on. `given_up`."
           content: *error
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/NoRoom" }
         "503":
           description: "`stopped`."
           headers: *retry_after
@@ -623,7 +627,7 @@ paths:
             another peer's. `follows_only`: this peer has no vote key. `no_history`: it has no log.
           content: *error
         "413":
-          description: "`too_large`."
+          description: "`too_large`. If `Content-Length` says so, the answer comes at once, and with no `100 Continue`."
           content: *error
         "504":
           description: "`unknown`: the peer stopped meanwhile."
@@ -778,6 +782,10 @@ components:
       content: *error
     CursorsUnknown:
       description: "`joining`: a peer with no log, whose world file is from before the founding, cannot tell yet whether its cursors are of its world."
+      headers: *retry_after
+      content: *error
+    NoRoom:
+      description: "`busy`: the peer's memory for streams, sockets, showdowns and snapshots is used up."
       headers: *retry_after
       content: *error
     Disk:
