@@ -64,7 +64,7 @@ pub fn segments(input: &[u8]) {
 }
 
 fn header() -> Vec<u8> {
-    let fields = [&b"MRMRLOG\n"[..], &8u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
+    let fields = [&b"MRMRLOG\n"[..], &9u32.to_le_bytes(), &SALT.to_le_bytes()].concat();
     let checked = |bytes: Vec<u8>| [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat();
     let writer = blake3::derive_key("murmuration log writer", &SECRET);
     checked([&checked(fields), &writer[..8], &[0; 8]].concat())

@@ -41,7 +41,7 @@ pub const FRAME_BYTES: usize = 16;
 const LABEL_BYTES: usize = 25;
 const MAGIC: &[u8; 8] = b"MRMRLOG\n";
 /// What every new segment says. A program that reads only earlier formats refuses the whole log.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 /// Earlier formats have the same frames, but records that this version cannot read.
 const OLDEST_FORMAT: u32 = 7;
 const ABRIDGED: u8 = 4;

@@ -196,11 +196,15 @@ fn a_folder_of_an_earlier_version_is_refused_and_left_as_it_was() {
 }
 
 #[test]
-fn a_format_7_folder_opens_with_all_its_events_and_is_then_of_format_8() {
+fn a_folder_of_format_7_or_8_opens_with_all_its_events_and_is_then_of_format_9() {
+    [7, 8].into_iter().for_each(opens_and_is_upgraded);
+}
+
+fn opens_and_is_upgraded(format: u8) {
     let game = Game::new();
     let log = game.stopped_host().join("log");
     for (path, mut bytes) in contents(&log) {
-        bytes[8] = 7;
+        bytes[8] = format;
         for end in [16, 36] {
             let checksum = crc32fast::hash(&bytes[..end]);
             bytes[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
@@ -216,8 +220,8 @@ fn a_format_7_folder_opens_with_all_its_events_and_is_then_of_format_8() {
     ann.stop().wait();
     let after = contents(&log);
     let (old, new) = after.split_at(before.len());
-    assert!(old == before, "it wrote to a segment of format 7");
-    assert!(!new.is_empty() && new.iter().all(|(_, bytes)| bytes[8] == 8));
+    assert!(old == before, "it wrote to a segment of format {format}");
+    assert!(!new.is_empty() && new.iter().all(|(_, bytes)| bytes[8] == 9));
     assert_eq!(verify_log(log.parent().unwrap()).unwrap().events, 2);
     assert!(!game.start("ann", None).status().is_copy);
 }

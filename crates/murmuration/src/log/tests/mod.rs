@@ -267,13 +267,13 @@ fn a_crash_at_any_byte_of_an_upgrade_loses_nothing_and_hides_no_copy() {
         assert!(is_copy || reopened.progress().includes(log.progress()));
         assert!(!is_copy || !reopened.progress().includes(stamped), "at byte {room}");
         reopened.upgrade(is_copy).unwrap();
-        assert_eq!(reopened.last().header.format, 8);
+        assert_eq!(reopened.last().header.format, 9);
         reopened.commit(&records[20..]).unwrap();
         assert_eq!(encoded(&disk.open().unwrap().1), encoded(&records));
     }
 }
 
-/// A repair begins a segment of format 8 after its cut, and a crash can come between the two.
+/// A repair begins a segment of format 9 after its cut, and a crash can come between the two.
 #[test]
 fn a_cut_leaves_no_log_that_says_format_7() {
     let old = written(&[block(1), block(2)]).0.altered(|_, bytes, _| {
@@ -284,12 +284,12 @@ fn a_cut_leaves_no_log_that_says_format_7() {
     old.open().unwrap().0.upgrade(false).unwrap();
     let mut disk = old.altered(|_, _, _| {});
     super::cut::cut_after(&mut disk, Round(1)).unwrap();
-    assert_eq!(disk.open().unwrap().0.last().header.format, 8, "an earlier program opens it");
+    assert_eq!(disk.open().unwrap().0.last().header.format, 9, "an earlier program opens it");
 }
 
 /// The cut may fall within a segment, between two, or before them all.
 #[test]
-fn a_crash_at_any_step_of_a_cut_leaves_a_segment_of_format_8() {
+fn a_crash_at_any_step_of_a_cut_leaves_a_segment_of_format_9() {
     let records = Vec::from_iter((1..=12).map(block));
     for (last, removals) in (0..12).flat_map(|last| (0..8).map(move |it| (last, it))) {
         let mut disk = written(&records).0.altered(|_, bytes, _| {
@@ -301,7 +301,7 @@ fn a_crash_at_any_step_of_a_cut_leaves_a_segment_of_format_8() {
         lock(&disk.0).removals = Some(removals);
         _ = cut_after(&mut disk, Round(last));
         let format = |bytes: &[u8]| frame::Header::decode(bytes).unwrap().unwrap().format;
-        assert!(lock(&disk.0).files.values().any(|it| format(&it.0) == 8), "{last}, {removals}");
+        assert!(lock(&disk.0).files.values().any(|it| format(&it.0) == 9), "{last}, {removals}");
         lock(&disk.0).removals = None;
         cut_after(&mut disk, Round(last)).unwrap();
         let (mut log, kept) = disk.open().unwrap();
