@@ -40,6 +40,15 @@ pub const SUGGESTION_INDEX: u32 = 256;
 /// that match under a suggestion's salt, nor make so many pairs that some match under every salt.
 pub type Version = [u8; 4];
 
+/// The most that a parcel adds to its items.
+const ENVELOPE_BYTES: usize = MAX_PARCEL_BYTES - ITEM_ROOM;
+
+/// The most that an event takes if it has its parcels to itself.
+pub fn stamped_bytes(payload: usize) -> usize {
+    let parcels = payload.div_ceil(ITEM_ROOM - ITEM_OVERHEAD).max(1);
+    payload + parcels * (ENVELOPE_BYTES + ITEM_OVERHEAD)
+}
+
 /// What a parcel is called within its round. Only its own publisher can make two with one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ParcelId {

@@ -24,7 +24,7 @@
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
 //! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
 //!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
-//!    a few listeners (`peer/inbound.rs`).
+//!    a few listeners (`spread/parcels.rs`).
 //! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
@@ -43,17 +43,17 @@
 //! **Every member delivers.** A certificate of precommits is the round's *proof*.
 //!
 //! 9. *Upon a proof,* check it against the round's council (`chain/council.rs`), fetch what is lacking
-//!    of its set (`gossip/repair.rs`), and pass the proof on (`peer/proofs.rs`).
+//!    of its set (`gossip/repair.rs`), and pass the proof on (`spread/proofs.rs`).
 //! 10. *Upon having the proof and the set of the round after the head,* apply the set to the ledger
 //!     (`chain/ledger.rs`), sort its events by (timestamp, broadcaster, sequence) into a [`Block`]
 //!     (`chain/block.rs`), and append that to the log (`peer/history.rs`).
 //! 11. *Upon the block being synced,* deliver it, and accept this peer's own calls in it (`io/durable.rs`).
 //!     Those that the round left out go back to rule 1, in order and under new IDs.
-//! 12. *Upon a parcel that its sealed round lacks,* drop it, and report a late [`Gap`] (`peer/inbound.rs`).
+//! 12. *Upon a parcel that its sealed round lacks,* drop it, and report a late [`Gap`] (`spread/late.rs`).
 //!
 //! **The world changes.**
 //!
-//! 13. *Once a round,* send each link a heartbeat (`peer/heartbeat.rs`), and steer the clock toward the
+//! 13. *Once a round,* send each link a heartbeat (`members/neighbourhood/heartbeat.rs`), and steer the clock toward the
 //!     median of the neighbours' (`net/clock.rs`). Accuse a neighbour that has long been silent
 //!     (`members/membership.rs`). Joins, leaves and accusations are sealed like events (`chain/roster.rs`).
 //! 14. *Upon delivering the last round of a term,* evict the accused who have not answered, and fix the
@@ -102,8 +102,12 @@
 //!
 //! | Modules | Have |
 //! |---|---|
-//! | `peer`, [`forecast`] | The parts joined into a [`Peer`]; the figures to expect of a world |
-//! | `publish`, `members`, `sync` | This peer's own events; its place on the roster; catching up |
+//! | `peer`, [`forecast`] | [`Peer`], which routes each input to the parts below; the figures to expect of a world |
+//! | `publish`, `voting` | This peer's own events; its work as a seat and as a hub |
+//! | `spread`, `restart`, `recoveries`, `snapshots` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots |
+//! | `members`, `sync` | Its links and its place on the roster; catching up, and serving those who do |
+//! | `replica` | Its ledger, window and clock |
+//! | `context` | What every part is lent: the network, the log and the alarm |
 //! | `order` | The open rounds |
 //! | `council` | A seat's votes, and collecting them |
 //! | `gossip` | Bringing parcels to everyone |
@@ -118,6 +122,7 @@
 
 #![forbid(unsafe_code)]
 
+mod context;
 mod council;
 pub mod forecast;
 mod gossip;
@@ -127,9 +132,15 @@ mod net;
 mod order;
 mod peer;
 mod publish;
+mod recoveries;
+mod replica;
+mod restart;
+mod snapshots;
+mod spread;
 mod store;
 mod sync;
 mod timeouts;
+mod voting;
 
 // The lab plays liars, so it needs the votes and the frames.
 #[cfg(feature = "lab")]

@@ -21,7 +21,11 @@ const CORE: Levels = &[
     &["gossip"],
     &["council"],
     &["order"],
-    &["sync", "members", "publish"],
+    &["context"],
+    &["replica"],
+    &["sync", "members"],
+    &["spread", "restart", "recoveries", "snapshots"],
+    &["publish", "voting"],
     &["peer", "forecast"],
 ];
 
@@ -148,9 +152,8 @@ fn imports(sources: &Sources) -> Imports {
     for (module, code) in sources.iter().filter(|(module, _)| !module.is_empty()) {
         for path in paths_in(code).iter().filter(|path| is_ours(sources, module, path)) {
             let target = resolve(sources, module, path);
-            // The files of `peer` are one type's methods, so each must name the file that has it.
-            let extends_peer = module.starts_with("peer/") && target == "peer";
-            if target != *module && !extends_peer {
+            // A type's methods can be spread over its module's files, so each of those may name the module.
+            if target != *module && (target.is_empty() || target != parent(module)) {
                 imports.insert((module.clone(), target));
             }
         }

@@ -1,6 +1,7 @@
 //! Joining and leaving the roster, and finding its members.
 
-pub(crate) mod addresses;
-pub(crate) mod eclipse;
+mod addresses;
+mod eclipse;
 pub(crate) mod membership;
+pub(crate) mod neighbourhood;
 pub(crate) mod roll_call;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Peer, Replica};
+use super::Peer;
 use crate::chain::change::{Change, Line, Slot};
 use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
@@ -11,7 +11,8 @@ use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
 use crate::chain::proof::{Proof, Sealed};
 use crate::chain::sum::{Signer, Statement, Sum};
 use crate::net::clock::ClockJump;
-use crate::order::suggestion::{self, Choice, attempt_of};
+use crate::order::suggestion;
+use crate::order::suggestion::{Choice, attempt_of};
 use crate::peer::config::{Config, RecoverError};
 use crate::store::record::{Checkpoint, Record};
 use crate::types::codec::{prefix, unpack};
@@ -39,7 +40,7 @@ pub struct Bearings {
 impl Peer {
     /// Names no mark between the founding's and `next`, like a peer whose ledger has run out of room for them.
     pub fn forget_marks(&mut self, next: Round) {
-        self.replica.iter_mut().for_each(|it| it.marks.forgotten = next);
+        self.replica.iter_mut().for_each(|it| it.forget_marks(next));
     }
 
     /// As [`Peer::new`], with a simulation's memo and its way to sign votes.
@@ -55,24 +56,25 @@ impl Peer {
 
     /// Has it go on as before when it sees votes of its key that it has not cast.
     pub fn be_liar(&mut self) {
-        self.is_liar = true;
+        self.restart.be_liar();
     }
 
     /// Where it stands, once it is on the roster.
     pub fn bearings(&self, now: Time) -> Option<Bearings> {
-        let Replica { ledger, clock, .. } = self.replica.as_ref()?;
+        let replica = self.replica.as_ref()?;
+        let (ledger, clock) = (replica.ledger(), replica.clock());
         Some(Bearings {
-            round: clock.read(self.timer.corrected(now)).0,
+            round: clock.read(self.neighbourhood.timer().corrected(now)).0,
             head: ledger.head,
             position: ledger.position,
             members: ledger.members(),
-            sequence: ledger.account(self.slot_of(self.me)?).sequence,
+            sequence: ledger.account(self.slot_of(self.cx.me)?).sequence,
         })
     }
 
     /// A member's short name.
     pub fn slot_of(&self, member: PeerId) -> Option<Slot> {
-        Some(self.replica.as_ref()?.ledger.roster.find(member)?.0)
+        Some(self.ledger()?.roster.find(member)?.0)
     }
 
     /// Signs a suggestion in place of this peer's own of that name, of the parcels that `keep` picks.
@@ -83,31 +85,32 @@ impl Peer {
         keep: impl Fn(&Parcel) -> bool,
     ) -> Vec<Arc<Parcel>> {
         let sign = || {
-            let Replica { ledger, window, .. } = self.replica.as_ref()?;
+            let replica = self.replica.as_ref()?;
+            let (ledger, window) = (replica.ledger(), replica.window());
             let mut parcels = window.open(round)?.pool.snapshot().parcels().to_vec();
             parcels.retain(|parcel| keep(parcel));
             let choice = Choice::Set(Arc::new(ParcelSet::from(parcels)));
             let place = (round, attempt_of(name)?, name.slot);
-            Some(suggestion::sign(ledger, &self.identity, place, &choice))
+            Some(suggestion::sign(ledger, &self.cx.identity, place, &choice))
         };
         sign().unwrap_or_default()
     }
 
     /// Whether its accusation of a member would count, or `None` unless it is a member that stays.
     pub fn may_accuse(&self, accused: Slot) -> Option<bool> {
-        let ledger = &self.replica.as_ref()?.ledger;
+        let ledger = self.ledger()?;
         let (roster, round) = (&ledger.roster, ledger.head + 1);
-        let (slot, me) = roster.find(self.me)?;
+        let (slot, me) = roster.find(self.cx.me)?;
         let neighbours = roster.watchers(accused, round);
         (me.is_active(round) && me.until.is_none()).then(|| neighbours.contains(&slot))
     }
 
     /// Whether a parcel of this name and size would be spread, and would not have its publisher suspended.
     pub fn would_get_away_with(&self, round: Round, name: ParcelId, bytes: usize) -> bool {
-        self.replica.as_ref().is_some_and(|Replica { ledger, .. }| {
+        self.ledger().is_some_and(|ledger| {
             round <= ledger.head + crate::params::WINDOW
                 && ledger.shares.may_publish(name.slot, round)
-                && !self.flood_guard.bars(ledger, round, name, bytes)
+                && !self.spread.flood_guard().bars(ledger, round, name, bytes)
         })
     }
 
@@ -115,7 +118,7 @@ impl Peer {
     pub fn publish_change(&mut self, now: Time, change: Change) {
         self.wake(now);
         if let Some(replica) = &self.replica {
-            self.publisher.change(replica.clock.read(self.net.now), change);
+            self.publishing.change(&self.cx, replica, [change]);
         }
     }
 
@@ -127,7 +130,8 @@ impl Peer {
     /// The same for one round of any parcels.
     pub fn forge_round(&mut self, now: Time, parcels: Vec<Arc<Parcel>>) {
         self.wake(now);
-        let Some(Replica { ledger, .. }) = &self.replica else { return };
+        let Some(replica) = &self.replica else { return };
+        let ledger = replica.ledger();
         let set = Arc::new(ParcelSet::from(parcels));
         let (round, step, digest) = (ledger.head + 1, Step::Precommit, set.digest());
         let anchor = ledger.term(round).anchor;
@@ -138,7 +142,8 @@ impl Peer {
 
     /// Where the vote on the next round stands here, for whoever is debugging it.
     pub fn describe_vote(&self) -> String {
-        let Some(Replica { ledger, window, .. }) = &self.replica else { return String::new() };
+        let Some(replica) = &self.replica else { return String::new() };
+        let (ledger, window) = (replica.ledger(), replica.window());
         let (open, short) = (window.next(), |digest: Digest| prefix::<2>(&digest.0));
         let votes = open.seat.iter().flat_map(|seat| seat.voter().votes());
         format!(
@@ -156,14 +161,14 @@ impl Peer {
 
     /// Whether it has been live in this run.
     pub fn has_been_live(&self) -> bool {
-        self.has_been_live
+        self.membership.has_been_live()
     }
 
     /// Whether it has been live in this run, and is now being taken off the roster against its will.
     pub fn is_evicted(&self) -> bool {
-        let me = self.replica.as_ref().and_then(|replica| replica.ledger.roster.find(self.me));
-        self.has_been_live
-            && !self.membership.leaving
+        let me = self.replica.as_ref().and_then(|replica| replica.ledger().roster.find(self.cx.me));
+        self.membership.has_been_live()
+            && !self.membership.is_leaving()
             && me.is_none_or(|(_, me)| me.until.is_some())
     }
 
@@ -171,23 +176,29 @@ impl Peer {
     pub fn jump_clock(&mut self, now: Time, jump: ClockJump) {
         self.wake(now);
         if let Some(replica) = &mut self.replica {
-            replica.clock.jump(self.net.now, jump);
+            replica.jump_clock(self.cx.net.now, jump);
         }
     }
 
     /// The peer at which the owner made the latest recovery that this one has heard of.
     pub fn recovered_at(&self) -> Option<Contact> {
-        Some(self.histories.get(self.histories.latest())?.application.contact)
+        Some(
+            self.recoveries
+                .histories()
+                .get(self.recoveries.histories().latest())?
+                .application
+                .contact,
+        )
     }
 
     /// The peers that this one has links to.
     pub fn view(&self) -> Vec<PeerId> {
-        self.net.links().map(|(_, link)| link.peer).collect()
+        self.cx.net.links().map(|(_, link)| link.peer).collect()
     }
 
     /// The councils that it knows of, from the next round's on, each with its members by seat.
     pub fn councils(&self) -> Vec<(Thresholds, Vec<PeerId>)> {
-        let councils = self.replica.iter().flat_map(|replica| replica.ledger.councils());
+        let councils = self.replica.iter().flat_map(|replica| replica.ledger().councils());
         councils
             .map(|it| (it.thresholds(), (0..it.len() as u16).map(|seat| it.id(seat)).collect()))
             .collect()
@@ -195,11 +206,12 @@ impl Peer {
 
     /// How many members it knows of.
     pub fn members(&self) -> usize {
-        self.replica.as_ref().map_or(0, |replica| replica.ledger.members())
+        self.replica.as_ref().map_or(0, |replica| replica.ledger().members())
     }
 
     fn council(&self, round: Round) -> Option<&Council> {
-        let Replica { ledger, window, .. } = self.replica.as_ref()?;
+        let replica = self.replica.as_ref()?;
+        let (ledger, window) = (replica.ledger(), replica.window());
         window.open(round).map(|_| &*ledger.term(round).council)
     }
 
@@ -211,20 +223,20 @@ impl Peer {
 
     /// Whether its log vouches for none of its votes.
     pub fn has_a_blank_log(&self) -> bool {
-        self.fence.is_blank()
+        self.restart.fence().is_blank()
     }
 
     /// Whether the next round is sealed, with a set that this peer lacks.
     pub fn lacks_a_sealed_set(&self) -> bool {
-        let next = self.replica.as_ref().map(|replica| replica.window.next());
+        let next = self.replica.as_ref().map(|replica| replica.window().next());
         next.is_some_and(|open| open.proof.is_some() && open.outcome().is_none())
     }
 
     /// Its seat's signature on anything about an open round, whatever it has promised.
     pub fn sign_vote(&self, statement: Statement, memory: Memory) -> Option<Sum> {
         let signer =
-            Signer { memory, times: 1, seat: self.council(statement.round)?.seat_of(self.me)? };
-        Some(self.notary.clone().sign(self.identity.vote_secret()?, statement, signer))
+            Signer { memory, times: 1, seat: self.council(statement.round)?.seat_of(self.cx.me)? };
+        Some(self.cx.notary.clone().sign(self.cx.identity.vote_secret()?, statement, signer))
     }
 
     /// The certificate in a parcel, if that is a suggestion of a certified set.
@@ -242,36 +254,36 @@ impl Peer {
 
     /// Whether it is one of the next round's collectors.
     pub fn collects(&self) -> bool {
-        let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
-        council.is_some_and(|it| it.is_hub(self.me))
+        let council = self.replica.as_ref().and_then(|replica| replica.ledger().councils().next());
+        council.is_some_and(|it| it.is_hub(self.cx.me))
     }
 
     /// Whether it is a feeder of a council that it knows of.
     pub fn feeds(&self) -> bool {
-        self.replica.as_ref().is_some_and(|it| it.ledger.is_feeder(self.me))
+        self.replica.as_ref().is_some_and(|it| it.ledger().is_feeder(self.cx.me))
     }
 
     /// Whether it stands by for the next round's hubs.
     pub fn stands_by(&self) -> bool {
-        let council = self.replica.as_ref().and_then(|replica| replica.ledger.councils().next());
+        let council = self.replica.as_ref().and_then(|replica| replica.ledger().councils().next());
         council.is_some_and(|it| {
-            it.crews().nth(1).unwrap_or_default().iter().any(|&seat| it.id(seat) == self.me)
+            it.crews().nth(1).unwrap_or_default().iter().any(|&seat| it.id(seat) == self.cx.me)
         })
     }
 
     /// How well it remembers its votes in the next round.
     pub fn memory(&self) -> Memory {
-        self.replica.as_ref().map_or(Memory::Blank, |it| self.memory_in(it.ledger.head + 1))
+        self.replica.as_ref().map_or(Memory::Blank, |it| self.memory_in(it.ledger().head + 1))
     }
 
     /// The processor time that its votes' signatures would have taken on a busy machine.
     pub fn signature_us(&self) -> u64 {
-        self.notary.spent_us
+        self.cx.notary.spent_us
     }
 
     /// Tells a peer that has just started from [`Peer::genesis`] that it has never run before.
     pub fn assume_first_run(&mut self) {
-        self.fence.lift();
+        self.restart.lift_fence();
     }
 
     /// One log for each member of a world that was founded with them all. They start as if after a

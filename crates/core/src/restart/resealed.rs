@@ -9,15 +9,18 @@
 
 use std::sync::Arc;
 
-use super::{End, Peer, Replica};
+use super::Restart;
 use crate::chain::council::{Term, equivocators};
 use crate::chain::histories::Lineage;
-use crate::chain::parcel::ParcelSet;
+use crate::chain::ledger::Ledger;
 use crate::chain::proof::Proof;
 use crate::chain::sum::Sum;
+use crate::context::Context;
 use crate::io::output::{Output, Read};
 use crate::params::WINDOW;
+use crate::replica::Replica;
 use crate::store::record::Record;
+use crate::sync::catchup::Catchup;
 use crate::types::codec::prefix;
 use crate::types::{HistoryId, PeerId, Round, Ticket};
 use crate::vote::{Digest, Memory, Step};
@@ -46,10 +49,10 @@ pub(super) struct Resealed {
     reads: Vec<(Ticket, PeerId, Round, Tags)>,
 }
 
-impl Peer {
+impl Restart {
     /// Takes the proof of the round after the head.
-    pub(super) fn note_resealed(&mut self, proof: &Proof) {
-        let Some(Replica { ledger, window, .. }) = &self.replica else { return };
+    pub fn note_resealed(&mut self, replica: &Replica, proof: &Proof) {
+        let (ledger, window) = (replica.ledger(), replica.window());
         let round = ledger.head + 1;
         let term = ledger.term(round);
         let is_in_doubt = self.fence.needed
@@ -68,48 +71,45 @@ impl Peer {
         }
     }
 
-    /// Whether the round after the head has a parcel that this run made when it knew of a later recovery. The
-    /// owner's history had that round already, so this is another. Its key is not enough: a machine that is
-    /// resumed with its old memory finds parcels there that it has forgotten.
-    pub(super) fn is_resealed_before_recovery(&mut self, set: &ParcelSet) -> bool {
-        let Some(head) = self.replica.as_ref().map(|it| it.ledger.head) else { return false };
-        let is_overtaken = self.fence.is_known()
-            && matches!(self.lineage(), Lineage::Until(it) if head < it.round);
+    /// Whether this run knew of a later recovery when it made any parcel for the round after the head. The owner's
+    /// history had that round already, so a round with such a parcel is another.
+    pub fn is_overtaken(&mut self, head: Round, lineage: Lineage) -> bool {
+        let is_overtaken =
+            self.fence.is_known() && matches!(lineage, Lineage::Until(it) if head < it.round);
         let since = &mut self.resealed.overtaken_at;
         *since = since.or(Some(head)).filter(|_| is_overtaken);
         since.is_some_and(|it| head >= it + WINDOW)
-            && set.parcels().iter().any(|it| self.publisher.has_in_flight(&it.hash))
     }
 
-    fn resealed_rounds(&self) -> &[(Round, Term, Proof)] {
-        let is_current = self.replica.iter().any(|it| it.ledger.history() == self.resealed.history);
+    fn resealed_rounds(&self, ledger: &Ledger) -> &[(Round, Term, Proof)] {
+        let is_current = ledger.history() == self.resealed.history;
         if is_current { &self.resealed.rounds } else { &[] }
     }
 
     /// What it tells a caller of those rounds, if there are any.
-    pub(super) fn resealed_message(&self) -> Option<Message> {
-        let rounds = self.resealed_rounds();
+    pub fn resealed_message(&self, ledger: &Ledger) -> Option<Message> {
+        let rounds = self.resealed_rounds(ledger);
         let first = rounds.first()?.0;
         let tags = rounds.iter().map(|it| (it.0.since(first) as u8, tag(it.2.statement.digest)));
         Some(Message::Resealed(first, tags.collect()))
     }
 
     /// Has the log read, to compare it with the rounds that another peer has sealed.
-    pub(super) fn on_resealed(&mut self, from: PeerId, first: Round, tags: Tags) {
-        let (ticket, reads) = (self.ticket(), &mut self.resealed.reads);
+    pub fn on_resealed(&mut self, cx: &mut Context, from: PeerId, first: Round, tags: Tags) {
+        let (ticket, reads) = (cx.ticket(), &mut self.resealed.reads);
         if let Some(&(last, _)) = tags.last().filter(|it| u64::from(it.0) < SPAN)
-            && first <= self.log.delivered().0
+            && first <= cx.log.delivered().0
             && reads.len() < MOST_READS
             && reads.iter().all(|it| it.1 != from)
         {
             let read = Read::Blocks { from: first, count: u32::from(last) + 1 };
-            self.net.outputs.push_back(Output::Read(ticket, read));
+            cx.net.outputs.push_back(Output::Read(ticket, read));
             reads.push((ticket, from, first, tags));
         }
     }
 
     /// Takes the answer to a read, and shows the proof of the first round that differs.
-    pub(super) fn compare_resealed(&mut self, ticket: Ticket, records: &[Record]) {
+    pub fn compare_resealed(&mut self, cx: &mut Context, ticket: Ticket, records: &[Record]) {
         let Some(place) = self.resealed.reads.iter().position(|it| it.0 == ticket) else { return };
         let (_, peer, first, tags) = self.resealed.reads.remove(place);
         let rival = records.iter().find_map(|record| {
@@ -118,39 +118,41 @@ impl Peer {
             block.proof.clone().filter(|it| tag(it.statement.digest) != theirs.1)
         });
         if let Some(proof) = rival {
-            self.net.send_message(peer, None, Message::Rival(proof.sum().clone()));
+            cx.net.send_message(peer, None, Message::Rival(proof.sum().clone()));
         }
     }
 
-    /// Stops if this is a second proof for one of those rounds, and shows it to the round's other seats.
-    pub(super) fn on_rival(&mut self, rival: &Arc<Sum>) {
+    /// If this is a second proof for one of those rounds, shows it to the round's other seats, and returns the
+    /// members that signed both.
+    pub fn on_rival(
+        &self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        catchup: &Catchup,
+        rival: &Arc<Sum>,
+    ) -> Option<Vec<PeerId>> {
         let theirs = rival.statement;
-        let conflict = self.resealed_rounds().iter().find(|(round, term, own)| {
+        let conflict = self.resealed_rounds(ledger).iter().find(|(round, term, own)| {
             rival.would_seal(*round)
                 && theirs.anchor == term.anchor
                 && theirs.digest != own.statement.digest
         });
-        let (Some((round, term, own)), Some(replica)) = (conflict.cloned(), &self.replica) else {
-            return;
-        };
-        let (ledger, council) = (&replica.ledger, &term.council);
+        let (round, term, own) = conflict?;
+        let council = &term.council;
         // The others of a council that has ended may all be liars by now, so the proof then needs a vote of
         // this seat's that it cannot have cast if it remembers. One of an earlier attempt it can.
         let signers = rival.signers.unpack(council.len()).unwrap_or_default();
         let has_forgotten = theirs.attempt >= own.statement.attempt
-            && signers
-                .iter()
-                .any(|it| council.id(it.seat) == self.me && it.memory != Memory::Blank);
-        let sits = !self.catchup.is_wary(ledger)
-            && council.checks_like(&ledger.term(ledger.head + 1).council);
-        if !(has_forgotten || sits) || self.notary.prove(&term, round, rival).is_err() {
-            return;
+            && signers.iter().any(|it| council.id(it.seat) == cx.me && it.memory != Memory::Blank);
+        let sits =
+            !catchup.is_wary(ledger) && council.checks_like(&ledger.term(ledger.head + 1).council);
+        if !(has_forgotten || sits) || cx.notary.prove(term, *round, rival).is_err() {
+            return None;
         }
         let others = (0..council.len() as u16).map(|seat| council.id(seat));
-        for seat in others.filter(|&it| it != self.me) {
-            self.net.send_message(seat, ledger.roster.address(seat), Message::Rival(rival.clone()));
+        for seat in others.filter(|&it| it != cx.me) {
+            cx.net.send_message(seat, ledger.roster.address(seat), Message::Rival(rival.clone()));
         }
-        self.equivocators = equivocators(council, [&own, rival]);
-        self.stop(End::Diverged);
+        Some(equivocators(council, [own, rival]))
     }
 }

@@ -9,10 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Peer;
+use super::Spread;
 use crate::chain::parcel::{Header, Parcel, ParcelId};
+use crate::context::Context;
 use crate::net::link::LinkId;
-use crate::types::Round;
+use crate::replica::Replica;
+use crate::sync::catchup::Catchup;
+use crate::types::{PeerId, Round};
 
 /// This many frames do not wait for the tick. It also bounds what one forgery makes us check twice.
 const MAX_WAITING: usize = 64;
@@ -30,73 +33,94 @@ enum Arrival {
     Have(Round, Vec<ParcelId>),
 }
 
-impl Peer {
-    pub(super) fn queue_ball(&mut self, from: LinkId, parcel: &[u8]) {
-        self.net[from].balls = self.net[from].balls.saturating_add(1);
+impl Spread {
+    pub fn queue_ball(
+        &mut self,
+        cx: &mut Context,
+        state: (&mut Replica, &Catchup),
+        from: LinkId,
+        parcel: &[u8],
+    ) {
+        cx.net[from].balls = cx.net[from].balls.saturating_add(1);
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
-        self.queue(from, Arrival::Ball(start..start + parcel.len()));
+        self.queue(cx, state, from, Arrival::Ball(start..start + parcel.len()));
     }
 
     /// An announcement waits too, or it would have us ask for a parcel that is waiting.
-    pub(super) fn queue_have(&mut self, from: LinkId, round: Round, names: Vec<ParcelId>) {
-        self.queue(from, Arrival::Have(round, names));
+    pub fn queue_have(
+        &mut self,
+        cx: &mut Context,
+        state: (&mut Replica, &Catchup),
+        (from, link): (PeerId, Option<LinkId>),
+        round: Round,
+        names: Vec<ParcelId>,
+    ) {
+        self.gossip.ingress.on_have(from, round, &names);
+        if let Some(link) = link {
+            self.queue(cx, state, link, Arrival::Have(round, names));
+        }
     }
 
-    fn queue(&mut self, from: LinkId, arrival: Arrival) {
+    fn queue(
+        &mut self,
+        cx: &mut Context,
+        state: (&mut Replica, &Catchup),
+        from: LinkId,
+        arrival: Arrival,
+    ) {
         self.arrivals.frames.push((from, arrival));
         if self.arrivals.frames.len() >= MAX_WAITING {
-            self.on_arrivals();
+            self.on_arrivals(cx, state);
         }
-        self.tick_soon();
+        cx.tick_soon();
     }
 
     /// Comes first in a tick, before any link can be closed.
-    pub(super) fn on_arrivals(&mut self) {
+    pub fn on_arrivals(&mut self, cx: &mut Context, (replica, catchup): (&mut Replica, &Catchup)) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        let authentic = self.check_together(&arrivals);
+        let authentic = arrivals.check_together(cx, replica);
         for (from, arrival) in arrivals.frames.drain(..) {
             match arrival {
                 Arrival::Ball(at) => {
-                    self.on_ball(
-                        (self.net[from].peer, Some(from)),
-                        0,
-                        &arrivals.parcels[at],
-                        &authentic,
-                    );
+                    let sender = (cx.net[from].peer, Some(from));
+                    self.on_ball(cx, replica, sender, (0, &arrivals.parcels[at]), &authentic);
                 }
-                Arrival::Have(round, names) => self.on_have(from, round, &names),
+                Arrival::Have(..) if catchup.relies_on_replay(&cx.net, replica) => {}
+                Arrival::Have(round, names) => self.on_have(cx, replica, from, round, &names),
             }
         }
         arrivals.parcels.clear();
         self.arrivals = arrivals;
     }
+}
 
+impl Arrivals {
     /// The new parcels among the arrivals if all are authentic, and else none. This only saves
     /// time: a parcel that is not among them is checked by itself.
-    fn check_together(&self, arrivals: &Arrivals) -> Vec<Arc<Parcel>> {
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab has a memo"))]
+    fn check_together(&self, cx: &Context, replica: &Replica) -> Vec<Arc<Parcel>> {
         let mut new: Vec<Arc<Parcel>> = Vec::new();
         #[cfg(feature = "lab")]
-        if self.shared.remembers() {
+        if cx.shared.remembers() {
             return new;
         }
-        let Some(replica) = &self.replica else { return new };
-        for (_, arrival) in &arrivals.frames {
+        for (_, arrival) in &self.frames {
             if let Arrival::Ball(at) = arrival
-                && let bytes = &arrivals.parcels[at.clone()]
+                && let bytes = &self.parcels[at.clone()]
                 && let Ok(Header { round, name, .. }) = Header::peek(bytes)
                 && replica
-                    .window
+                    .window()
                     .open(round)
                     .is_some_and(|open| open.pool.versions(name).next().is_none())
                 && new.iter().all(|parcel| parcel.bytes != bytes)
-                && let Some(author) = replica.ledger.roster.active(name.slot, round)
+                && let Some(author) = replica.ledger().roster.active(name.slot, round)
                 && let Ok(parcel) = Parcel::parse(author.contact.id, Bytes::copy_from_slice(bytes))
             {
                 new.push(Arc::new(parcel));
             }
         }
-        if new.len() < 2 || !Parcel::are_authentic(&new, |round| replica.ledger.scope(round)) {
+        if new.len() < 2 || !Parcel::are_authentic(&new, |round| replica.ledger().scope(round)) {
             new.clear();
         }
         new

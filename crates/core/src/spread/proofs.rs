@@ -3,26 +3,28 @@
 //! A peer passes a proof on once it has the set too, so whoever sends a proof can be asked for the
 //! set. A peer that is missed sees from its links' heartbeats that they are ahead, and asks them.
 
-use std::sync::Arc;
-
-use super::{Peer, Replica};
+use super::Spread;
 use crate::chain::sum::Sum;
+use crate::context::Context;
 use crate::gossip::repair::hedged_holders;
 use crate::net::link::LinkId;
 use crate::order::window::RECENT_ROUNDS;
 use crate::params::{PROOF_PUSHES, PROOFS_ASKED};
+use crate::replica::Replica;
+use crate::sync::catchup::Catchup;
 use crate::types::{PeerId, Round};
 use crate::wire::{Frame, Message};
 
 /// A proof that came from a hub goes to only this many listeners, since most have it from their own.
 const PROOF_ECHOES: usize = 2;
 
-impl Peer {
+impl Spread {
     /// Pushes the proofs whose sets are now here: to near listeners, and to a few links anywhere.
-    pub(super) fn push_proofs(&mut self) {
-        let (Some(replica), net) = (&mut self.replica, &mut self.net) else { return };
+    pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
+        let net = &mut cx.net;
         let (mut last, is_leaf) = (None, net.is_leaf);
-        for open in replica.window.rounds_mut().filter(|it| !it.gossiped && it.outcome().is_some())
+        for open in
+            replica.split().2.rounds_mut().filter(|it| !it.gossiped && it.outcome().is_some())
         {
             open.gossiped = true;
             // A quiet batch has one proof for all its rounds.
@@ -49,30 +51,26 @@ impl Peer {
         }
     }
 
-    /// Takes a proof from a peer that has its set.
-    pub(super) fn on_proof(&mut self, from: PeerId, link: Option<LinkId>, proof: &Arc<Sum>) {
-        self.on_own_proof(from, proof);
-        self.on_certificate((from, false), proof);
-        let (Some(replica), Some(link)) = (&mut self.replica, link) else { return };
+    /// A link has sent a proof, and so has its set.
+    pub fn on_holder(replica: &mut Replica, link: LinkId, proof: &Sum) {
         for round in proof.statement.rounds() {
-            replica.window.open_mut(round).into_iter().for_each(|open| open.add_holder(link));
+            replica.open_mut(round).into_iter().for_each(|open| open.add_holder(link));
         }
     }
 
     /// Asks links for the proofs that they have had for a while and this peer lacks. Call this once a
     /// round. It asks a near link and a few at random, and does not wait for the last answers.
-    pub(super) fn pull_proofs(&mut self) {
-        let (Some(Replica { ledger, window, .. }), net) = (&self.replica, &mut self.net) else {
-            return;
-        };
+    pub fn pull_proofs(&mut self, cx: &mut Context, replica: &Replica, catchup: &Catchup) {
+        let (ledger, window) = (replica.ledger(), replica.window());
+        let net = &mut cx.net;
         let alive = net.links().filter(|(_, link)| link.alive);
         let furthest = alive.clone().map(|(_, link)| link.heartbeat.head).max().unwrap_or_default();
         // A proof that a link has only just got is probably on its way here too.
-        let overdue = std::mem::replace(&mut self.times.furthest_head, furthest);
+        let overdue = std::mem::replace(&mut self.furthest_head, furthest);
         // A replay that is moving brings whole rounds sooner than they could be pieced together.
         let is_useful = !ledger.is_recovering()
-            && !self.catchup.is_wary(ledger)
-            && (!self.catchup.is_busy() || self.replayed != ledger.head);
+            && !catchup.is_wary(ledger)
+            && (!catchup.is_busy() || !catchup.has_just_replayed(ledger));
         let mut lacking =
             window.rounds().filter(|open| open.proof.is_none() && open.round <= overdue);
         let Some(first) = lacking.next().map(|open| open.round).filter(|_| is_useful) else {
@@ -95,15 +93,15 @@ impl Peer {
     }
 
     /// Answers a request for proofs.
-    pub(super) fn send_proofs(&mut self, to: PeerId, first: Round, mask: u16) {
-        let Some(Replica { ledger, window, .. }) = &self.replica else { return };
+    pub fn send_proofs(cx: &mut Context, replica: &Replica, to: PeerId, first: Round, mask: u16) {
+        let (ledger, window) = (replica.ledger(), replica.window());
         let rounds = (0..PROOFS_ASKED).filter(|bit| mask >> bit & 1 == 1).map(|bit| first + bit);
         let mut proofs = Vec::from_iter(
             rounds.filter(|&it| it <= ledger.head).filter_map(|it| window.proof(it)),
         );
         proofs.dedup();
         if !proofs.is_empty() {
-            self.net.send_messages(
+            cx.net.send_messages(
                 to,
                 None,
                 proofs.into_iter().map(|it| Message::Proof(it.sum().clone())),

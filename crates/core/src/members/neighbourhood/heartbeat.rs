@@ -1,19 +1,20 @@
-//! When a peer heartbeats its links, and what it says.
+//! When a peer heartbeats its links, and what it takes from theirs.
 //!
 //! A heartbeat repeats all that still matters, so a lost one is made good by the next. In a busy world, a
 //! link that carries parcels or their names gets one each round, and the others get fewer.
 
-use super::tick::tick_length;
-use super::{Peer, Replica};
-use crate::gossip::tree::pack_lag;
-use crate::net::link::Link;
+use super::Neighbourhood;
+use crate::chain::ledger::Ledger;
+use crate::context::{Context, tick_length};
+use crate::net::Net;
+use crate::net::link::{Link, LinkId};
 use crate::net::pacer::{PACKET_OVERHEAD_BYTES, SPARE_BACKLOG};
-use crate::net::uplink::pack_rate;
-
 use crate::params::{
-    FULL_MESH, IDLE_HEARTBEAT_ROUNDS, NEIGHBOURS, SLOW_HEARTBEAT_ROUNDS, WINDOW, heartbeat_rounds,
+    FULL_MESH, IDLE_HEARTBEAT_ROUNDS, NEIGHBOURS, SLOW_HEARTBEAT_ROUNDS, heartbeat_rounds,
 };
+use crate::replica::Replica;
 use crate::timeouts;
+use crate::types::PeerId;
 use crate::types::stats::quantile;
 use crate::wire::{Flags, Frame, Heartbeat};
 
@@ -27,25 +28,17 @@ fn is_owed(link: &Link) -> bool {
     link.heartbeat_sent_at.is_none() || (link.alive && link.awaits_answer())
 }
 
-impl Peer {
-    /// Heartbeats every link if that is due, and else those that are owed a heartbeat.
-    pub(super) fn heartbeat(&mut self) {
-        let Some(replica) = &self.replica else { return };
-        let all = self.all_are_due();
-        if !all && !self.net.links().any(|(_, link)| is_owed(link)) {
-            return;
-        }
-        if all {
-            self.times.heartbeat = (self.net.now, self.is_busy());
-        }
-        self.send_heartbeats(self.common_heartbeat(replica), all);
+impl Neighbourhood {
+    /// Whether any link is due a heartbeat.
+    pub fn has_heartbeats_due(&self, cx: &Context) -> bool {
+        self.all_are_due(cx) || cx.net.links().any(|(_, link)| is_owed(link))
     }
 
-    fn all_are_due(&self) -> bool {
-        let (net, links) = (&self.net, self.net.links().count());
-        let (sent, said_busy) = self.times.heartbeat;
+    fn all_are_due(&self, cx: &Context) -> bool {
+        let (net, links) = (&cx.net, cx.net.links().count());
+        let (sent, said_busy) = self.heartbeat;
         // Links that were told that this peer is busy would take a long pause for its death.
-        let pause = if self.is_busy() || said_busy {
+        let pause = if cx.is_busy() || said_busy {
             let paced = net.uplink.time_to_send(UPLINK_PARTS * HEARTBEAT_BYTES * links);
             let paced = paced.max(net.round + net.slack());
             paced.min(net.round * 2).max(net.cpu_lag.turns(2))
@@ -57,43 +50,14 @@ impl Peer {
         net.now.since(sent) + tick_length(net) >= pause
     }
 
-    /// The part of a heartbeat that is the same for every link.
-    fn common_heartbeat(&self, replica: &Replica) -> Heartbeat {
-        let (now, Replica { ledger, clock, .. }) = (self.net.now, replica);
-        let current = clock.read(now).0;
-        let flags = Flags {
-            serving: self.fence.may_publish(ledger.head)
-                && replica.slot(self.me, ledger.head + 1).is_some()
-                && replica.fell_behind.is_none(),
-            on_time: clock.round_elsewhere(now).is_none_or(|round| round <= current + WINDOW / 4),
-            busy: self.is_busy(),
-            flooded: self.flood_guard.warns(),
-            full: self.gossip.is_full(),
-            leaving: self.membership.leaving,
-            short_of_time: self.net.cpu_lag.is_felt() || self.net.is_sluggish(),
-            timer_corrected: self.timer.is_corrected(),
-            strained: self.admission.strain.is_own(),
-            hears_strain: self.admission.strain.is_heard,
-            ..Flags::default()
-        };
-        let (lag, least_uplink) = (pack_lag(self.net.lag), self.gossip.tree.least_uplink);
-        Heartbeat {
-            flags,
-            lag,
-            least_uplink,
-            head: ledger.head,
-            history: self.histories.latest(),
-            clock: clock.pack(now, ledger.head),
-            uplink: pack_rate(self.net.uplink.offered_bytes_per_s()),
-            mean_uplink: self.admission.mean_uplink.map_or(0, pack_rate),
-            ..Heartbeat::default()
+    /// Heartbeats every link if that is due, and else those that are owed a heartbeat.
+    pub fn send_heartbeats(&mut self, cx: &mut Context, members: usize, common: Heartbeat) {
+        let all = self.all_are_due(cx);
+        if all {
+            self.heartbeat = (cx.net.now, cx.is_busy());
         }
-    }
-
-    fn send_heartbeats(&mut self, common: Heartbeat, all: bool) {
-        let (now, net) = (self.net.now, &mut self.net);
+        let (now, net) = (cx.net.now, &mut cx.net);
         let silent_pause = net.duration(timeouts::RETRY_SILENT_LINK);
-        let members = self.replica.as_ref().map_or(0, |it| it.ledger.members());
         let longest = net.neighbours.iter().map(|&id| net[id].distance()).max().unwrap_or_default();
         // The median, so that a few lossy or lying neighbours do not cost every link.
         let alive = net.neighbours.iter().map(|&id| &net[id]).filter(|link| link.alive);
@@ -134,5 +98,59 @@ impl Peer {
             net.post(id, &Frame::Heartbeat(heartbeat));
             net[id].urgent = true;
         }
+    }
+
+    /// A heartbeat `counts` as a measurement unless its sender sends more than its share.
+    pub fn on_heartbeat(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        (from, link): (PeerId, Option<LinkId>),
+        heartbeat: Heartbeat,
+        counts: bool,
+    ) -> Option<LinkId> {
+        let net = &mut cx.net;
+        let now = net.now;
+        let Some(id) = link.or_else(|| net.welcome(from)) else {
+            net.counters.dropped_over_limit += 1;
+            return None;
+        };
+        let link = &mut net[id];
+        if link.is_overtaken(&heartbeat) {
+            link.on_overtaken(&heartbeat);
+            return Some(id);
+        }
+        let is_corrected = heartbeat.flags.timer_corrected;
+        let sample = link.on_heartbeat(now, heartbeat);
+        let delay = link.round_trip.unwrap_or_default() / 2;
+        link.clock_offset =
+            replica.clock().offset_of(now, link.heartbeat.head, link.heartbeat.clock, delay);
+        if link.is_neighbour {
+            let has_say = !link.has_no_say;
+            if has_say && !net.cpu_lag.is_felt() {
+                self.timer.note_paces(id, [sample.pace, sample.fine_pace], is_corrected);
+            }
+        }
+        // A lone member has only its guests to show it that it sends more than its line carries.
+        let is_gauge = net[id].is_neighbour || net.neighbours.is_empty();
+        let is_ignored = net[id].has_no_say && net.measures_by_voters;
+        if let Some(echo) = sample.echo.filter(|_| counts && is_gauge && !is_ignored) {
+            net.uplink.note_echo(echo);
+        }
+        cx.tick_soon();
+        Some(id)
+    }
+
+    /// Every place for guests is taken. Gives a comer that of the oldest guest that is not on the roster, or
+    /// else of a follower. Keys cost nothing, so neither may keep a newcomer or a voter out. A follower takes
+    /// only a stranger's place.
+    pub fn displace_guest(net: &mut Net, ledger: &Ledger, comer: PeerId) -> Option<LinkId> {
+        let votes = |id| ledger.roster.find(id).map(|(_, it)| it.vote_key.is_some());
+        let bar = Some(votes(comer) != Some(false));
+        let guests = net.links().filter(|(_, link)| !link.is_needed(net.now));
+        let ranked = guests.map(|(id, link)| (votes(link.peer), link.opened, id));
+        let (.., id) = ranked.min().filter(|it| it.0 < bar)?;
+        net.reassign(id, comer);
+        Some(id)
     }
 }

@@ -5,14 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Peer;
-use super::inbound::FORGERY_COST;
+use super::Spread;
+use super::parcels::FORGERY_COST;
+use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Header, Parcel, ParcelId};
+use crate::context::Context;
 use crate::gossip::pool::MAX_PARCELS;
 use crate::io::output::{Output, Read};
+use crate::replica::Replica;
 use crate::store::record::Record;
-use crate::types::{Hash, PeerId, Round, Ticket};
+use crate::timeouts;
+use crate::types::{Gap, Hash, PeerId, Round, Ticket, Time};
 
+/// A log is not trimmed while the head stands still, so further late events are counted until it moves.
+const LATE_REPORTS_PER_HEAD: u32 = 256;
 /// How many late parcels of one round are checked at once. Any more wait with the stragglers.
 const MAX_LATE: usize = 256;
 /// How many of one sender's parcels may wait for the log, how many senders', and how many are remembered.
@@ -22,9 +28,19 @@ const MAX_JUDGED: usize = 1024;
 /// What it costs a sender to have the log read.
 const READ_COST: Duration = Duration::from_millis(2);
 
+#[derive(Default)]
+pub(super) struct Late {
+    /// Late events that have yet to be reported.
+    count: u64,
+    next_report: Time,
+    /// How many reports it has logged since the head last moved.
+    reports: u32,
+    stragglers: Stragglers,
+}
+
 /// Parcels whose rounds have left memory. Only the log can tell whether they were sealed.
 #[derive(Default)]
-pub(super) struct Stragglers {
+struct Stragglers {
     waiting: BTreeMap<PeerId, Vec<(Header, Bytes)>>,
     /// The read that is under way, and the sender whose turn was last.
     reading: Option<(Ticket, Round)>,
@@ -33,39 +49,68 @@ pub(super) struct Stragglers {
     judged: VecDeque<Hash>,
 }
 
-impl Peer {
+impl Spread {
+    /// The head has moved, past rounds that left out so many of the events that this peer had for them.
+    pub fn note_advance(&mut self, left_out: u64) {
+        (self.late.count, self.late.reports) = (self.late.count + left_out, 0);
+    }
+
+    /// Looks up stragglers, and reports late events if that is due. Call this once a round.
+    pub fn review_late(&mut self, cx: &mut Context, ledger: &Ledger) {
+        self.read_for_stragglers(cx);
+        let late = &mut self.late;
+        if late.count > 0 && cx.net.now >= late.next_report && late.reports < LATE_REPORTS_PER_HEAD
+        {
+            late.reports += 1;
+            late.next_report = cx.net.now + cx.net.duration(timeouts::REPORT_LATE);
+            self.report_late(cx, ledger);
+        }
+    }
+
+    pub fn report_late(&mut self, cx: &mut Context, ledger: &Ledger) {
+        if self.late.count > 0 {
+            let count = std::mem::take(&mut self.late.count);
+            cx.net.counters.late_events += count;
+            cx.append(Record::Gap(Gap::Late { after: ledger.position, count }));
+        }
+    }
+
     /// Takes a parcel for a round that is not open.
-    pub(super) fn on_late(&mut self, from: PeerId, header: Header, bytes: &[u8]) {
-        let (Some(replica), Header { round, name, .. }) = (&mut self.replica, header) else {
-            return;
-        };
-        let ledger = &replica.ledger;
+    pub fn on_late(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        header: Header,
+        bytes: &[u8],
+    ) {
+        let ((ledger, _, window), Header { round, name, .. }) = (replica.split(), header);
         if round > ledger.head {
             return;
         }
-        let Some(recent) = replica.window.recent_mut(round) else {
-            return self.on_straggler(from, header, bytes);
+        let Some(recent) = window.recent_mut(round) else {
+            return self.on_straggler(cx, from, header, bytes);
         };
         if recent.block.set.named(name).next().is_some() || recent.late.contains(&name) {
-            self.net.counters.duplicate_bytes += bytes.len() as u64;
+            cx.net.counters.duplicate_bytes += bytes.len() as u64;
             return;
         }
         let author = ledger.roster.active(name.slot, round);
         let Some(author) = author.filter(|_| recent.late.len() < MAX_LATE) else {
-            return self.on_straggler(from, header, bytes);
+            return self.on_straggler(cx, from, header, bytes);
         };
         let scope = ledger.scope_at(recent.term.anchor);
-        if let Some(parcel) = self.shared.verify(&scope, author.contact.id, bytes) {
+        if let Some(parcel) = cx.shared.verify(&scope, author.contact.id, bytes) {
             recent.late.push(name);
-            self.late += parcel.event_count();
+            self.late.count += parcel.event_count();
         } else {
-            self.rate_limits.forgeries.covers(self.net.now, from, FORGERY_COST);
+            cx.rate_limits.forgeries.covers(cx.net.now, from, FORGERY_COST);
         }
     }
 
     /// Notes a parcel that its own publisher has handed over too late, though its round is still open.
-    pub(super) fn turn_away(&mut self, author: PeerId, header: Header, bytes: &[u8]) {
-        if let Some(open) = self.replica.as_mut().and_then(|it| it.window.open_mut(header.round))
+    pub fn turn_away(replica: &mut Replica, author: PeerId, header: Header, bytes: &[u8]) {
+        if let Some(open) = replica.open_mut(header.round)
             && header.name.is_ordinary()
             && open.turned_away.len() < MAX_PARCELS
             && let Ok(parcel) = Parcel::parse(author, Bytes::copy_from_slice(bytes))
@@ -74,38 +119,43 @@ impl Peer {
         }
     }
 
-    fn on_straggler(&mut self, from: PeerId, header: Header, bytes: &[u8]) {
-        let Stragglers { waiting, judged, .. } = &mut self.stragglers;
+    fn on_straggler(&mut self, cx: &mut Context, from: PeerId, header: Header, bytes: &[u8]) {
+        let Stragglers { waiting, judged, .. } = &mut self.late.stragglers;
         let has_room =
             waiting.get(&from).map_or(waiting.len() < MAX_SENDERS, |it| it.len() < MAX_WAITING);
         if has_room
             && header.name.is_ordinary()
-            && self.rate_limits.stragglers.covers(self.net.now, from, READ_COST)
+            && cx.rate_limits.stragglers.covers(cx.net.now, from, READ_COST)
             && !judged.contains(blake3::hash(bytes).as_bytes())
         {
             waiting.entry(from).or_default().push((header, Bytes::copy_from_slice(bytes)));
         }
     }
 
-    /// Has the log read for the next sender's oldest parcel. Call this once a round.
-    pub(super) fn read_for_stragglers(&mut self) {
-        let Stragglers { waiting, reading: None, last_sender, .. } = &self.stragglers else {
+    /// Has the log read for the next sender's oldest parcel.
+    fn read_for_stragglers(&mut self, cx: &mut Context) {
+        let Stragglers { waiting, reading: None, last_sender, .. } = &self.late.stragglers else {
             return;
         };
         let next = waiting.iter().find(|(sender, _)| Some(**sender) > *last_sender);
         let Some((&sender, parcels)) = next.or(waiting.first_key_value()) else { return };
-        let (from, ticket) = (parcels[0].0.round, self.ticket());
-        (self.stragglers.reading, self.stragglers.last_sender) =
+        let (from, ticket) = (parcels[0].0.round, cx.ticket());
+        (self.late.stragglers.reading, self.late.stragglers.last_sender) =
             (Some((ticket, from)), Some(sender));
-        self.log.then(&mut self.net.outputs, Output::Read(ticket, Read::Blocks { from, count: 1 }));
+        cx.log.then(&mut cx.net.outputs, Output::Read(ticket, Read::Blocks { from, count: 1 }));
     }
 
     /// Takes what the log has under a ticket, if that is this module's, or `None` if it could not be read. Only
     /// the sender whose turn it is has its parcels checked, so that many keys cannot add up their work.
-    pub(super) fn judge_stragglers(&mut self, ticket: Ticket, records: Option<&[Record]>) {
-        let Stragglers { waiting, reading, judged, last_sender } = &mut self.stragglers;
-        let (Some((_, round)), Some(from), Some(replica)) =
-            (reading.take_if(|it| it.0 == ticket), *last_sender, &self.replica)
+    pub fn judge_stragglers(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        ticket: Ticket,
+        records: Option<&[Record]>,
+    ) {
+        let Stragglers { waiting, reading, judged, last_sender } = &mut self.late.stragglers;
+        let (Some((_, round)), Some(from)) = (reading.take_if(|it| it.0 == ticket), *last_sender)
         else {
             return;
         };
@@ -117,14 +167,14 @@ impl Peer {
             Record::Block(block) if block.round() == round => Some(block),
             _ => None,
         });
-        let ledger = &replica.ledger;
+        let ledger = replica.ledger();
         let scope =
             block.and_then(|it| it.proof.as_ref()).map(|it| ledger.scope_at(it.statement.anchor));
         let is_sealed =
             |name: ParcelId| block.is_some_and(|it| it.set.named(name).next().is_some());
         for (Header { name, .. }, bytes) in parcels {
             let hash = blake3::hash(&bytes).into();
-            if judged.contains(&hash) || replica.window.was_reported(round, name) {
+            if judged.contains(&hash) || replica.window().was_reported(round, name) {
                 continue;
             }
             // A publisher that has since gone from the roster is known only if it is the sender.
@@ -133,9 +183,7 @@ impl Peer {
             // With no block there is no anchor to check a signature by, but the link vouches for its sender.
             let late = match scope {
                 _ if is_sealed(name) => Some(0),
-                Some(scope) => {
-                    self.shared.verify(&scope, author, &bytes).map(|it| it.event_count())
-                }
+                Some(scope) => cx.shared.verify(&scope, author, &bytes).map(|it| it.event_count()),
                 None => Parcel::parse(from, bytes)
                     .ok()
                     .filter(|_| is_first_hand)
@@ -143,7 +191,7 @@ impl Peer {
             };
             judged.extend(late.map(|_| hash));
             judged.drain(..judged.len().saturating_sub(MAX_JUDGED));
-            self.late += late.unwrap_or(0);
+            self.late.count += late.unwrap_or(0);
         }
     }
 }

@@ -4,11 +4,13 @@
 //! its own [`Abdication`] if it has signed one. That names a council by the hash of the history that fixed
 //! it, so it means nothing to a peer that is past that council, or in another history.
 
-use super::inbound::REPLY_COST;
-use super::{End, Peer, Replica};
+use super::Restart;
 use crate::chain::change::{Abdication, Change, CouncilName};
+use crate::chain::ledger::Ledger;
 use crate::chain::small_councils::SMALL;
+use crate::context::{Context, REPLY_COST};
 use crate::store::record::NoteKind;
+use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{Contact, PeerId};
 use crate::wire::Message;
@@ -19,40 +21,47 @@ const CALLS_PER_WAIT: u32 = 5;
 /// A member calls at most this many seats, those of the smallest councils first.
 const CALLED: usize = 8;
 
-impl Peer {
-    /// Makes the calls, and publishes this peer's own abdication if one is due. Call this once a round.
-    pub(super) fn review_small_councils(&mut self) {
-        self.stop_if_forked();
-        let (Some(Replica { ledger, clock, .. }), net) = (&self.replica, &mut self.net) else {
-            return;
-        };
-        if net.now < self.times.next_council_call {
-            return;
+impl Restart {
+    /// Makes the calls, and returns this peer's own abdication if one is due. Call this once a round.
+    pub fn review_small_councils(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        me: Contact,
+        is_running: bool,
+    ) -> Option<Change> {
+        if cx.net.now < self.next_council_call {
+            return None;
         }
-        let wait = net.duration(timeouts::STALL_BEFORE_VOTING_ALONE);
-        self.times.next_council_call = net.now + wait / CALLS_PER_WAIT;
-        let is_absent = |id| ledger.roster.find(id).is_none();
+        let wait = cx.net.duration(timeouts::STALL_BEFORE_VOTING_ALONE);
+        self.next_council_call = cx.net.now + wait / CALLS_PER_WAIT;
+        Self::call_small_councils(cx, ledger, me);
+        let (council, round) = ledger.small_councils.owed_by(cx.me)?;
         // With that round on its disk, no crash takes it back to before what it signs.
-        if let Some((council, round)) = ledger.small_councils.owed_by(self.me)
-            && round <= self.log.delivered().0
+        let is_due = round <= cx.log.delivered().0
             && self.fence.may_publish(ledger.head)
-            && !is_absent(self.me)
-            && self.end.is_none()
-        {
-            let abdication = Abdication::sign(&ledger.world, &self.identity, council, round);
-            self.publisher.change(clock.read(net.now), Change::Abdicate(Box::new(abdication)));
-        }
+            && ledger.roster.find(cx.me).is_some()
+            && is_running;
+        let sign = || Abdication::sign(&ledger.world, &cx.identity, council, round);
+        is_due.then(|| Change::Abdicate(Box::new(sign())))
+    }
+
+    /// Calls the seats that may be going on in a council that has ended.
+    fn call_small_councils(cx: &mut Context, ledger: &Ledger, me: Contact) {
+        let net = &mut cx.net;
+        let wait = net.duration(timeouts::STALL_BEFORE_VOTING_ALONE);
+        let is_absent = |id| ledger.roster.find(id).is_none();
         let callers =
             Vec::from_iter(ledger.roster.members().take(CALLERS).map(|it| it.1.contact.id));
-        let is_caller = callers.contains(&self.me);
-        let is_stalled = self.times.is_stalled(net);
+        let is_caller = callers.contains(&cx.me);
+        let is_stalled = cx.progress.is_stalled(net);
         let mut councils = Vec::from_iter(ledger.small_councils.ended());
         councils.sort_by_key(|(it, _)| it.seats.len());
         let mut called = Vec::<Contact>::new();
         for (council, until) in councils {
             let seats = council.seats.iter().map(|it| it.contact);
             let could_seal = 2 * seats.clone().filter(|it| is_absent(it.id)).count() > seats.len();
-            for seat in seats.filter(|it| it.id != self.me) {
+            for seat in seats.filter(|it| it.id != cx.me) {
                 // One that is on the roster has links, and may be what the world waits for.
                 let is_astray = net.find(seat.id).map(|id| &net[id]).is_some_and(|link| {
                     let head = link.heartbeat.head;
@@ -66,7 +75,7 @@ impl Peer {
         }
         // A council that was large, or that a recovery ended, is not remembered. Its seats may be among these.
         let former = ledger.roster.former();
-        if let Some(place) = callers.iter().position(|&it| it == self.me)
+        if let Some(place) = callers.iter().position(|&it| it == cx.me)
             && (2 * former.len() > SMALL || !(former.is_empty() || ledger.recoveries.is_empty()))
         {
             let turn = net.now.0 / (wait / CALLS_PER_WAIT).as_micros() as u64;
@@ -74,63 +83,63 @@ impl Peer {
             called.extend(called.iter().all(|it| it.id != seat.id).then_some(seat));
         }
         for seat in called {
-            net.ask(seat, Message::AskBootstrap(self.membership.contact));
+            net.ask(seat, Message::AskBootstrap(me));
         }
     }
 
     /// What it tells a caller of its council, if that is small and it is a seat of it.
-    pub(super) fn sitting_message(&self) -> Option<Message> {
-        let ledger = &self.replica.as_ref()?.ledger;
-        let sits = ledger.councils().any(|it| it.seat_of(self.me).is_some());
+    pub fn sitting_message(cx: &Context, ledger: &Ledger) -> Option<Message> {
+        let sits = ledger.councils().any(|it| it.seat_of(cx.me).is_some());
         ledger.small_councils.sitting().filter(|_| sits).map(Message::Sitting)
     }
 
     /// Shows a seat its own word that the council in which it sits has ended, if there is one.
-    pub(super) fn on_sitting(&mut self, from: PeerId, council: CouncilName) {
-        let councils = self.replica.as_ref().map(|it| &it.ledger.small_councils);
-        if let Some(word) = councils.and_then(|it| it.abdication(council, from))
-            && self.rate_limits.replies.covers(self.net.now, from, REPLY_COST)
+    pub fn on_sitting(cx: &mut Context, ledger: &Ledger, from: PeerId, council: CouncilName) {
+        if let Some(word) = ledger.small_councils.abdication(council, from)
+            && cx.rate_limits.replies.covers(cx.net.now, from, REPLY_COST)
         {
-            self.net.send_message(from, None, Message::Abdication(Box::new(word)));
+            cx.net.send_message(from, None, Message::Abdication(Box::new(word)));
         }
     }
 
-    /// Takes what may be this peer's own word that its council has ended.
-    pub(super) fn on_abdication(&mut self, abdication: &Abdication) {
-        let Some(Replica { ledger, .. }) = &self.replica else { return };
+    /// Takes what may be this peer's own word that its council has ended. Returns whether it is, and is news.
+    pub fn on_abdication(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        abdication: &Abdication,
+    ) -> bool {
         if ledger.small_councils.sitting() != Some(abdication.council)
             // A false checkpoint can have had it sign for any name.
-            || ledger.councils().all(|it| it.seat_of(self.me).is_none())
-            || self.is_outlived()
-            || !abdication.is_by(&ledger.world, self.me)
+            || ledger.councils().all(|it| it.seat_of(cx.me).is_none())
+            || self.is_outlived(ledger)
+            || !abdication.is_by(&ledger.world, cx.me)
         {
-            return;
+            return false;
         }
-        let seats = ledger.term(ledger.head + 1).council.len();
         (self.abdication, self.fence.needed) = (Some(*abdication), false);
-        self.log.append(&mut self.net.outputs, NoteKind::Abdication(*abdication).into());
-        self.stop_if_forked();
-        if self.end.is_none() && self.heeds_forgotten_votes(seats) && !self.fence.is_blank() {
-            self.on_forgotten_vote();
-        }
+        cx.append(NoteKind::Abdication(*abdication).into());
+        true
     }
 
     /// Whether it has its own word that the last council which it knows has ended. Every round that it could
     /// vote in has then been sealed.
-    pub(super) fn is_outlived(&self) -> bool {
-        let sitting = self.replica.as_ref().and_then(|it| it.ledger.small_councils.sitting());
+    pub fn is_outlived(&self, ledger: &Ledger) -> bool {
+        let sitting = ledger.small_councils.sitting();
         self.abdication.is_some_and(|it| Some(it.council) == sitting)
     }
 
-    /// Stops if it has rounds in place of those that it has forgotten.
-    fn stop_if_forked(&mut self) {
-        let word = self.abdication.filter(|_| self.is_outlived() && self.end.is_none());
-        let Some((word, Replica { ledger, .. })) = word.zip(self.replica.as_ref()) else { return };
+    /// That word, while a checkpoint must carry it on.
+    pub fn abdication(&self, ledger: &Ledger) -> Option<Abdication> {
+        self.abdication.filter(|_| self.is_outlived(ledger))
+    }
+
+    /// Whether it has rounds in place of those that it has forgotten.
+    pub fn has_forked(&self, ledger: &Ledger, catchup: &Catchup) -> bool {
+        let Some(word) = self.abdication(ledger) else { return false };
         // A peer that has come back from a fork replays the true history, and its word may be the fork's.
-        let is_replaying = self.fence.is_new() || self.replayed == ledger.head;
+        let is_replaying = self.fence.is_new() || catchup.has_just_replayed(ledger);
         // No round from before it signed can hold the nonce of this run.
-        if self.fence.is_known() || (ledger.head >= word.round && !is_replaying) {
-            self.stop(End::Diverged);
-        }
+        self.fence.is_known() || (ledger.head >= word.round && !is_replaying)
     }
 }

@@ -13,11 +13,10 @@ use std::collections::BTreeMap;
 
 use crate::chain::change::Slot;
 use crate::chain::ledger::{Ledger, USAGE_ROUNDS, Usage};
-use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId};
+use crate::chain::parcel::{MAX_PARCEL_BYTES, Parcel, ParcelId, stamped_bytes};
 use crate::net::Net;
 use crate::order::window::Window;
 use crate::params::WINDOW;
-use crate::publish::publisher::stamped_bytes;
 use crate::types::{MAX_PAYLOAD_BYTES, Round};
 
 /// A world is flooded once its rounds have held this many rounds' capacity more than 1.1 times their

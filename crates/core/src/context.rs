@@ -1,0 +1,176 @@
+//! What every part of a peer works with: who the peer is, its network, its log and its alarm.
+
+use std::time::Duration;
+
+use crate::chain::council::Notary;
+use crate::chain::memo::Shared;
+use crate::io::durable::Log;
+use crate::net::Net;
+use crate::net::rate_limit::RateLimits;
+use crate::order::timing::Timing;
+use crate::params::IDLE_HEARTBEAT_ROUNDS;
+use crate::store::record::Record;
+use crate::types::{Identity, PeerId, Ticket, Time, World};
+
+/// How often one peer may have a small message answered. Honest peers stay far below it.
+pub(crate) const REPLY_COST: Duration = Duration::from_millis(10);
+
+pub(crate) fn tick_length(net: &Net) -> Duration {
+    World::tick_of(net.round)
+}
+
+/// The peer lends this to one part at a time. All draw from `net.rng`, so the order of calls decides a run.
+pub(crate) struct Context {
+    pub world: World,
+    pub identity: Identity,
+    pub me: PeerId,
+    pub shared: Shared,
+    /// Chooses this peer's private neighbours.
+    pub sample_seed: u64,
+    pub net: Net,
+    pub timing: Timing,
+    pub rate_limits: RateLimits,
+    pub log: Log,
+    pub notary: Notary,
+    pub ticks: Ticks,
+    pub progress: Progress,
+    tickets: u64,
+}
+
+impl Context {
+    /// `random` gives a fresh number for each purpose.
+    pub fn new(
+        world: World,
+        identity: Identity,
+        shared: Shared,
+        now: Time,
+        random: impl Fn(&str) -> u64,
+    ) -> Self {
+        Self {
+            me: identity.id(),
+            sample_seed: random("murmuration neighbours"),
+            net: Net::new(now, world.round(), random("murmuration dice")),
+            timing: Timing::default(),
+            rate_limits: RateLimits::new(),
+            log: Log::default(),
+            notary: Notary::new(world.id(), shared.scheme),
+            ticks: Ticks { next: now, last: now, next_upkeep: now, busy_until: now },
+            progress: Progress { started: now, last: now, advanced: None },
+            tickets: 0,
+            world,
+            identity,
+            shared,
+        }
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        Ticket(self.tickets)
+    }
+
+    pub fn append(&mut self, record: Record) {
+        self.log.append(&mut self.net.outputs, record);
+    }
+
+    /// Has the next tick come as soon after the last as ticks may.
+    pub fn tick_soon(&mut self) {
+        self.ticks.by((self.ticks.last + tick_length(&self.net)).max(self.net.now));
+    }
+
+    /// Brings the upkeep forward.
+    pub fn hurry(&mut self) {
+        (self.ticks.next, self.ticks.next_upkeep) = (self.net.now, self.net.now);
+    }
+
+    /// Whether the world has lately had events.
+    pub fn is_busy(&self) -> bool {
+        self.net.now < self.ticks.busy_until
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.progress.is_stalled(&self.net)
+    }
+}
+
+/// When the peer next does what is due.
+pub(crate) struct Ticks {
+    next: Time,
+    last: Time,
+    next_upkeep: Time,
+    /// The world counts as busy until then.
+    busy_until: Time,
+}
+
+impl Ticks {
+    pub fn next(&self) -> Time {
+        self.next
+    }
+
+    /// Has a tick come no later than this.
+    pub fn by(&mut self, due: Time) {
+        self.next = self.next.min(due);
+    }
+
+    /// Begins a tick. Returns how late that is, and how long after the last.
+    pub fn begin(&mut self, net: &Net) -> (Duration, Duration) {
+        let delays = (net.now.since(self.next), net.now.since(self.last));
+        (self.last, self.next) = (net.now, net.now + net.round);
+        delays
+    }
+
+    /// Whether this tick does the upkeep, as one in each round does.
+    pub fn take_upkeep(&mut self, net: &Net) -> bool {
+        let is_due = net.now >= self.next_upkeep;
+        if is_due {
+            self.next_upkeep = net.now + net.round;
+        }
+        is_due
+    }
+
+    /// Has a tick come for the next upkeep.
+    pub fn await_upkeep(&mut self) {
+        self.by(self.next_upkeep);
+    }
+
+    pub fn note_traffic(&mut self, net: &Net) {
+        self.busy_until = self.busy_until.max(net.now + net.round * IDLE_HEARTBEAT_ROUNDS);
+    }
+}
+
+/// How the head has been moving.
+pub(crate) struct Progress {
+    started: Time,
+    last: Time,
+    advanced: Option<Time>,
+}
+
+impl Progress {
+    /// When this run began.
+    pub fn started(&self) -> Time {
+        self.started
+    }
+
+    /// When the head last moved, or had no reason to.
+    pub fn last(&self) -> Time {
+        self.last
+    }
+
+    /// When the head last moved in this run.
+    pub fn advanced(&self) -> Option<Time> {
+        self.advanced
+    }
+
+    pub fn note_advance(&mut self, now: Time) {
+        (self.last, self.advanced) = (now, Some(now));
+    }
+
+    /// The head has no reason to move yet.
+    pub fn excuse(&mut self, now: Time) {
+        self.last = now;
+    }
+
+    /// Whether the next round is long overdue.
+    pub fn is_stalled(&self, net: &Net) -> bool {
+        net.now.since(self.last) >= net.time_to_seal()
+    }
+}

@@ -1,0 +1,172 @@
+//! When a member acts on its place on the roster, and when one that leaves may go.
+
+use super::{Exit, Membership};
+use crate::chain::change::{Application, Change};
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Parcel;
+use crate::chain::roster::Member;
+use crate::context::Context;
+use crate::council::fence::Fence;
+use crate::net::link::Link;
+use crate::params;
+use crate::params::{QUIET_BATCH, WINDOW};
+use crate::replica::Replica;
+use crate::timeouts;
+use crate::types::{Cause, Contact, PeerId, Phase, Round};
+
+impl Membership {
+    pub fn contact(&self) -> Contact {
+        self.contact
+    }
+
+    pub fn set_contact(&mut self, contact: Contact) {
+        self.contact = contact;
+        self.hurry();
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving
+    }
+
+    /// Whether it has been live in this run.
+    pub fn has_been_live(&self) -> bool {
+        self.has_been_live
+    }
+
+    pub fn note_phase(&mut self, phase: Phase) {
+        self.has_been_live |= phase == Phase::Live;
+    }
+
+    /// This peer delivers a round in which it had a seat.
+    pub fn note_seat(&mut self, round: Round) {
+        self.last_seated = Some(round);
+    }
+
+    /// Whether to publish a newcomer's application, which `from` has sent.
+    pub fn would_sponsor(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        from: PeerId,
+        application: &Application,
+    ) -> bool {
+        let ledger = replica.ledger();
+        application.contact.id == from
+            && ledger.roster.has_use_for(application)
+            && self.hears(&cx.net, from)
+            && application.is_valid(&ledger.world, replica.clock().read(cx.net.now).0)
+            && ledger.gate.admits(from, application.certificate.as_ref()).is_ok()
+            && application.possesses_its_key(cx.notary.scheme)
+    }
+
+    /// Applies to join if it is no member, and returns the changes to publish. Call this once a round.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        (replica, fence): (&Replica, &Fence),
+        (phase, cause): (Phase, Cause),
+        may_renew: bool,
+    ) -> Vec<Change> {
+        let live = phase == Phase::Live;
+        let certificate = cx.identity.certificate().filter(|_| may_renew);
+        let net = &mut cx.net;
+        let ledger = replica.ledger();
+        // A member is counted on, so a peer first shows that it can follow and has a log.
+        let follows = replica.head_elsewhere() <= cx.log.delivered().0 + WINDOW / 2
+            && cx.log.delivered().0 > Round(0);
+        // One that is just back from a cut has shown that, and rejoins while it replays.
+        let is_back = |then| {
+            self.has_been_live && net.now.since(then) < net.duration(timeouts::APPLY_WHILE_BEHIND)
+        };
+        if follows || replica.fell_behind().is_some_and(is_back) {
+            let head = if follows { ledger.head } else { replica.head_elsewhere() };
+            self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, head);
+        }
+        let mut changes = self.accusations(net, ledger, live);
+        if live {
+            changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
+        }
+        if live || cause == Cause::Rejoining {
+            changes.extend(self.own_change(net, ledger, certificate));
+        }
+        changes
+    }
+
+    /// Signs a hello if one is due, once this peer knows which rounds are open.
+    pub fn greet(&mut self, cx: &mut Context, replica: &Replica, fence: &Fence) -> Option<Parcel> {
+        let net = &mut cx.net;
+        let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
+        let head_elsewhere = replica.head_elsewhere();
+        let has_listened = clock.round_elsewhere(net.now).is_some()
+            || net.neighbours.is_empty()
+            || net.now.since(cx.progress.started()) > net.duration(timeouts::HEAR_THE_CLOCK);
+        // The end of the round under way may be too near to reach everyone.
+        // A hello is always gossiped, so it must be early to get into a draft.
+        let has_ingress = ledger.term(ledger.head + 1).council.has_ingress();
+        let early = cx.timing.stable_age + net.round * params::EARLY_ROUNDS;
+        let soon = clock.read(net.now + if has_ingress { early } else { net.round }).0;
+        // The neighbours that accuse this peer may also say that it is behind.
+        let is_suspected = ledger.roster.find(cx.me).is_some_and(|(_, me)| me.suspected.is_some());
+        // A quiet world would seal the last rounds before the fence only with the rest of their batch.
+        let ends_a_lull = window.is_quiet(ledger.head + 1)
+            && !fence.may_publish(ledger.head)
+            && fence.may_publish(ledger.head + QUIET_BATCH);
+        // A hello for the last open round comes too late if the neighbours have gone past that.
+        let is_level = head_elsewhere <= ledger.head
+            || (head_elsewhere <= ledger.head + WINDOW / 2 && soon <= window.last());
+        let is_due = has_listened
+            && (!fence.is_known() || is_suspected || ends_a_lull)
+            && (is_level || is_suspected);
+        is_due.then(|| self.hello(net, ledger, &cx.identity, fence, (soon, is_level)))?
+    }
+
+    /// Whether a round still needs this leaving peer's vote, or its links have yet to seal the last that did.
+    pub fn must_stay(&mut self, cx: &Context, ledger: &Ledger, has_calls: bool) -> bool {
+        // Until a later council has sealed something, the last one may yet need this peer's votes.
+        let is_listed = ledger.roster.find(cx.me).is_some();
+        self.keeps_the_only_copy(cx, ledger)
+            || is_listed && (self.has_duties(cx, ledger, has_calls) || self.lingers(cx))
+    }
+
+    /// Whether it is off the roster, and no application of its own can put it back.
+    pub fn is_gone(&self, ledger: &Ledger) -> bool {
+        ledger.roster.find(self.contact.id).is_none() && ledger.head + 1 >= self.applied_until
+    }
+
+    /// Whether the roster still counts on this peer. One that stays on it only sees the others
+    /// off, and finishes its calls.
+    fn has_duties(&self, cx: &Context, ledger: &Ledger, has_calls: bool) -> bool {
+        let Some((_, me)) = ledger.roster.find(cx.me) else { return false };
+        let is_last = self.exit == Exit::Stay && !ledger.roster.has_departing();
+        match me.until {
+            Some(_) if me.vote_key.is_none() => has_calls,
+            // It waits for the first round without it, unless nobody is left to seal that.
+            Some(until) => until > ledger.head + u64::from(cx.is_stalled()),
+            None => !is_last || has_calls,
+        }
+    }
+
+    /// Whether this seat has had its last round, and no honest voter that stays is sure to have that round too.
+    ///
+    /// Rounds are sealed side by side. So a council that has sealed a round without this peer may still
+    /// lack the last ones with it, and nobody else may have their proofs.
+    pub fn keeps_the_only_copy(&self, cx: &Context, ledger: &Ledger) -> bool {
+        let last = self.last_seated;
+        let is_over = |me: &Member| me.until.is_some_and(|until| until <= ledger.head + 1);
+        let stays = |link: &Link| ledger.roster.find(link.peer).is_some_and(|it| it.1.is_voter());
+        last.is_some()
+            && ledger.members() <= params::FULL_MESH
+            && ledger.roster.find(cx.me).is_none_or(|(_, me)| is_over(me))
+            && cx.net.links().filter(|(_, it)| stays(it) && Some(it.heartbeat.head) >= last).count()
+                <= ledger.term(ledger.head + 1).council.thresholds().liars
+    }
+
+    /// Whether a peer without duties should stay a little longer, for members that listen to it.
+    fn lingers(&mut self, cx: &Context) -> bool {
+        let dismissed = *self.dismissed.get_or_insert(cx.net.now);
+        let waits = |(_, link): (_, &Link)| {
+            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.serving
+        };
+        cx.net.now.since(dismissed) < cx.net.duration(timeouts::LINGER) && cx.net.links().any(waits)
+    }
+}

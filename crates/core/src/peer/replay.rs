@@ -1,0 +1,85 @@
+//! Applying what catching up brings.
+
+use std::sync::Arc;
+
+use super::{End, Peer};
+use crate::chain::ledger::Ledger;
+use crate::chain::marks::contradicts;
+use crate::sync::catchup::Progress;
+use crate::types::{Gap, Position, Round};
+
+/// A tick spends about this long on the proofs of a replay, so that the peer stays responsive.
+const REPLAY_TICK_US: u64 = 20_000;
+
+impl Peer {
+    /// Sees how far the world has got, and starts or ends a replay.
+    pub(super) fn look_ahead(&mut self) {
+        let heeds_followers = self.restart.heeds_followers(&self.cx, self.replica.as_ref());
+        let facts = (heeds_followers, self.membership.has_been_live());
+        self.catchup.look_ahead(&mut self.cx, self.replica.as_mut(), self.restart.fence(), facts);
+    }
+
+    /// Moves a replay along, and delivers what it has proved.
+    pub(super) fn replay(&mut self) {
+        if !self.catchup.is_busy() {
+            return;
+        }
+        self.catchup.fetch(&mut self.cx.net, self.replica.as_ref().map(|it| &**it.ledger()));
+        let enough_us = self.cx.notary.spent_us + REPLAY_TICK_US;
+        while self.cx.notary.spent_us < enough_us
+            && !self.cx.log.is_backed_up()
+            && self.may_advance()
+        {
+            let own = self.replica.as_ref().map(|replica| &**replica.ledger());
+            let progress =
+                self.catchup.next(&mut self.cx.net, own, &mut self.cx.notary, &self.cx.shared);
+            own.into_iter()
+                .for_each(|it| self.restart.review_held_rounds(&self.cx.net, it, &self.catchup));
+            match progress {
+                None => break,
+                Some(Progress::Held) => continue,
+                // The fault may be in its own last rounds, and nobody may be calling it.
+                Some(Progress::Misfit(server)) => {
+                    let Some(resealed) = own.and_then(|it| self.restart.resealed_message(it))
+                    else {
+                        break;
+                    };
+                    return self.cx.net.send_message(server, None, resealed);
+                }
+                Some(Progress::Round(round)) => self.deliver_replayed(round),
+                Some(Progress::Checkpoint(ledger)) => self.skip_to(ledger),
+                Some(Progress::OtherHistory) => self.stop(End::Diverged),
+            }
+            self.catchup.note_replayed(self.ledger().map_or(Round(0), |it| it.head));
+            self.restart.on_replay();
+            self.owner_tasks.on_replay(self.cx.net.now);
+        }
+    }
+
+    /// Gives up the history before a checkpoint, and says so.
+    fn skip_to(&mut self, ledger: Arc<Ledger>) {
+        let own = self.replica.as_ref().map(|it| (it.ledger().head, it.ledger().position));
+        let is_ahead = own.is_none_or(|(head, _)| head < ledger.head);
+        if !self.is_own_world(&ledger) || !is_ahead || !self.may_skip_to(&ledger) {
+            return self.catchup.refuse_checkpoint(&self.cx.net, ledger.own_id());
+        }
+        // A gap would say that all which it has delivered stands.
+        if self.replica.iter().any(|own| contradicts(&ledger, own.ledger())) {
+            return self.stop(End::Diverged);
+        }
+        let after = own.map_or(Position(0), |(_, position)| position);
+        let lost =
+            (ledger.position > after).then_some(Gap::Lost { after, through: ledger.position });
+        self.restart.on_skip(ledger.head, self.membership.has_been_live());
+        self.publishing.give_up(&mut self.cx.net);
+        // A new key has no part in what the world has forgotten of others.
+        if own.is_some() || !self.restart.never_ran() || !ledger.keys.of(self.cx.me).0.is_empty() {
+            self.publishing.skip_keys(after, &ledger);
+        }
+        self.keep_head_for_status();
+        self.adopt(ledger);
+        self.write_checkpoint(lost);
+        self.note_advance(0);
+        self.cx.hurry();
+    }
+}

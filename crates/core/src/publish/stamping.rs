@@ -1,0 +1,303 @@
+//! Which of the game's calls this peer takes, when it signs them, and for which round.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::chain::block::Block;
+use crate::chain::change::Change;
+use crate::chain::ledger::Ledger;
+use crate::context::Context;
+use crate::council::fence::Fence;
+use crate::gossip::push::Stream;
+use crate::members::neighbourhood::{Fortunes, Neighbourhood};
+use crate::net::Net;
+use crate::params;
+use crate::publish::admission::Admission;
+use crate::publish::publisher::{Outcome, Publisher};
+use crate::replica::Replica;
+use crate::spread::Spread;
+use crate::store::idempotency::IdempotencyKeys;
+use crate::store::record::Checkpoint;
+use crate::timeouts;
+use crate::types::{Phase, Position, Refused, Round, Ticket, Time};
+
+/// About what a parcel's header and signature, and the packet around it, add to its events.
+const ENVELOPE_BYTES: usize = 140;
+/// A slow uplink stamps no further ahead than this, which is well inside the window.
+const MAX_LEAD_ROUNDS: u32 = 8;
+/// Nothing more is stamped while this peer's own parcels would take this long to leave.
+const MAX_BACKLOG_ROUNDS: u32 = 2;
+/// A publisher may have this much more in flight than a vote's waits explain. With none, one that is
+/// steadily busy slows down in a healthy world (journal 106).
+const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
+/// A clock that gains this much at once has missed some of the world's time. Delays explain less.
+const CLOCK_JUMP_ROUNDS: u32 = 4;
+
+pub(crate) struct Publishing {
+    publisher: Publisher,
+    admission: Admission,
+    /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
+    last_look: (Time, Option<i64>),
+    /// When it last signed anything. Peers that are short of time put more under one signature.
+    stamped: Time,
+}
+
+/// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
+/// seal, which is over before the neighbours' heartbeats can tell of it. No call can meet the deadline.
+pub(crate) fn seals_outlast_the_window(cx: &Context) -> bool {
+    let seal = cx.timing.stable_age + cx.timing.patience;
+    seal > cx.net.round * params::DEADLINE_ROUNDS && !cx.net.cpu_lag.is_felt()
+}
+
+impl Publishing {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            publisher: Publisher::new(cx.identity.clone(), IdempotencyKeys::new(cx.me, &cx.world)),
+            admission: Admission::new(&cx.world),
+            last_look: (cx.net.now, None),
+            stamped: cx.net.now,
+        }
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    pub fn keys(&self) -> &IdempotencyKeys {
+        &self.publisher.keys
+    }
+
+    /// The calls that are open.
+    pub fn calls(&self) -> &Publisher {
+        &self.publisher
+    }
+
+    pub fn restore_keys(&mut self, checkpoint: &Checkpoint) {
+        self.publisher.keys.restore(&checkpoint.keys, checkpoint.sequences());
+    }
+
+    /// The peer skips from a position to this ledger, which has the keys that are still honoured.
+    pub fn skip_keys(&mut self, after: Position, ledger: &Ledger) {
+        self.publisher.keys.skip(after, &ledger.keys);
+    }
+
+    /// Has a retry wait for the open call with its key, if there is one.
+    pub fn rejoin(
+        &mut self,
+        net: &mut Net,
+        ticket: Ticket,
+        key: u64,
+        payload: &Bytes,
+    ) -> Option<Result<(), Refused>> {
+        self.publisher.rejoin(net, ticket, key, payload)
+    }
+
+    /// Takes a new call at a peer that is live, unless there is no room for it.
+    pub fn call(
+        &mut self,
+        cx: &mut Context,
+        (replica, spread): (&Replica, &Spread),
+        ticket: Ticket,
+        payload: Bytes,
+        key: Option<u64>,
+    ) -> Result<(), Refused> {
+        if let Some(key) = key
+            && let Some(rounds) = self.publisher.wait_for_key(key, replica.ledger().time)
+        {
+            return Err(Refused::Busy { retry_after: cx.net.round * rounds as u32 });
+        }
+        let clock = replica.clock().read(cx.net.now + spread.gossip().ingress.lead());
+        let (slot, _) =
+            replica.ledger().roster.find(cx.me).ok_or(Refused::NotLive(Phase::Joining))?;
+        let (state, bytes) = (
+            (&**replica.ledger(), spread.flood_guard()),
+            (payload.len(), self.publisher.queue_bytes()),
+        );
+        self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes)?;
+        self.publisher.call((cx.net.now, clock), ticket, payload, key);
+        cx.ticks.by(cx.net.now);
+        Ok(())
+    }
+
+    /// Publishes changes to the roster.
+    pub fn change(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        changes: impl IntoIterator<Item = Change>,
+    ) {
+        let clock = replica.clock().read(cx.net.now);
+        changes.into_iter().for_each(|change| self.publisher.change(clock, change));
+    }
+
+    /// Answers every open call with `Unknown`.
+    pub fn give_up(&mut self, net: &mut Net) {
+        self.publisher.give_up(net);
+    }
+
+    /// The next round may have been sealed once before, with other parcels of this peer's.
+    pub fn doubt_flights(&mut self) {
+        self.publisher.doubt_flights();
+    }
+
+    /// Takes back the keys in a block of its own log.
+    pub fn recover(&mut self, cx: &mut Context, ledger: &Ledger, block: &Arc<Block>) {
+        self.publisher.sealed(&mut cx.net, &mut cx.log, (ledger, block), false);
+    }
+
+    /// Accepts the calls in a block that has just been applied, and queues again those that it left out.
+    pub fn on_block(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        block: &Arc<Block>,
+        spread: &mut Spread,
+    ) -> Outcome {
+        let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
+        let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
+        // A first miss by a clock that lags, or in a sluggish world, is no fault of the hubs.
+        let is_excused = !replica.clock().uncertainty(net.now).is_zero() || net.is_sluggish();
+        if outcome == Outcome::LeftOut
+            && spread.gossip().ingress.is_in_use()
+            && (!is_excused || self.publisher.has_missed_twice())
+        {
+            spread.bypass_hubs(net);
+        }
+        outcome
+    }
+
+    /// Whether its calls keep missing their rounds, and whether it doubts that the world has the capacity.
+    pub fn fortunes(&mut self, is_live: bool) -> Fortunes {
+        let keeps_missing = self.publisher.keeps_missing();
+        Fortunes { is_live, keeps_missing, doubts_capacity: self.admission.doubts_capacity() }
+    }
+
+    /// Works out how much it may take. Call this once a round.
+    pub fn review(&mut self, net: &Net, stream: Stream, ledger: &Ledger) {
+        self.admission.review(net, stream, ledger);
+    }
+
+    /// Refuses the calls that have expired, and signs those that are due.
+    pub fn publish(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        spread: &mut Spread,
+        (fence, links): (&Fence, &Neighbourhood),
+    ) {
+        self.look_for_resume(cx, replica);
+        let may_publish = fence.may_publish(replica.ledger().head);
+        let expiry = self.call_expiry(cx, spread, replica.ledger().head);
+        self.publisher.expire(&mut cx.net, expiry);
+        // A peer that is short of time signs seldom and seals slowly, so a backlog would use up the deadline.
+        if cx.net.cpu_lag.is_felt() && self.publisher.has_backlog() {
+            let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
+            self.publisher.refuse_older(&mut cx.net, age);
+        }
+        if let Some(lost) = spread.take_overdue(&cx.net) {
+            self.publisher.repeat_from(&mut cx.net, lost, expiry);
+        }
+        if self.publisher.waits_for().is_some() && may_publish {
+            cx.ticks.note_traffic(&cx.net);
+            self.stamp(cx, replica, spread, links);
+            self.tick_at_rounds_end(cx, replica, spread);
+        }
+    }
+
+    /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
+    /// the world's clock has, or it hears nobody. A pause or a cut looks the same.
+    fn look_for_resume(&mut self, cx: &Context, replica: &Replica) {
+        let net = &cx.net;
+        let long = net.duration(timeouts::CALL_EXPIRY) / 2;
+        let is_old = |time| net.now.since(time) >= long;
+        // A clock that waits at the window's end jumps whenever the head does.
+        let is_held = replica.clock().read(net.now).0 >= replica.window().last();
+        let (offset, jump) = (replica.clock().offset(), net.round * CLOCK_JUMP_ROUNDS);
+        let (then, was) = self.last_look;
+        self.last_look = (net.now, (!is_held).then_some(offset));
+        let has_jumped = was.is_some_and(|was| offset - was >= jump.as_micros() as i64);
+        let is_alone = || net.links().all(|(_, link)| link.heard.is_none_or(is_old));
+        if is_old(then) || has_jumped || (is_old(cx.progress.last()) && is_alone()) {
+            self.publisher.doubt_calls();
+        }
+    }
+
+    /// How long a call may wait to be stamped.
+    fn call_expiry(&self, cx: &Context, spread: &Spread, head: Round) -> Duration {
+        let expiry = self.admission.expiry(&cx.net, head);
+        if seals_outlast_the_window(cx) {
+            return expiry.max(cx.net.duration(timeouts::LONGEST_CALL_EXPIRY));
+        }
+        // The wait for a round that is stamped ahead comes out of the same deadline.
+        expiry.saturating_sub(spread.gossip().ingress.lead()).max(expiry / 2)
+    }
+
+    /// Signs what waits, if it is due and both the uplink and the neighbours can take it.
+    fn stamp(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        spread: &mut Spread,
+        links: &Neighbourhood,
+    ) {
+        let cannot_wait = seals_outlast_the_window(cx);
+        let net = &mut cx.net;
+        // What a slow uplink would still be sending after the round's end goes in a later one.
+        let next = self.publisher.next_payload();
+        let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
+        let sending = spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
+        let ingress = &spread.gossip().ingress;
+        let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
+        // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
+        let spare = net.duration(timeouts::LONGEST_LEAD).saturating_sub(ingress.lead());
+        let far_lead = lead + cx.timing.farthest.min(net.round * MAX_LEAD_ROUNDS).min(spare);
+        let is_far = links.is_far(net.now)
+            && !ingress.is_in_use()
+            && replica.clock().read(net.now + far_lead).0 <= links.open_elsewhere();
+        let lead = if is_far { far_lead } else { lead };
+        let grace = if ingress.is_in_use() { params::cutoff(net.round) / 2 } else { net.round / 4 };
+        let grace = (256.0 * grace.div_duration_f64(net.round)) as u8;
+        let mut clock = replica.clock().read(net.now + lead);
+        // Seats wait a stable age after they have opened a round, even if it has ended by then.
+        if cannot_wait && net.now.since(cx.progress.last()) < net.round {
+            clock = clock.min((replica.window().last(), u8::MAX));
+        }
+        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace)
+            && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
+            && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
+            && net.now >= self.publisher.resume_at
+            && (round <= links.open_elsewhere() || cannot_wait)
+            && let Some(slot) = replica.slot(cx.me, round)
+            && let (ledger, _, window) = replica.split()
+            && let Some(open) = window.open_mut(round)
+        {
+            self.stamped = net.now;
+            let allowance =
+                self.admission.allowance((ledger, spread.flood_guard()), (slot, round), next);
+            // As in TCP, only so much may be in flight. Heavy publishers thus pause when sealing does.
+            let timing = cx.timing;
+            let rounds = (timing.stable_age + timing.patience).div_duration_f64(net.round);
+            let most = (rounds + SPARE_FLIGHT_ROUNDS) * allowance as f64;
+            let has_room = self.publisher.unsealed_bytes() as f64 <= most;
+            let allowance = if has_room { allowance } else { 0 };
+            for parcel in self.publisher.stamp(ledger, (slot, allowance), stamp) {
+                open.pool.insert(net, parcel.clone(), None);
+                self.admission.stamped.add(round, parcel.bytes.len());
+                spread.publish(ledger, parcel);
+            }
+        }
+    }
+
+    /// What waits for the end of its round must not wait for a regular tick as well.
+    fn tick_at_rounds_end(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
+        if let Some(round) = self.publisher.waits_for()
+            && let lead = spread.gossip().ingress.lead().as_micros() as u64
+            && let end = Time(replica.clock().end_of(round).0.saturating_sub(lead))
+            && end > cx.net.now
+        {
+            cx.ticks.by(end);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! A peer's copy of the world: the ledger, the rounds that are open after it, and the clock that ends them.
+//!
+//! Other parts fill the open rounds. Only this one moves the head or the clock.
+
+use std::sync::Arc;
+
+use crate::chain::block::Block;
+use crate::chain::change::Slot;
+use crate::chain::ledger::Ledger;
+use crate::chain::marks::Marks;
+use crate::chain::proof::Sealed;
+use crate::context::Context;
+use crate::net::Net;
+use crate::net::clock::Clock;
+use crate::order::round::OpenRound;
+use crate::order::window::Window;
+use crate::types::{PeerId, Round, Time};
+
+/// A round's pool holds several times what an honest world admits in a round.
+const POOL_ROUNDS: f64 = 8.0;
+const LEAST_POOL_BYTES: usize = 1 << 20;
+
+pub(crate) struct Replica {
+    ledger: Arc<Ledger>,
+    marks: Marks,
+    window: Window,
+    clock: Clock,
+    /// The head that most of its neighbours claim, if that is past its own.
+    head_elsewhere: Round,
+    /// When it found itself over a window behind that, unless it has come back to within half of one.
+    fell_behind: Option<Time>,
+    /// The last round that ended while it was holding.
+    held_through: Round,
+}
+
+impl Replica {
+    /// Begins at a checkpoint, with nothing in any open round.
+    pub fn new(cx: &mut Context, ledger: Arc<Ledger>) -> Self {
+        let (net, capacity) = (&mut cx.net, f64::from(cx.world.capacity_bytes_per_s));
+        let pool_bytes = (POOL_ROUNDS * capacity * net.round.as_secs_f64()) as usize;
+        Self {
+            marks: Marks::default(),
+            window: Window::new(net, &ledger, cx.me, pool_bytes.max(LEAST_POOL_BYTES)),
+            clock: Clock::new(net.now, net.round, ledger.head + 1),
+            head_elsewhere: ledger.head,
+            fell_behind: None,
+            held_through: Round(0),
+            ledger,
+        }
+    }
+
+    /// Gives up every open round.
+    pub fn abandon(mut self, net: &mut Net) {
+        self.window.rounds_mut().for_each(|open| open.pool.abandon(net));
+    }
+
+    pub fn ledger(&self) -> &Arc<Ledger> {
+        &self.ledger
+    }
+
+    pub fn marks(&self) -> &Marks {
+        &self.marks
+    }
+
+    pub fn window(&self) -> &Window {
+        &self.window
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    pub fn head_elsewhere(&self) -> Round {
+        self.head_elsewhere
+    }
+
+    pub fn fell_behind(&self) -> Option<Time> {
+        self.fell_behind
+    }
+
+    pub fn held_through(&self) -> Round {
+        self.held_through
+    }
+
+    /// The open rounds to work on, with what may only be read meanwhile.
+    pub fn split(&mut self) -> (&Arc<Ledger>, &Clock, &mut Window) {
+        (&self.ledger, &self.clock, &mut self.window)
+    }
+
+    pub fn open_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
+        self.window.open_mut(round)
+    }
+
+    /// Whether a round is open, and a member is one of the hubs that admit its parcels.
+    pub fn is_hub(&self, member: PeerId, round: Round) -> bool {
+        let council = self.window.open(round).map(|_| &self.ledger.term(round).council);
+        council.is_some_and(|council| council.has_ingress() && council.is_hub(member))
+    }
+
+    /// A member's slot in an open round.
+    pub fn slot(&self, member: PeerId, round: Round) -> Option<Slot> {
+        self.ledger.roster.find(member).filter(|(_, it)| it.is_active(round)).map(|(slot, _)| slot)
+    }
+
+    /// Applies the next round, and lets `settle` see its block before the window slides. Returns what that
+    /// returns, and how many events this peer had for the round that were left out.
+    pub fn advance<T>(
+        &mut self,
+        cx: &mut Context,
+        round: Sealed,
+        settle: impl FnOnce(&mut Context, &Self, &Arc<Block>) -> T,
+    ) -> (T, u64) {
+        let term = self.ledger.term(self.ledger.head + 1).clone();
+        let block = cx.shared.apply(&mut self.ledger, round);
+        let settled = settle(cx, self, &block);
+        self.marks.note(&self.ledger);
+        (settled, self.window.slide(&mut cx.net, &self.ledger, block, term))
+    }
+
+    /// Takes what the neighbours say of the world's head.
+    pub fn note_lag(&mut self, head_elsewhere: Round, fell_behind: Option<Time>) {
+        (self.head_elsewhere, self.fell_behind) = (head_elsewhere, fell_behind);
+    }
+
+    /// The peer is holding, and so goes on until the rounds that have ended by now are sealed.
+    pub fn hold(&mut self, now: Time) {
+        self.held_through = self.clock.read(now).0 - 1;
+    }
+
+    /// Starts the clock after the last round in which the recovered log has a vote.
+    pub fn resume_clock(&mut self, net: &Net) {
+        self.clock = Clock::new(net.now, net.round, self.window.last_voted() + 1);
+    }
+
+    /// Keeps the clock within the window.
+    pub fn settle_clock(&mut self, now: Time) {
+        self.clock.settle(now, self.ledger.head, self.ledger.hurry_to);
+    }
+
+    /// Steers the clock by the neighbours' offsets.
+    pub fn steer_clock(&mut self, now: Time, offsets: impl Iterator<Item = i64>) {
+        self.clock.steer(now, offsets);
+        self.settle_clock(now);
+    }
+
+    #[cfg(feature = "lab")]
+    pub fn jump_clock(&mut self, now: Time, jump: crate::net::clock::ClockJump) {
+        self.clock.jump(now, jump);
+    }
+
+    #[cfg(feature = "lab")]
+    pub fn forget_marks(&mut self, next: Round) {
+        self.marks.forgotten = next;
+    }
+}

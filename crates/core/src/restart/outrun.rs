@@ -1,0 +1,186 @@
+//! Whether a peer votes before its fence: only if the world needs it, and nobody has shown that it is behind.
+
+use super::Restart;
+use crate::chain::histories::Lineage;
+use crate::chain::ledger::Ledger;
+use crate::chain::sum::{Statement, Sum};
+use crate::context::Context;
+use crate::net::Net;
+use crate::net::link::Link;
+use crate::params::FULL_MESH;
+use crate::replica::Replica;
+use crate::sync::catchup::Catchup;
+use crate::timeouts;
+use crate::types::{Round, Time};
+use crate::vote::Memory;
+use crate::wire::Message;
+
+/// Another peer's head, which the log of the only seat does not reach.
+#[derive(Clone, Copy)]
+pub(super) struct Outrun {
+    head: Round,
+    /// When it is forgotten unless it is claimed again, if it came with no proof of this seat's.
+    lapses: Option<Time>,
+    /// It came with what may be a later council's proof, and no watermark vouches for the log. So it stays,
+    /// and the log is marked as a copy.
+    is_backed: bool,
+}
+
+/// The rounds that it has last held back for its witnesses.
+#[derive(Clone, Copy)]
+pub(super) struct HeldRounds {
+    /// Its head then, and when it first held the round after that, put later by its pauses since.
+    head: Round,
+    since: Time,
+    /// The last whose proof it has seen.
+    through: Round,
+    reviewed: Time,
+}
+
+/// Whether no key but this peer's can ever have sealed a round.
+fn is_only_named_voter(cx: &Context, ledger: &Ledger) -> bool {
+    cx.world.voters == [cx.me] && ledger.councils().all(|council| council.len() == 1)
+}
+
+impl Restart {
+    /// Whether followers count in what the neighbours say of the head and the clock. A peer whose log may
+    /// be old must listen to them, unless it can ask for proof.
+    pub fn heeds_followers(&self, cx: &Context, replica: Option<&Replica>) -> bool {
+        let is_in_doubt = self.fence.is_trusted || self.fence.is_blank() || self.outrun.is_some();
+        !self.fence.is_known()
+            && (is_in_doubt || replica.is_none_or(|it| !is_only_named_voter(cx, it.ledger())))
+    }
+
+    /// Whether others are known to be past all that its log has.
+    pub fn is_behind(&self, ledger: &Ledger) -> bool {
+        self.outrun.is_some() || self.is_outlived(ledger)
+    }
+
+    /// Decides whether the world needs this peer's votes in rounds that an earlier run may have voted
+    /// in. Such votes are safe without this wait, within the rollbacks that the world bears. Waiting
+    /// for a stall makes any number safe while the others can go on.
+    pub fn review_fence(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        catchup: &mut Catchup,
+        lineage: Lineage,
+    ) {
+        self.review_held_rounds(&cx.net, replica.ledger(), catchup);
+        let (is_host, is_outlived) =
+            (is_only_named_voter(cx, replica.ledger()), self.is_outlived(replica.ledger()));
+        // The owner has gone on from a later round, so all up to that one are sealed.
+        let is_outlived = is_outlived || matches!(lineage, Lineage::Until(_));
+        let net = &mut cx.net;
+        let (head, window, mut is_doubted) = (replica.ledger().head, replica.window(), false);
+        let is_alone =
+            window.next().seat.is_some() && replica.ledger().term(head + 1).council.len() == 1;
+        if is_alone && self.fence.memory(head + 1) != Memory::Sure && !self.fence.is_trusted {
+            // Nobody can be past what the only seat has voted for, unless its log is an old copy.
+            let history = replica.ledger().history();
+            let told = net.links().filter(|(_, it)| it.alive && it.heartbeat.history >= history);
+            let links = told.map(|(_, link)| (link.peer, link.heartbeat.head));
+            let claims = links.chain(catchup.new_claims());
+            for (claimant, its) in Vec::from_iter(claims.filter(|it| it.1 > window.last_voted())) {
+                net.send_message(claimant, None, Message::AskProofs(its, 1));
+                is_doubted = true;
+                // If another key may have sealed that round, a true claim may have no proof that this peer can check.
+                if !is_host && self.outrun.is_none_or(|it| it.lapses.is_some()) {
+                    let lapses = Some(net.now + net.duration(timeouts::HEED_CLAIM));
+                    let head = self.outrun.map_or(its, |it| its.max(it.head));
+                    let is_backed = self.outrun.is_some_and(|it| it.is_backed);
+                    self.outrun = Some(Outrun { head, lapses, is_backed });
+                }
+            }
+        }
+        let has_lapsed =
+            |it: &Outrun| !it.is_backed && it.lapses.is_some_and(|then| then <= net.now);
+        self.outrun.take_if(|it| it.head <= head || has_lapsed(it) || !is_alone);
+        let council = &replica.ledger().term(head + 1).council;
+        // All seats of a small council may have gone back, and those who came after it need time to call.
+        let may_be_over =
+            council.len() <= FULL_MESH && self.fence.memory(head + 1) == Memory::Doubtful;
+        let wait = match (replica.head_elsewhere() > head || is_doubted, is_alone || may_be_over) {
+            (true, _) => net.duration(timeouts::STALL_BEFORE_VOTING_BEHIND),
+            (false, true) => net.duration(timeouts::STALL_BEFORE_VOTING_ALONE),
+            (false, false) => net.duration(timeouts::STALL_BEFORE_VOTING),
+        };
+        // The other of two seats cannot go on alone, so there is no need to see it stall.
+        let waits = |link: &Link| link.heartbeat.flags.serving && link.heartbeat.head == head;
+        let is_awaited = council.len() == 2
+            && window.next().seat.is_some()
+            && (0..2).filter_map(|seat| net.find(council.id(seat))).any(|id| waits(&net[id]));
+        // Rounds that it holds back for its witnesses are sealed already, so that wait is no stall.
+        let has_stalled = !self.fence.is_held_back && net.now.since(cx.progress.last()) > wait;
+        self.fence.needed |= is_awaited || has_stalled;
+        self.fence.needed &= self.outrun.is_none() && !is_outlived;
+    }
+
+    /// Keeps a log that may be old from voting once the next round's proof has been seen, even if that round is
+    /// dropped again. The wait has an end, since a liar may be the only one that has the proof.
+    pub fn review_held_rounds(&mut self, net: &Net, ledger: &Ledger, catchup: &Catchup) {
+        let (head, tip, held) = (ledger.head, catchup.tip(ledger), &mut self.held);
+        if let Some(it) = held {
+            // A peer that is paused cannot fetch, so little of a pause counts. The rest still ends the wait.
+            let counted = net.duration(timeouts::STALL_BEFORE_VOTING);
+            it.since = it.since + net.now.since(it.reviewed).saturating_sub(counted);
+            it.reviewed = net.now;
+        }
+        let is_recent =
+            |it: &HeldRounds| net.now.since(it.since) < net.duration(timeouts::HEED_HELD_ROUND);
+        if tip > head {
+            let since = held.filter(|it| it.head == head).map_or(net.now, |it| it.since);
+            let through = held.filter(is_recent).map_or(tip, |it| it.through.max(tip));
+            *held = Some(HeldRounds { head, since, through, reviewed: net.now });
+        }
+        let has_seen_proof = held.is_some_and(|it| head < it.through && is_recent(&it));
+        // The wait may have run out, and a tick votes before it delivers.
+        self.fence.is_held_back = self.fence.memory(head + 1) >= Memory::Doubtful
+            && (has_seen_proof || catchup.can_release());
+    }
+
+    /// Takes a proof that may show the only seat its own vote for a round that its log does not reach.
+    /// Returns whether it is forged.
+    pub fn on_own_proof(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        proof: &Sum,
+        is_banned: bool,
+    ) -> bool {
+        let Statement { round, anchor, .. } = proof.statement;
+        let (ledger, window) = (replica.ledger(), replica.window());
+        let is_backed = round > window.last_voted()
+            && anchor.recovered >= ledger.term(ledger.head + 1).anchor.recovered
+            && self.fence.memory(ledger.head + 1) != Memory::Restarted;
+        if let Some(outrun) = self.outrun.as_mut().filter(|it| is_backed && !it.is_backed) {
+            outrun.is_backed = true;
+            // Those who are ahead may be out of reach at the next start.
+            self.doubt_log(cx, 1);
+        }
+        let term = ledger.term(ledger.head + 1);
+        let proven = self.outrun.filter(|it| it.lapses.is_none()).map(|it| it.head);
+        if term.council.len() == 1
+            && window.next().seat.is_some()
+            && self.fence.memory(ledger.head + 1) != Memory::Sure
+            && !self.fence.is_trusted
+            && round > window.last_voted().max(proven.unwrap_or_default())
+            && anchor.recovered >= term.anchor.recovered
+            && proof.signers.unpack(1).is_ok()
+            && !is_banned
+            && cx.net.now >= self.next_own_proof
+        {
+            if !cx.notary.is_authentic(&term.council, proof) {
+                // Unless no other key may vote, it can be a true proof of another lone seat's.
+                let is_forged = is_only_named_voter(cx, ledger);
+                if !is_forged {
+                    self.next_own_proof = cx.net.now + cx.net.round;
+                }
+                return is_forged;
+            }
+            self.outrun = Some(Outrun { head: round, lapses: None, is_backed: true });
+            self.doubt_log(cx, 1);
+        }
+        false
+    }
+}

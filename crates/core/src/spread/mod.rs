@@ -1,0 +1,143 @@
+//! Bringing every parcel and proof to this peer and on to others, and keeping out those that do harm.
+//!
+//! - [`parcels`] checks, keeps and serves the parcels of open rounds, which wait in [`arrivals`] for the tick.
+//! - [`proofs`] pushes and pulls proofs.
+//! - [`late`] reports the parcels that missed their rounds.
+//! - [`flood`] and [`equivocation`] say whose parcels go no further.
+
+mod arrivals;
+mod equivocation;
+pub(crate) mod flood;
+mod late;
+mod parcels;
+mod proofs;
+
+use std::sync::Arc;
+
+use self::arrivals::Arrivals;
+use self::equivocation::Equivocators;
+use self::flood::FloodGuard;
+use self::late::Late;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::{Header, Parcel};
+use crate::context::Context;
+use crate::gossip::proximity::Proximity;
+use crate::gossip::push::Gossip;
+use crate::net::Net;
+use crate::net::hubs::Hubs;
+use crate::order::window::Window;
+use crate::replica::Replica;
+use crate::sync::catchup::Catchup;
+use crate::types::{Contact, PeerId, Round, Time};
+
+pub(crate) struct Spread {
+    gossip: Gossip,
+    proximity: Proximity,
+    flood_guard: FloodGuard,
+    barred: Equivocators,
+    arrivals: Arrivals,
+    late: Late,
+    /// The furthest head that a link had claimed a round ago.
+    furthest_head: Round,
+}
+
+impl Spread {
+    pub fn new(now: Time) -> Self {
+        Self {
+            gossip: Gossip::new(now),
+            proximity: Proximity::new(now),
+            flood_guard: FloodGuard::default(),
+            barred: Equivocators::default(),
+            arrivals: Arrivals::default(),
+            late: Late::default(),
+            furthest_head: Round(0),
+        }
+    }
+
+    pub fn gossip(&self) -> &Gossip {
+        &self.gossip
+    }
+
+    pub fn flood_guard(&self) -> &FloodGuard {
+        &self.flood_guard
+    }
+
+    /// Chooses sources, listeners and a parent. Call this once a round.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        (hubs, catchup): (&Hubs, &Catchup),
+        me: Contact,
+    ) {
+        let (ledger, net) = (replica.ledger(), &mut cx.net);
+        let round = replica.clock().read(net.now).0;
+        self.gossip.review(net, (ledger, hubs), (cx.me, round), replica.fell_behind().is_some());
+        self.proximity.review(net, ledger, me, catchup.is_busy());
+        self.barred.review(ledger);
+    }
+
+    /// Decides whether this peer's own parcels go to hubs, and how far ahead. Call this once a round.
+    pub fn review_ingress(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) {
+        let round = replica.clock().read(cx.net.now).0;
+        self.gossip.ingress.review(&cx.net, (replica.ledger(), hubs), round, cx.timing.stable_age);
+    }
+
+    pub fn on_neighbours(
+        &mut self,
+        net: &mut Net,
+        ledger: &Ledger,
+        (me, from): (Contact, PeerId),
+        peers: &[PeerId],
+    ) {
+        self.proximity.on_neighbours(net, ledger, me, from, peers);
+    }
+
+    /// Looks for a flood in the open rounds. Returns whether seats may differ on whose parcels are barred.
+    pub fn watch(
+        &mut self,
+        net: &mut Net,
+        window: &mut Window,
+        ledger: &Ledger,
+        current: Round,
+    ) -> bool {
+        self.flood_guard.watch(net, window, ledger, current);
+        self.flood_guard.is_throttled(ledger) || self.barred.is_unsettled(ledger)
+    }
+
+    /// Takes a parcel of this peer's own events, which leaves with the next [`send_own`](Self::send_own).
+    pub fn publish(&mut self, ledger: &Ledger, parcel: Arc<Parcel>) {
+        self.flood_guard.weigh(ledger, &parcel);
+        self.gossip.publish(parcel);
+    }
+
+    pub fn send_own(&mut self, net: &mut Net, ledger: &Ledger, hubs: &Hubs) {
+        self.gossip.send_own(net, (ledger, hubs));
+    }
+
+    /// The first of those parcels that no hub has acknowledged in time.
+    pub fn take_overdue(&mut self, net: &Net) -> Option<Header> {
+        self.gossip.ingress.overdue(net)
+    }
+
+    /// The hubs have failed this peer, so it gossips its parcels itself for a while.
+    pub fn bypass_hubs(&mut self, net: &Net) {
+        self.gossip.ingress.give_up(net);
+    }
+
+    /// Gossips a parcel of this peer's own that no hub takes, such as a suggestion.
+    pub fn push(&mut self, net: &mut Net, parcel: &Parcel, ledger: &Ledger) {
+        self.gossip.push(net, parcel, ledger.roster.listed());
+    }
+
+    /// Gossips this peer's hello, unless its round has one already.
+    pub fn push_hello(&mut self, net: &mut Net, replica: &mut Replica, hello: Parcel) {
+        let (ledger, _, window) = replica.split();
+        if let Some(open) = window.open_mut(hello.header.round)
+            && open.pool.versions(hello.header.name).next().is_none()
+        {
+            self.push(net, &hello, ledger);
+            open.pool.insert(net, hello.into(), None);
+        }
+    }
+}

@@ -1,0 +1,485 @@
+//! Moving the open rounds along: this peer's own votes, and the certificates that it hears.
+
+mod hub;
+
+use std::sync::Arc;
+
+use crate::chain::council::{Verdict, equivocators};
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::ParcelSet;
+use crate::chain::proof::Proof;
+use crate::chain::sum::{Signer, Statement, Sum};
+use crate::context::Context;
+use crate::council::exchange::Exchange;
+use crate::council::fence::Fence;
+use crate::council::seat::Cast;
+use crate::net::Net;
+use crate::net::hubs::Hubs;
+use crate::net::pacer::ANSWER_BACKLOG;
+use crate::order::round::OpenRound;
+use crate::order::window::Window;
+use crate::params::{FOLLOW_ROUNDS, QUIET_BATCH, WINDOW};
+use crate::replica::Replica;
+use crate::restart::Restart;
+use crate::spread::Spread;
+use crate::store::record::Votes;
+use crate::sync::catchup::Catchup;
+use crate::timeouts;
+use crate::types::{PeerId, Round, Time};
+
+/// After a stall the whole window is due, which is more than an uplink should be given at once.
+const ROUNDS_BEGUN_PER_TICK: usize = 2;
+
+/// Seats vote only on rounds that have ended, but a collector's clock may be this far behind theirs.
+const CLOCK_SLACK_ROUNDS: u64 = 1;
+
+/// A seat waits up to this many stable ages for a draft that no later one has overtaken.
+/// Here and below, the second number is for a sluggish world.
+const DRAFT_PATIENCE: [u32; 2] = [2, 3];
+/// It is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
+const QUEUED_PATIENCE: [u32; 2] = [2, 4];
+
+/// A vote to sign and send.
+#[derive(Clone, Copy)]
+struct Due {
+    round: Round,
+    whole_batch: bool,
+    seat: u16,
+    cast: Cast,
+    resends: u32,
+}
+
+/// Whether a round's votes should wait for the others of its quiet batch to be synced.
+fn awaits_its_batch(window: &Window, round: Round) -> bool {
+    let Some(batch) = window.batch(round) else { return false };
+    // A round that has its proof is no longer noted, so it would never be synced.
+    let mut votes = batch.filter(|it| it.proof.is_none()).map(|it| it.seat.as_ref()?.quiet_votes());
+    let first = votes.clone().next().flatten().map(|(voter, _)| voter);
+    votes.clone().all(|it| it.is_some_and(|(voter, _)| Some(voter) == first))
+        && votes.any(|it| it.is_some_and(|(_, is_synced)| !is_synced))
+}
+
+/// Makes one vote of those that say of every round in a batch that it is empty.
+fn join_batches(mut votes: Vec<Due>) -> Vec<Due> {
+    let kind = |due: &Due| ((due.round.0 - 1) / QUIET_BATCH, due.cast, due.resends);
+    votes.sort_by_key(kind);
+    let runs = votes.chunk_by(|a, b| kind(a) == kind(b)).map(|run| match run[0] {
+        first @ Due { cast: (0, _, ParcelSet::EMPTY), resends: 0, .. }
+            if run.len() as u64 == QUIET_BATCH =>
+        {
+            vec![Due { whole_batch: true, ..first }]
+        }
+        _ => run.to_vec(),
+    });
+    runs.flatten().collect()
+}
+
+pub(crate) struct Voting {
+    exchange: Exchange,
+    /// When it last learnt of a certificate.
+    certified: Time,
+    /// The latest rounds that it has had a certificate of prevotes for, and a proof.
+    latest_certified: [Round; 2],
+    /// It has been too short of processor time for a hub's work, and does none until then.
+    resigned_until: Time,
+}
+
+/// What a sum that was sent as a certificate turns out to be.
+pub(crate) enum Heard {
+    /// It is known, of no use, or false.
+    Nothing,
+    /// A certificate to [learn](Voting::learn).
+    News,
+    /// The council has sealed another history too. These members signed both proofs.
+    Fork(Vec<PeerId>),
+}
+
+impl Voting {
+    pub fn new(me: PeerId, now: Time) -> Self {
+        Self {
+            exchange: Exchange::new(me),
+            certified: now,
+            latest_certified: [Round(0); 2],
+            resigned_until: now,
+        }
+    }
+
+    pub fn hubs(&self) -> &Hubs {
+        &self.exchange.hubs
+    }
+
+    pub fn is_banned(&self, peer: PeerId) -> bool {
+        self.exchange.is_banned(peer)
+    }
+
+    /// Checks no more certificates from a peer that has forged one.
+    pub fn ban(&mut self, net: &mut Net, peer: PeerId) {
+        self.exchange.ban(net, peer);
+    }
+
+    /// Looks for collectors, and gets ready for the councils to come.
+    pub fn review(&mut self, cx: &mut Context, replica: &Replica, spread: &mut Spread) {
+        let busy = cx.is_busy();
+        let (ledger, window, head_elsewhere) =
+            (replica.ledger(), replica.window(), replica.head_elsewhere());
+        // The councils that a replay passes through are of no use to it.
+        if head_elsewhere > window.last() {
+            return;
+        }
+        let unsealed = |round| window.open(round).filter(|open| open.proof.is_none());
+        if let Some(ended) = window.next().ended.filter(|_| !window.is_quiet(ledger.head + 1)) {
+            self.exchange.on_backlog(&cx.net, cx.net.now.since(ended));
+        }
+        // With a quarter of the world out of reach a quorum has few votes to spare.
+        let silent = cx.net.witnesses().filter(|link| !link.alive).count();
+        self.exchange.is_wary =
+            cx.timing.is_hurried(&cx.net) || 4 * silent > cx.net.witnesses().count();
+        self.exchange.review(&mut cx.net, ledger, busy, |round| Some(unsealed(round)?.attempt()));
+        spread.review_ingress(cx, replica, &self.exchange.hubs);
+        // Decompressing all of a council's keys for its first proof would hold that up by 60 ms.
+        if let Some(council) = &ledger.succession.successors {
+            let seats = (0..council.len() as u16).skip((ledger.head.0 % WINDOW) as usize);
+            seats
+                .step_by(WINDOW as usize)
+                .for_each(|seat| cx.notary.scheme.prepare(council.key(seat)));
+        }
+    }
+
+    /// Takes every step that is due in the open rounds.
+    pub fn vote(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        (spread, restart): (&mut Spread, &mut Restart),
+        catchup: &Catchup,
+    ) {
+        let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
+        let net = &mut cx.net;
+        let head_elsewhere = replica.head_elsewhere();
+        let (ledger, clock, window) = replica.split();
+
+        let (current, timing) = (clock.read(net.now).0, cx.timing);
+        let unsettled = spread.watch(net, window, ledger, current);
+        for open in window.rounds_mut().filter(|open| open.round < current && open.ended.is_none())
+        {
+            // A clock that jumped says nothing of how long the round has been over.
+            let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
+            open.ended = Some(clock.end_of(open.round).max(earliest));
+        }
+        if window.is_postponed(ledger.head + 1, net.now, timing.stable_age) {
+            cx.progress.excuse(net.now);
+        }
+        let is_moving = !cx.progress.is_stalled(net);
+        // No position may be used again before the guests can know that, which its hello tells them.
+        let withholds = restart.fence().was_trusted
+            && !restart.fence().is_known()
+            && !ledger.may_reuse_positions();
+
+        // Drafts come in order, so one is lost, or its round was empty, if a later one has come.
+        let last = |is_it: fn(&OpenRound) -> bool| {
+            window.rounds().filter(|it| is_it(it)).last().map_or(ledger.head, |it| it.round)
+        };
+        let undrafted = last(|it| it.draft().is_some()) + 1..=last(OpenRound::has_substance);
+        let draft_wait = timing.stable_age * DRAFT_PATIENCE[usize::from(net.is_sluggish())];
+        let trusts_hubs = !self.exchange.hubs.are_failing();
+
+        // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
+        // does so, the window fills, and the world's clock waits.
+        let mut room = if net.backlog() < ANSWER_BACKLOG { ROUNDS_BEGUN_PER_TICK } else { 0 };
+        for round in (ledger.head.0 + 1..=window.last().0).map(Round) {
+            let is_wanted =
+                window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
+                    && restart.fence().may_vote(round, ledger.votes_through())
+                    && !(is_moving && round <= head_elsewhere)
+                    && !window.is_postponed(round, net.now, timing.stable_age);
+            let is_quiet = is_wanted && window.is_quiet(round);
+            let timing = timing.for_round(is_quiet);
+            let open = window.open_mut(round).expect("the round is in the window");
+            // Rounds wait for seats, so those ask elsewhere sooner.
+            let slack = if open.seat.is_some() { net.round / 4 } else { net.round };
+            // What a parent has pushed may still be in the modem.
+            let slack = slack + net.inbound_queue();
+            let pushed_by = spread
+                .gossip()
+                .tree
+                .lag_if_fed(net)
+                .map(|lag| clock.end_of(round) + timing.farthest + lag + slack);
+            open.pool.awaits_parent =
+                round <= current + 1 && pushed_by.is_some_and(|then| net.now < then);
+            open.pool.awaits_replay = relies_on_replay;
+            open.awaits_draft = trusts_hubs
+                && ledger.term(round).council.has_ingress()
+                && undrafted.contains(&round)
+                && open.ended.is_some_and(|end| net.now < end + draft_wait);
+            open.gather(net, ledger, &mut cx.notary, timing);
+            if open.proof.is_some() {
+                if relies_on_replay {
+                    open.await_set(net);
+                } else if round <= ledger.head + FOLLOW_ROUNDS || !catchup.is_busy() {
+                    open.obtain(net, ledger.members());
+                }
+            } else if is_wanted {
+                if open.attempt() > 0 || room > 0 || round == ledger.head + 1 || is_quiet {
+                    let has_begun = open.prevote(net, ledger, timing, (unsettled, withholds));
+                    room -= usize::from(has_begun).min(room);
+                }
+                for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {
+                    spread.push(net, &parcel, ledger);
+                }
+            }
+            let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
+            if let Some(note) = unsealed.and_then(|seat| seat.note(round)) {
+                restart.log_votes(&mut cx.log, net, note);
+            }
+            if open.has_substance() {
+                cx.ticks.note_traffic(net);
+            }
+        }
+    }
+
+    /// These votes are now durable, and may be sent.
+    pub fn on_votes_synced(replica: &mut Replica, note: &Votes) {
+        if let Some(seat) = replica.open_mut(note.round).and_then(|open| open.seat.as_mut()) {
+            seat.on_synced(note);
+        }
+    }
+
+    /// Sends the votes that are new, and again those that have brought nothing.
+    pub fn send_votes(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        fence: &Fence,
+        may_sign: impl Fn(&Ledger) -> bool,
+    ) {
+        let head_elsewhere = replica.head_elsewhere();
+        let (ledger, _, window) = replica.split();
+        let net = &mut cx.net;
+        let secret = cx.identity.vote_secret();
+        let mut votes = Vec::new();
+        let is_silent =
+            net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
+            let is_held =
+                !fence.may_vote(round, ledger.votes_through()) || awaits_its_batch(window, round);
+            let patience = cx.timing.for_round(window.is_quiet(round)).patience;
+            let open = window.open_mut(round).expect("the round is in the window");
+            let is_sealed = open.proof.is_some();
+            let Some(seat) = open.seat.as_mut().filter(|_| !is_held) else { continue };
+            // As in TCP's RACK, a vote has failed if a later one has been answered, or if none is.
+            // Otherwise it is waiting its turn, and a timeout or a repeat would lengthen the queue.
+            let step = usize::from(seat.voter().has_precommitted());
+            let is_queued = net.has_hubs
+                && self.latest_certified[step] <= round
+                && net.now.since(self.certified) < patience;
+            let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
+            let patience = if is_queued { patience * times } else { patience };
+            let due = |cast, resends, seat| Due { round, whole_batch: false, seat, cast, resends };
+            let (number, new) = (seat.number, seat.new_votes(net.now, patience));
+            votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
+            // A full window of repeats would only make the queue longer that holds up the votes.
+            // And while no round gets a certificate, one round's repeats do to find a quorum again.
+            if round > ledger.head + 1 && (net.backlog() > patience / 2 || is_silent) {
+                continue;
+            }
+            // A stall that outlasted its cause would turn a peer that is live into one that holds.
+            // One that is only behind would fill its downlink with the answers.
+            let is_urgent = round == ledger.head + 1
+                && !is_sealed
+                && head_elsewhere < round
+                && !net.is_swamped()
+                && net.backlog() < ANSWER_BACKLOG
+                && net.now.since(cx.progress.last()) < net.duration(timeouts::HOLD);
+            let Some((casts, resends)) = seat.resend(net.now, patience, is_urgent) else {
+                continue;
+            };
+            votes.extend(
+                casts.into_iter().filter(|_| !is_sealed).map(|it| due(it, resends, number)),
+            );
+            // A seat that has the proof and not the set shows the proof to those that have the set.
+            for certificate in open.certificates().filter(|_| open.outcome().is_none()) {
+                self.exchange.send_up(
+                    net,
+                    &ledger.term(round).council,
+                    number,
+                    certificate,
+                    resends,
+                );
+            }
+        }
+        for Due { round, whole_batch, seat, cast: (attempt, step, digest), resends } in
+            join_batches(votes)
+        {
+            let Some(secret) = secret.filter(|_| may_sign(ledger)) else {
+                break;
+            };
+            let anchor = ledger.term(round).anchor;
+            let statement = Statement { round, whole_batch, attempt, step, digest, anchor };
+            // Memory only improves from one round to the next, so a batch's first round speaks for all.
+            let memory = fence.memory_in(round, cx.world.council);
+            let signer = Signer { memory, times: 1, seat };
+            let vote = cx.notary.sign(secret, statement, signer);
+            self.exchange.send_vote(net, ledger, seat, vote, resends);
+        }
+    }
+
+    /// The certificates that it has newly added up as a collector. Each goes to [`on_own`](Self::on_own).
+    pub fn collect(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<Arc<Sum>> {
+        self.exchange.collect(&mut cx.net, ledger, &mut cx.notary)
+    }
+
+    pub fn on_own(&mut self, cx: &Context, ledger: &Ledger, certificate: &Sum) {
+        // What it adds up as a standby says nothing for the hubs.
+        if ledger.term(certificate.statement.round).council.is_hub(cx.me) {
+            self.exchange.hubs.on_certificate(cx.net.now, cx.me, None);
+        }
+    }
+
+    /// Sends the council's messages.
+    pub fn flush(&mut self, cx: &mut Context, ledger: &Ledger) {
+        self.exchange.flush(&mut cx.net, ledger);
+        if let Some(due) = self.exchange.next_due(ledger.head) {
+            cx.ticks.by(due);
+        }
+    }
+
+    /// Takes a seat's vote. One that is new here, or stuck, is sent what it has missed.
+    pub fn on_vote(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        from: PeerId,
+        vote: Arc<Sum>,
+        again: bool,
+    ) {
+        let net = &mut cx.net;
+        let (statement, window) = (vote.statement, replica.window());
+        // Each vote is passed on to every collector, so a liar must not have the whole window to fill.
+        if statement.round > replica.clock().read(net.now).0 + CLOCK_SLACK_ROUNDS {
+            net.counters.dropped_over_limit += 1;
+            return;
+        }
+        if let Some(open) = window.open(statement.round).filter(|open| open.seat.is_some()) {
+            let is_new =
+                self.exchange.on_vote(net, replica.ledger(), (from, open.attempt()), vote, again);
+            let helps = |it: &&Arc<Sum>| {
+                it.statement.seals()
+                    || (it.statement.attempt, it.statement.step)
+                        >= (statement.attempt, statement.step)
+            };
+            for certificate in open.certificates().filter(helps).filter(|_| is_new || again) {
+                if cx.rate_limits.requests.grant(net, from, size_of::<Sum>()) {
+                    self.exchange.send_certificate(from, certificate);
+                }
+            }
+        } else if let Some(proof) = window.proof(statement.round).filter(|_| again)
+            && cx.rate_limits.requests.grant(net, from, size_of::<Sum>())
+        {
+            self.exchange.send_certificate(from, proof.sum());
+        }
+    }
+
+    /// Takes another collector's sum.
+    pub fn on_sum(&mut self, cx: &Context, replica: &Replica, from: PeerId, sum: Arc<Sum>) {
+        let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
+        let latest = clock.read(cx.net.now).0 + CLOCK_SLACK_ROUNDS;
+        // A large council's sums take much room. In a small one, a seat whose clock is behind needs them.
+        let may_hold = |round| round <= latest || !ledger.term(round).council.is_large();
+        let open = window.open(sum.statement.round).filter(|open| may_hold(open.round));
+        if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
+            self.exchange.on_sum(ledger, (from, open.attempt()), sum);
+        }
+    }
+
+    /// Checks what a peer says is a certificate, if it would be news.
+    pub fn check(
+        &mut self,
+        cx: &mut Context,
+        (replica, catchup): (&Replica, &Catchup),
+        (from, is_direct): (PeerId, bool),
+        sum: &Arc<Sum>,
+    ) -> Heard {
+        let (ledger, window) = (replica.ledger(), replica.window());
+        let net = &mut cx.net;
+        let statement = sum.statement;
+        if is_direct {
+            let open = window.open(statement.round).into_iter().flat_map(|it| it.certificates());
+            let is_known = open
+                .chain(window.proof(statement.round).map(Proof::sum))
+                .any(|it| it.statement == statement);
+            self.exchange.hubs.on_certificate(net.now, from, is_known.then_some(statement));
+        }
+        let conflict = statement.rounds().find_map(|round| {
+            let differs = |own: &&Proof| {
+                (own.statement.digest, own.statement.anchor) != (statement.digest, statement.anchor)
+            };
+            Some((round, window.proof(round).filter(differs).filter(|_| statement.seals())?))
+        });
+        let lacking =
+            statement.rounds().find(|&round| window.open(round).is_some_and(|it| it.lacks(sum)));
+        let Some(round) = conflict.map(|(round, _)| round).or(lacking) else {
+            return Heard::Nothing;
+        };
+        // That round's council may have ended long ago, and its keys may be a liar's by now.
+        if catchup.is_wary(ledger) || round <= catchup.vouched() {
+            return Heard::Nothing;
+        }
+        let is_known = net.find(from).is_some() || ledger.roster.find(from).is_some();
+        if !is_known || self.exchange.is_banned(from) {
+            net.counters.dropped_over_limit += 1;
+            return Heard::Nothing;
+        }
+        let term = window.recent(round).map_or_else(|| ledger.term(round), |recent| &recent.term);
+        match (cx.notary.judge(term, sum), conflict) {
+            (Verdict::False, _) => {
+                self.exchange.ban(net, from);
+                Heard::Nothing
+            }
+            (Verdict::Certificate, None) => {
+                if is_direct {
+                    self.exchange.hubs.on_certificate(net.now, from, Some(statement));
+                }
+                Heard::News
+            }
+            (Verdict::Certificate, Some((_, own))) => {
+                Heard::Fork(equivocators(&term.council, [own, sum]))
+            }
+            (Verdict::OtherHistory, _) => Heard::Fork(Vec::new()),
+        }
+    }
+
+    /// Acts on a certificate that has been checked. It `is_direct` if it did not come by gossip.
+    pub fn learn(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        (from, is_direct): (PeerId, bool),
+        certificate: &Arc<Sum>,
+    ) {
+        let (ledger, _, window) = replica.split();
+        let (statement, mut news) = (certificate.statement, None);
+        let is_timed = statement.seals() && !statement.whole_batch;
+        for round in statement.rounds() {
+            if let Some(open) = window.open_mut(round).filter(|open| open.lacks(certificate)) {
+                let sent = open.seat.as_ref().and_then(|it| it.precommitted_at(statement.attempt));
+                if let Some(sent) = sent.filter(|_| is_timed) {
+                    cx.timing.note_wait(cx.net.now.since(sent));
+                }
+                open.on_certificate(cx.net.now, certificate);
+                let council = &ledger.term(round).council;
+                open.is_from_hub = council.is_large() && council.is_hub(from);
+                news = Some(round);
+            }
+        }
+        if let Some(round) = news {
+            self.certified = cx.net.now;
+            if let Some(latest) = self.latest_certified.get_mut(statement.step as usize) {
+                *latest = round.max(*latest);
+            }
+            let council = &ledger.term(round).council;
+            self.exchange.on_answer(&cx.net, is_direct && !council.is_hub(from));
+            self.exchange.send_down(&cx.net, council, certificate);
+            cx.ticks.by(cx.net.now);
+        }
+    }
+}
