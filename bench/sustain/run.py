@@ -123,9 +123,7 @@ def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
         counts = json.loads(game.stdout.readline())
         position = json.load(host.get("/v1/status"))["position"]
         give_up_at = time.monotonic() + 60
-        while (
-            len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at
-        ):
+        while len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at:
             time.sleep(0.1)
         minutes = [witness.by_minute[it] / 60 for it in range(seconds // 60)]
         return {
