@@ -1036,7 +1036,7 @@ components:
         reason: { type: string, description: "Why, in a sentence for people." }
         reach:
           description: From where others can dial it.
-          enum: [public, port_opened, this_machine, not_asked, no_upnp, router_refused, double_nat, name_not_found]
+          enum: [public, port_opened, this_machine, not_asked, no_upnp, router_refused, double_nat, name_not_found, name_only, router_offline, small_mtu]
         reach_reason: { type: string, description: "The same, and what to do about it, for people." }
         is_copy:
           type: boolean

@@ -232,19 +232,19 @@ namespace Murmuration
         /// </summary>
         public ushort seats;
         /// <summary>
-        ///  The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+        ///  The share of the members that may lie. 0 means 10, unless `has_liars_percent` is set.
         /// </summary>
         public byte liars_percent;
         /// <summary>
-        ///  Whether to use `liars_percent`.
+        ///  Whether to use a `liars_percent` of 0.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_liars_percent;
         /// <summary>
-        ///  How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
+        ///  How many seats may come back with an old copy of their logs. With 0, unless `has_rollbacks` is set, a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
         /// </summary>
         public byte rollbacks;
         /// <summary>
-        ///  Whether to use `rollbacks`.
+        ///  Whether to use a `rollbacks` of 0.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_rollbacks;
     }
@@ -289,7 +289,7 @@ namespace Murmuration
     internal unsafe partial struct NativeOptions
     {
         /// <summary>
-        ///  Host the world in `data_dir`. If there is none, it is created with these settings.
+        ///  Host the world in `data_dir`. If there is none, it is created with these settings. One that exists must have those that are set.
         /// </summary>
         public NativeWorldSettings* host;
         /// <summary>
@@ -859,9 +859,21 @@ namespace Murmuration
         /// </summary>
         DoubleNat,
         /// <summary>
-        ///  only the local network can dial it, since its public name has no address
+        ///  its public name has no address, so the tickets that hold that name do not lead to it
         /// </summary>
         NameNotFound,
+        /// <summary>
+        ///  it has a public name, but no router has opened its port, so others can dial it only if that port is forwarded by hand
+        /// </summary>
+        NameOnly,
+        /// <summary>
+        ///  only the local network can dial it, since the router says that it has no connection to the internet
+        /// </summary>
+        RouterOffline,
+        /// <summary>
+        ///  its links fail, since its network refuses packets of full size; raise the MTU of the interface or the VPN to 1,280 or more
+        /// </summary>
+        SmallMtu,
     }
 
     /// <summary>

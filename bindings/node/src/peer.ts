@@ -44,7 +44,7 @@ export interface Abortable {
  * the world that it has hosted, or joined with a ticket.
  */
 export interface PeerOptions extends Abortable {
-  /** Host the world in `dataDir`. If there is none, it is created with these settings. */
+  /** Host the world in `dataDir`. If there is none, it is created with these settings. One that exists must have them. */
   host?: WorldSettings;
   /** Join with this, from a member's `ticket()`. */
   ticket?: string;

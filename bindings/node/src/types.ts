@@ -137,7 +137,10 @@ export type Reach =
   | "no_upnp"
   | "router_refused"
   | "double_nat"
-  | "name_not_found";
+  | "name_not_found"
+  | "name_only"
+  | "router_offline"
+  | "small_mtu";
 
 /** What the peer is doing, and why. It is no part of the order, so keep it out of the game's rules. */
 export interface State {

@@ -171,6 +171,9 @@ Reach = Literal[
     "router_refused",
     "double_nat",
     "name_not_found",
+    "name_only",
+    "router_offline",
+    "small_mtu",
 ]
 
 

@@ -1,6 +1,7 @@
 """Tickets, codes and changes of state."""
 
 import asyncio
+import signal
 import socket
 import subprocess
 import sys
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import wait_until
 
-from murmuration_peer import Peer, Refused, Stopped
+from murmuration_peer import MurmurationError, Peer, Refused, Stopped
 
 HERE = "127.0.0.1:0"
 
@@ -86,7 +87,8 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
 
     try:
         ann = start("ann")
-        bob = start("bob", shown(ann, "ticket").split()[-1])
+        ticket = shown(ann, "ticket").split()[-1]
+        bob = start("bob", ticket)
         shown(ann, "Type")
         shown(bob, "Type")
         shown(ann, "offers ore for 3", typed="sell 3")
@@ -96,7 +98,20 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
         for game in (bob, ann):
             game.communicate()
             assert game.returncode == 0
-        assert shown(start("ann"), "buys") == trade
+        ann = start("ann")
+        assert shown(ann, "buys") == trade
+
+        # Bob's terminal closes, and Ann plays on. Then she crashes, and he is told why he waits.
+        bob = start("bob", ticket)
+        shown(bob, "Type")
+        bob.send_signal(signal.SIGHUP)
+        bob.communicate()
+        assert bob.returncode == 0
+        shown(ann, "offers ore for 4", typed="sell 4")
+        bob = start("bob", ticket)
+        shown(bob, "Type")
+        ann.terminate()
+        shown(bob, "Waiting:")
     finally:
         for game in games:
             game.terminate()
@@ -105,3 +120,10 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
 def test_a_host_can_be_the_only_voter(tmp_path: Path) -> None:
     with Peer.host(tmp_path, {"voters": ["host"]}, listen=HERE) as ann:
         assert f'voters = ["{ann.id}"]' in (tmp_path / "world.toml").read_text()
+
+
+def test_a_host_is_refused_a_setting_that_its_world_lacks(tmp_path: Path) -> None:
+    Peer.host(tmp_path, {"presence": True}, listen=HERE).stop()
+    with pytest.raises(MurmurationError, match="`certified` is false, not true"):
+        Peer.host(tmp_path, {"certified": True}, listen=HERE)
+    Peer.host(tmp_path, listen=HERE).stop()

@@ -6,7 +6,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, World, WorldFile, parse_voters,
+    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, WorldFile, WorldSettings,
+    parse_voters,
 };
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -85,7 +86,7 @@ pub(crate) enum Request {
 pub(crate) struct Start {
     world: Option<PathBuf>,
     ticket: Option<String>,
-    /// The settings of the world to host, if it has to be created.
+    /// The settings of the world to host.
     host: Option<Map<String, Value>>,
     data_dir: PathBuf,
     rules: Option<String>,
@@ -117,15 +118,11 @@ impl Start {
                 Ok(Options::new(WorldFile::load(&world).map_err(Problem::of)?, self.data_dir))
             }
             (None, Some(ticket), None) => Options::join(&parse("ticket", &ticket)?, self.data_dir),
-            (None, None, Some(mut settings)) => {
-                if let Some(rules) = &self.rules {
-                    settings.entry("rules").or_insert(rules.as_str().into());
-                }
+            (None, None, Some(settings)) => {
                 let me = murmuration::peer_id(&self.data_dir).map_err(Problem::of)?;
-                let chosen = world_with(settings, Some(me))?;
-                Options::host(self.data_dir, |world, _| {
-                    *world = World { owner: world.owner, ..chosen }
-                })
+                let mut settings = world_settings(settings, Some(me))?;
+                settings.rules = settings.rules.or(self.rules.clone());
+                Options::host(self.data_dir, |world, _| settings.apply(world))
             }
             (None, None, None) => Options::resume(self.data_dir),
             _ => return Err(bad_request("give only one of `world`, `ticket` and `host`")),
@@ -156,24 +153,19 @@ impl Start {
 
 /// Writes a new world's file.
 pub(crate) fn create_world(path: &Path, settings: Map<String, Value>) -> Result<(), Problem> {
-    let chosen = world_with(settings, None)?;
-    let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
-    WorldFile::create(path, adjust).map(drop).map_err(Problem::of)
+    let settings = world_settings(settings, None)?;
+    WorldFile::create(path, |world| settings.apply(world)).map(drop).map_err(Problem::of)
 }
 
-/// `settings` are fields of [`World`] or of its council, so a new one needs no code here.
-fn world_with(mut settings: Map<String, Value>, host: Option<PeerId>) -> Result<World, Problem> {
-    let voters = settings.remove("voters").map(serde_json::from_value::<Vec<String>>);
-    let voters = voters.transpose().map_err(bad_request)?.unwrap_or_default();
-    let voters = parse_voters(voters.iter().map(String::as_str), host).map_err(bad_request)?;
-    let mut world = serde_json::json!(World::new(PeerId([0; 32])));
-    for (name, value) in settings {
-        let in_council = world["council"].get(&name).is_some();
-        let table = if in_council { &mut world["council"] } else { &mut world };
-        let setting = table.get_mut(&name).filter(|_| name != "owner");
-        *setting.ok_or_else(|| bad_request(format!("a world has no setting `{name}`")))? = value;
-    }
-    Ok(World { voters, ..serde_json::from_value(world).map_err(bad_request)? })
+fn world_settings(
+    mut given: Map<String, Value>,
+    host: Option<PeerId>,
+) -> Result<WorldSettings, Problem> {
+    let words = given.remove("voters").map(serde_json::from_value::<Vec<String>>);
+    let words = words.transpose().map_err(bad_request)?;
+    let voters = words.map(|it| parse_voters(it.iter().map(String::as_str), host));
+    let voters = voters.transpose().map_err(bad_request)?;
+    Ok(WorldSettings { voters, ..serde_json::from_value(given.into()).map_err(bad_request)? })
 }
 
 pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {

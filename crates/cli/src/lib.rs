@@ -20,6 +20,7 @@ mod messages;
 mod proof;
 mod server;
 mod settings;
+mod signals;
 
 pub use advice::remedy;
 pub use client::{Client, ClientError, Items};

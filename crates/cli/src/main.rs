@@ -19,7 +19,7 @@ use crate::commands::{
 
 /// Delivers every event to every peer in one identical order, with no leader
 #[derive(Parser)]
-#[command(name = "murmuration", version, max_term_width = 100)]
+#[command(name = "murmuration", version = murmuration::version(), max_term_width = 100)]
 struct Program {
     #[command(subcommand)]
     command: Command,

@@ -4,10 +4,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
 use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
 use murmuration::{CheckpointId, NamedContact, Options, WorldFile};
+
+/// What `--relay` carries at most, unless it is told: 100 Mbit/s.
+const RELAY_BYTES_PER_S: u64 = 12_500_000;
 
 /// A peer's world, its way in, and its settings.
 #[derive(Args, Clone, Debug)]
@@ -72,10 +76,10 @@ pub struct PeerArgs {
     #[arg(long, env = "MURMURATION_RELAY", value_parser = BoolishValueParser::new())]
     pub relay: bool,
 
-    /// The most upload that --relay may use; one machine gets three eighths of it at most
-    #[arg(long, value_name = "MBIT", env = "MURMURATION_RELAY_MBIT_S", default_value_t = 100)]
+    /// The most upload that --relay may use; one machine gets three eighths of it at most [default: 100]
+    #[arg(long, value_name = "MBIT", env = "MURMURATION_RELAY_MBIT_S")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
-    pub relay_mbit_s: u32,
+    pub relay_mbit_s: Option<u32>,
 
     /// Publish and deliver, but never sit on the council: for a weak line or machine
     #[arg(long, env = "MURMURATION_FOLLOW_ONLY", value_parser = BoolishValueParser::new())]
@@ -150,28 +154,33 @@ impl RunArgs {
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::new(WorldFile::load(&self.world)?, &self.peer.data);
         (options.found, options.join, options.trust) = (self.found, self.join.clone(), self.trust);
-        Ok(self.peer.apply(options))
+        self.peer.apply(options)
     }
 }
 
 impl PeerArgs {
     /// Adds these settings to options that say which world to be in.
-    pub fn apply(&self, mut options: Options) -> Options {
+    pub fn apply(&self, mut options: Options) -> anyhow::Result<Options> {
         options.rules = self.rules.clone();
         options.listen = self.listen;
         options.advertise = self.advertise;
         options.public_name = self.public_name.clone();
         options.no_port_mapping = self.no_port_mapping;
         options.search_lan = self.search_lan.unwrap_or(options.search_lan);
-        let relays = self.relay || options.relay_bytes_per_s.is_some();
-        options.relay_bytes_per_s = relays.then(|| u64::from(self.relay_mbit_s) * 125_000);
+        let usual = options.relay_bytes_per_s.or(self.relay.then_some(RELAY_BYTES_PER_S));
+        let chosen = self.relay_mbit_s.map(|mbit_s| u64::from(mbit_s) * 125_000);
+        ensure!(
+            usual.is_some() || chosen.is_none(),
+            "--relay-mbit-s limits a relay; add --relay, or leave it out"
+        );
+        options.relay_bytes_per_s = chosen.or(usual);
         options.trust_folder = self.trust_folder;
         options.counter_file = self.counter_file.clone();
         options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);
         options.follow_only = self.follow_only;
         options.retention_bytes = u64::from(self.retention_mib) << 20;
         options.publish_timeout = Duration::from_millis(self.publish_timeout_ms.into());
-        options
+        Ok(options)
     }
 }
 

@@ -359,8 +359,14 @@ enum MurmurationReach
   MURMURATION_REACH_ROUTER_REFUSED,
   // only the local network can dial it, since the router is itself behind another, often the provider's; let a friend or a server host
   MURMURATION_REACH_DOUBLE_NAT,
-  // only the local network can dial it, since its public name has no address
+  // its public name has no address, so the tickets that hold that name do not lead to it
   MURMURATION_REACH_NAME_NOT_FOUND,
+  // it has a public name, but no router has opened its port, so others can dial it only if that port is forwarded by hand
+  MURMURATION_REACH_NAME_ONLY,
+  // only the local network can dial it, since the router says that it has no connection to the internet
+  MURMURATION_REACH_ROUTER_OFFLINE,
+  // its links fail, since its network refuses packets of full size; raise the MTU of the interface or the VPN to 1,280 or more
+  MURMURATION_REACH_SMALL_MTU,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -394,20 +400,20 @@ typedef struct {
   uint32_t epoch_rounds;
   // The most members that sit at once. 0 means as many as `liars_percent` calls for.
   uint16_t seats;
-  // The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+  // The share of the members that may lie. 0 means 10, unless `has_liars_percent` is set.
   uint8_t liars_percent;
-  // Whether to use `liars_percent`.
+  // Whether to use a `liars_percent` of 0.
   bool has_liars_percent;
-  // How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
+  // How many seats may come back with an old copy of their logs. With 0, unless `has_rollbacks` is set, a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
   uint8_t rollbacks;
-  // Whether to use `rollbacks`.
+  // Whether to use a `rollbacks` of 0.
   bool has_rollbacks;
 } MurmurationWorldSettings;
 
 // How to start a peer. Zero it, then set `data_dir` and one of `host`, `ticket` and `world_file`. With none of
 // the three, the peer comes back to the world that it has hosted, or joined with a ticket.
 typedef struct {
-  // Host the world in `data_dir`. If there is none, it is created with these settings.
+  // Host the world in `data_dir`. If there is none, it is created with these settings. One that exists must have those that are set.
   const MurmurationWorldSettings *host;
   // Join with this, from a member's `murmuration_ticket`.
   const char *ticket;

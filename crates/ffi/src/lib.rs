@@ -51,7 +51,7 @@ pub unsafe extern "C" fn murmuration_world_new_with(
 ) -> Code {
     guard(|| unsafe {
         let chosen = settings::world(required(settings.cast_mut(), "settings")?.as_ref(), None)?;
-        let adjust = |world: &mut World| *world = World { owner: world.owner, ..chosen };
+        let adjust = |world: &mut World| chosen.apply(world);
         WorldFile::create(Path::new(text(path, "path")?), adjust).map_err(Failure::failed)?;
         Ok(Code::Ok)
     })

@@ -2,36 +2,33 @@
 
 use std::path::Path;
 
-use murmuration::{CouncilSettings, PeerId, World, WorldFile, parse_voters};
+use murmuration::{PeerId, WorldFile, parse_voters};
 
 use crate::boundary::{Failure, optional_text, parse, text};
 use crate::types::{Options, WorldSettings};
 
-/// A world with these settings, and no owner yet.
-pub unsafe fn world(given: &WorldSettings, host: Option<PeerId>) -> Result<World, Failure> {
-    let or = |chosen: u32, default| if chosen > 0 { chosen } else { default };
-    let usual = World::new(PeerId([0; 32]));
-    let council = match given.has_liars_percent {
-        true => CouncilSettings::bearing(given.liars_percent),
-        false => usual.council,
-    };
-    let voters = unsafe { optional_text(given.voters, "voters") }?.unwrap_or_default();
-    Ok(World {
-        voters: parse_voters(voters.split_whitespace(), host)
-            .map_err(|it| Failure::argument("voters", it))?,
-        rules: unsafe { optional_text(given.rules, "rules") }?.unwrap_or_default().into(),
-        presence: given.presence,
-        certified: given.certified,
-        round_ms: or(given.round_ms, usual.round_ms),
-        publisher_bytes_per_s: or(given.publisher_bytes_per_s, usual.publisher_bytes_per_s),
-        capacity_bytes_per_s: or(given.capacity_bytes_per_s, usual.capacity_bytes_per_s),
-        council: CouncilSettings {
-            seats: if given.seats > 0 { given.seats } else { council.seats },
-            epoch_rounds: or(given.epoch_rounds, council.epoch_rounds),
-            rollbacks: given.has_rollbacks.then_some(given.rollbacks),
-            ..council
-        },
-        ..usual
+/// The settings that are not left at zero.
+pub unsafe fn world(
+    given: &WorldSettings,
+    host: Option<PeerId>,
+) -> Result<murmuration::WorldSettings, Failure> {
+    fn chosen<T: Default + PartialEq>(value: T) -> Option<T> {
+        (value != T::default()).then_some(value)
+    }
+    let voters = unsafe { optional_text(given.voters, "voters") }?;
+    let voters = voters.map(|it| parse_voters(it.split_whitespace(), host)).transpose();
+    Ok(murmuration::WorldSettings {
+        voters: voters.map_err(|it| Failure::argument("voters", it))?,
+        rules: unsafe { optional_text(given.rules, "rules") }?.map(Into::into),
+        presence: chosen(given.presence),
+        certified: chosen(given.certified),
+        round_ms: chosen(given.round_ms),
+        publisher_bytes_per_s: chosen(given.publisher_bytes_per_s),
+        capacity_bytes_per_s: chosen(given.capacity_bytes_per_s),
+        seats: chosen(given.seats),
+        epoch_rounds: chosen(given.epoch_rounds),
+        liars_percent: chosen(given.liars_percent).or(given.has_liars_percent.then_some(0)),
+        rollbacks: chosen(given.rollbacks).or(given.has_rollbacks.then_some(0)),
     })
 }
 
@@ -52,12 +49,8 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
         (None, None, Some(settings)) => {
             let me = murmuration::peer_id(Path::new(data_dir)).map_err(Failure::failed)?;
             let mut chosen = unsafe { world(settings, Some(me)) }?;
-            if settings.rules.is_null() {
-                chosen.rules = rules.unwrap_or_default().into();
-            }
-            murmuration::Options::host(data_dir, |world, _| {
-                *world = World { owner: world.owner, ..chosen }
-            })
+            chosen.rules = chosen.rules.or(rules.map(Into::into));
+            murmuration::Options::host(data_dir, |world, _| chosen.apply(world))
         }
         (None, None, None) => murmuration::Options::resume(data_dir),
         _ => {

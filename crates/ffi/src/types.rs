@@ -49,13 +49,13 @@ pub struct WorldSettings {
     pub epoch_rounds: u32,
     /// The most members that sit at once. 0 means as many as `liars_percent` calls for.
     pub seats: u16,
-    /// The share of the members that may lie, if `has_liars_percent` is set. Otherwise it is 10.
+    /// The share of the members that may lie. 0 means 10, unless `has_liars_percent` is set.
     pub liars_percent: u8,
-    /// Whether to use `liars_percent`.
+    /// Whether to use a `liars_percent` of 0.
     pub has_liars_percent: bool,
-    /// How many seats may come back with an old copy of their logs, if `has_rollbacks` is set. Otherwise a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
+    /// How many seats may come back with an old copy of their logs. With 0, unless `has_rollbacks` is set, a council of up to 9 waits for every seat after most were rebooted, and a larger one for over two thirds.
     pub rollbacks: u8,
-    /// Whether to use `rollbacks`.
+    /// Whether to use a `rollbacks` of 0.
     pub has_rollbacks: bool,
 }
 
@@ -102,7 +102,7 @@ pub struct Showdown {
 /// the three, the peer comes back to the world that it has hosted, or joined with a ticket.
 #[repr(C)]
 pub struct Options {
-    /// Host the world in `data_dir`. If there is none, it is created with these settings.
+    /// Host the world in `data_dir`. If there is none, it is created with these settings. One that exists must have those that are set.
     pub host: *const WorldSettings,
     /// Join with this, from a member's `murmuration_ticket`.
     pub ticket: *const c_char,

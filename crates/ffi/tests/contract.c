@@ -195,6 +195,11 @@ static void a_host_has_settings_and_a_guest_hears_of_its_states(void) {
   assert(strstr(text, "voters = "));
   assert(strstr(text, "epoch_rounds = 64") && strstr(text, "liars_percent = 0"));
 
+  MurmurationPeer *other;
+  options.host = &(MurmurationWorldSettings){.rollbacks = 2};
+  assert(murmuration_start(&options, &other) == MURMURATION_CODE_FAILED);
+  assert(murmuration_error_code() == MURMURATION_ERROR_CODE_OTHER_WORLD);
+
   // Nobody is at the address in this ticket.
   options = (MurmurationOptions){.data_dir = "guest", .listen = "127.0.0.1:0"};
   assert(murmuration_ticket(host, &options.ticket) == MURMURATION_CODE_OK);

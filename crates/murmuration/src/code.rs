@@ -172,7 +172,10 @@ impl Coded for StartError {
         match self {
             Self::DirectoryInUse(_) => ErrorCode::DirectoryInUse,
             Self::AddressInUse(_) => ErrorCode::AddressInUse,
-            Self::OtherWorld(_) | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
+            Self::OtherWorld(_)
+            | Self::OtherSettings(_)
+            | Self::NotCertified
+            | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
             Self::OtherRules { .. } => ErrorCode::OtherRules,
             Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
                 ErrorCode::NowhereToStart

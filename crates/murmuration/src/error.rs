@@ -140,6 +140,17 @@ pub enum StartError {
     /// The data directory was made for another world.
     #[error("{0} belongs to another world; pass its world file, or use a new data directory")]
     OtherWorld(PathBuf),
+    /// A host asked for settings that its world does not have. The text names them.
+    #[error(
+        "this directory's world was made with other settings, which cannot change: {0}; \
+         leave those out, or host a new world in another directory"
+    )]
+    OtherSettings(String),
+    /// A certificate was given, and anyone with the invite can join this world without one.
+    #[error(
+        "this world checks no certificates; leave the certificate out, or make a certified world"
+    )]
+    NotCertified,
     /// The world plays by other rules than [the game's](crate::Options::rules).
     #[error(
         "this world plays by the rules {world:?}, and this game by {game:?}; run the world's version of the game"

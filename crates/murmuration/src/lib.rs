@@ -53,6 +53,7 @@ mod roots;
 mod runtime;
 pub mod seam;
 mod secret_file;
+mod settings;
 mod showdown;
 mod snapshot_store;
 mod snapshots;
@@ -95,11 +96,12 @@ pub use roots::{NamedContact, NewRoots};
 pub use runtime::runtime;
 pub use seam::WireStats;
 pub use secret_file::write_secret;
+pub use settings::{WorldSettings, parse_voters};
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
 pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
 pub use subscription::Subscription;
-pub use ticket::{Ticket, TicketError, parse_voters};
+pub use ticket::{Ticket, TicketError, WORLD_FILE};
 pub use world_file::{OwnerKey, WorldFile};
 
 #[cfg(doctest)]
@@ -113,6 +115,12 @@ struct GamesGuide;
 #[cfg(doctest)]
 #[doc = include_str!("../../../README.md")]
 struct Readme;
+
+/// This release, with what decides whether it can meet another's peers and open its logs.
+pub fn version() -> String {
+    let (release, link, log) = (env!("CARGO_PKG_VERSION"), net::own_version(), log::FORMAT);
+    format!("{release} (link protocol murmuration/{link}, log format {log})")
+}
 
 /// Locks a mutex whose contents stay readable even if a holder panicked.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

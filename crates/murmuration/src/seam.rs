@@ -45,8 +45,13 @@ pub trait Transport: Send {
     /// Says which contacts the player and the world's owner now name.
     fn set_roots(&mut self, _roots: &murmuration_core::Roots) {}
 
-    /// Says where others can dial this peer from now on.
-    fn advertise(&mut self, _addr: std::net::SocketAddr) {}
+    /// Says where others can dial this peer from now on. With none, that is its own address again.
+    fn advertise(&mut self, _addr: Option<SocketAddr>) {}
+
+    /// Whether the system has lately refused packets for their size.
+    fn has_small_mtu(&self) -> bool {
+        false
+    }
 
     /// Totals since the start.
     fn stats(&self) -> WireStats;

@@ -16,6 +16,8 @@ pub(crate) struct WatermarkFile {
     path: PathBuf,
     file: Option<File>,
     stored: Option<Watermark>,
+    /// Whether root is running this peer for the first time, as when it prepares the directory for a service.
+    is_roots_setup: bool,
 }
 
 impl WatermarkFile {
@@ -28,6 +30,7 @@ impl WatermarkFile {
         peer: &mut Peer,
         (world, secret): ([u8; 32], [u8; 32]),
         data_dir: &Path,
+        is_first_run: bool,
     ) -> Result<Self, FileError> {
         let name = blake3::derive_key("murmuration watermark", [world, secret].as_flattened());
         let name = blake3::Hash::from(name).to_hex();
@@ -36,7 +39,8 @@ impl WatermarkFile {
             let (mut file, mut bytes) = (open_own(&path, data_dir)?, Vec::new());
             file.as_mut().map(|file| file.read_to_end(&mut bytes)).transpose()?;
             Watermark::from_bytes(&bytes).into_iter().for_each(|last| peer.check_log(last));
-            let mut this = Self { path: path.clone(), file, stored: None };
+            let is_roots_setup = is_first_run && file.as_ref().map_or(Ok(false), is_roots)?;
+            let mut this = Self { path: path.clone(), file, stored: None, is_roots_setup };
             this.store(peer.watermark()).map(|()| this)
         };
         open().map_err(FileError::at(&path))
@@ -53,6 +57,12 @@ impl WatermarkFile {
             Err(_) => self.remove()?,
         }
         Ok(())
+    }
+
+    /// Notes that the peer was asked to stop. No other user could move or remove root's file, so it would keep a
+    /// service from starting. Without it the next start only counts as a reboot.
+    pub fn hand_over(&mut self) -> io::Result<()> {
+        if self.is_roots_setup { self.remove() } else { Ok(()) }
     }
 
     pub fn remove(&mut self) -> io::Result<()> {
@@ -72,7 +82,14 @@ fn open_own(path: &Path, data_dir: &Path) -> io::Result<Option<File>> {
     let mut options = File::options();
     options.read(true).write(true).mode(0o600);
     let Ok(found) = fs::symlink_metadata(path) else {
-        return Ok(options.create_new(true).open(path).ok());
+        let file = options.create_new(true).open(path).ok();
+        // Root may be trying a service's directory by hand, and the service must be able to go on.
+        if let Some(file) = &file
+            && is_roots(file)?
+        {
+            _ = std::os::unix::fs::fchown(file, Some(fs::metadata(data_dir)?.uid()), None);
+        }
+        return Ok(file);
     };
     // In that directory only its owner can replace a file.
     let owns = |path: &Path| fs::metadata(path).is_ok_and(|it| it.uid() == found.uid());
@@ -81,6 +98,16 @@ fn open_own(path: &Path, data_dir: &Path) -> io::Result<Option<File>> {
         return Err(io::Error::other("it is not this user's own file; remove it, and start again"));
     }
     options.open(path).map(Some)
+}
+
+#[cfg(target_os = "linux")]
+fn is_roots(file: &File) -> io::Result<bool> {
+    Ok(std::os::unix::fs::MetadataExt::uid(&file.metadata()?) == 0)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_roots(_: &File) -> io::Result<bool> {
+    Ok(false)
 }
 
 #[cfg(not(target_os = "linux"))]

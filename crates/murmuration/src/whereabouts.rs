@@ -1,31 +1,66 @@
 //! The tasks beside the driver that keep a peer reachable, and that search its local network.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::mpsc::WeakUnboundedSender;
+use tokio::time::{Instant, sleep};
 
 use crate::driver::Order;
-use crate::net::lan;
 use crate::net::reach::{Opener, RENEW_EVERY};
+use crate::net::{CHECK_ADDRESS_EVERY, Locator, lan};
+use crate::node::State;
 use crate::{Node, Reach, lock};
+
+/// A router that has just come up, or a name that has just changed, is asked again this soon. The pause then doubles.
+const FIRST_RETRY: Duration = Duration::from_secs(4);
+
+/// Where a peer is on its own network, and how it is reached from outside.
+pub(crate) struct Whereabouts {
+    pub own: SocketAddr,
+    /// Present if that can change.
+    pub locator: Option<Locator>,
+    pub opener: Opener,
+}
+
+impl Whereabouts {
+    /// Follows the machine's address, and keeps its port open and its `reach` true.
+    async fn follow(self, state: Arc<State>, orders: WeakUnboundedSender<Order>) {
+        let Self { mut own, locator, opener } = self;
+        let (mut asked, mut retry, mut has_moved) = (Instant::now(), FIRST_RETRY, false);
+        while locator.is_some() || opener.has_work() {
+            sleep(CHECK_ADDRESS_EVERY).await;
+            let here = locator.map_or(own, Locator::own);
+            let is_open = matches!(*lock(&state.reach), Reach::Public | Reach::PortOpened);
+            if here != own {
+                (own, retry, has_moved) = (here, FIRST_RETRY, true);
+            } else if asked.elapsed() < if is_open { RENEW_EVERY } else { retry } {
+                continue;
+            } else {
+                retry = if is_open { FIRST_RETRY } else { RENEW_EVERY.min(2 * retry) };
+            }
+            let (reach, public) = opener.open(own).await;
+            // The last public address is kept through an outage, of the router or of the network, but not a move.
+            if public.is_some() || (has_moved && reach != Reach::ThisMachine) {
+                send(&orders, Order::Advertise(public));
+                has_moved = false;
+            }
+            (*lock(&state.reach), asked) = (reach, Instant::now());
+        }
+    }
+}
 
 impl Node {
     /// From where others can dial this peer. A world needs one peer that all its players can dial.
     pub fn reach(&self) -> Reach {
-        *lock(&self.state.reach)
+        let has_small_mtu = lock(&self.state.transport).has_small_mtu();
+        if has_small_mtu { Reach::SmallMtu } else { *lock(&self.state.reach) }
     }
 
     /// Starts the tasks, which end when the peer stops.
-    pub(crate) fn keep_in_touch(&self, mut opener: Opener, own: SocketAddr, search_lan: bool) {
-        let (state, orders) = (self.state.clone(), self.orders.downgrade());
-        self.until_stopped(async move {
-            while !matches!(opener, Opener::Settled(_)) {
-                tokio::time::sleep(RENEW_EVERY).await;
-                let (reach, public) = opener.open(own).await;
-                *lock(&state.reach) = reach;
-                public.into_iter().for_each(|addr| send(&orders, Order::Advertise(addr)));
-            }
-        });
+    pub(crate) fn keep_in_touch(&self, whereabouts: Whereabouts, search_lan: bool) {
+        self.until_stopped(whereabouts.follow(self.state.clone(), self.orders.downgrade()));
         let (key, me, bound) = (self.state.world_file.link_key(), self.id(), self.local_addr());
         if search_lan && !bound.ip().is_loopback() {
             let orders = self.orders.downgrade();

@@ -231,3 +231,63 @@ fn a_host_that_leaves_itself_out_of_the_voters_is_refused_and_can_try_again() {
     assert_eq!(refused.err().map(|it| it.code()), Some(ErrorCode::FollowsOnly));
     seated(host(&dir));
 }
+
+#[test]
+fn a_host_comes_back_only_if_its_world_has_each_setting_that_it_asks_for() {
+    let [dir] = dirs();
+    let ask = |settings: &str| {
+        let settings: WorldSettings = toml::from_str(settings).unwrap();
+        Options::host(dir.path(), |world, _| settings.apply(world))
+    };
+    ask("round_ms = 20\nliars_percent = 0\nseats = 500").unwrap();
+    for same in ["", "round_ms = 20", "liars_percent = 0", "certified = false"] {
+        assert_eq!(ask(same).unwrap().world.world.council.seats, 500, "{same}");
+    }
+    for other in [
+        "round_ms = 100",
+        "publisher_bytes_per_s = 99999",
+        "capacity_bytes_per_s = 9999999",
+        "certified = true",
+        "presence = true",
+        "liars_percent = 10",
+        "seats = 501",
+        "rollbacks = 0",
+        "epoch_rounds = 99",
+    ] {
+        let (error, name) = (ask(other).unwrap_err(), other.split(' ').next().unwrap());
+        assert_eq!(error.code(), ErrorCode::OtherWorld);
+        assert!(error.to_string().contains(&format!("`{name}` is ")), "{error}");
+    }
+    assert_eq!(ask("rules = 'chess'").unwrap_err().code(), ErrorCode::OtherRules);
+    let error = Options::host(dir.path(), |world, me| world.voters = vec![me]).unwrap_err();
+    assert!(error.to_string().contains("`voters` is [], not"), "{error}");
+}
+
+#[test]
+fn a_certified_host_lets_itself_in_and_only_those_that_it_certifies() {
+    let dirs = dirs::<2>();
+    let certified =
+        || Options::host(dirs[0].path(), |it, _| (it.round_ms, it.certified) = (20, true));
+    answer(seated(certified()).stop());
+    let key = WorldFile::owner_key_path(&dirs[0].path().join(WORLD_FILE));
+    let owner = OwnerKey::load(&key).unwrap();
+    std::fs::remove_file(key).unwrap();
+    let ann = seated(certified());
+    assert_eq!(start(join(&ann.ticket(), &dirs[1])).unwrap_err().code(), ErrorCode::Barred);
+    let mut bob = join(&ann.ticket(), &dirs[1]).unwrap();
+    bob.certificate =
+        Some(owner.certify(ann.world(), peer_id(dirs[1].path()).unwrap(), PATIENCE * 60));
+    seated(Ok(bob));
+}
+
+#[test]
+fn a_certificate_for_an_open_world_and_a_misspelt_setting_in_its_file_are_refused() {
+    let [dir] = dirs();
+    let (mut options, path) = (host(&dir).unwrap(), dir.path().join(WORLD_FILE));
+    let owner = OwnerKey::load(&WorldFile::owner_key_path(&path)).unwrap();
+    let text = options.world.to_text().replace("certified = false", "certifed = true");
+    assert!(WorldFile::from_text(&text).unwrap_err().contains("certifed"));
+    let me = peer_id(dir.path()).unwrap();
+    options.certificate = Some(owner.certify(&options.world.world, me, PATIENCE));
+    assert!(matches!(start(Ok(options)), Err(StartError::NotCertified)));
+}

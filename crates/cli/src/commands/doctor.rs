@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use indicatif::HumanBytes;
 use murmuration::{Phase, StartError, WorldFile};
-use murmuration_cli::{Client, ClientError};
+use murmuration_cli::{Addresses, Client, ClientError};
 use murmuration_core::forecast::check_council;
 use serde::Serialize;
 
-use super::{Output, log, symptoms};
+use super::{Output, log, shell_word, symptoms};
 
 /// How long a running peer is watched, to tell rates from totals.
 const WATCH: Duration = Duration::from_secs(2);
@@ -105,10 +105,14 @@ impl Args {
         let stopped =
             Verdict::Warning.on("state", "No peer is running here; `murmuration run` starts one.");
         let log = match murmuration::verify_log(&self.data) {
-            Err(StartError::DirectoryInUse(_)) => {
-                let message = "A peer holds this directory but does not answer. Is it paused, or \
-                               still reading its log?";
+            Err(StartError::DirectoryInUse(_)) if Addresses::read_current(&self.data).is_some() => {
+                let message = "A peer holds this directory but does not answer. Is it paused?";
                 return vec![Verdict::Problem.on("state", message)];
+            }
+            Err(StartError::DirectoryInUse(_)) => {
+                let message = "A peer is running here with no API to examine it by. It is inside a game, \
+                               whose `status` call says how it is, or is still reading its log.";
+                return vec![Verdict::Ok.on("state", message)];
             }
             Err(_) if matches!(self.data.try_exists(), Ok(false)) => Verdict::Ok
                 .on("log", "There is none yet, so the first start needs --found or --join."),
@@ -124,7 +128,7 @@ impl Args {
         let secrets = ["identity", "vote-key", "api-token"].map(|name| self.data.join(name));
         let exposed = secrets.iter().chain(&self.world).filter(|path| others_can_read(path));
         let advice =
-            |path: &PathBuf| format!("Other users can read {0}: chmod 600 {0}", path.display());
+            |path: &PathBuf| format!("Other users can read {0}: chmod 600 {0}", shell_word(path));
         exposed.map(|path| Verdict::Warning.on("secrets", advice(path))).collect()
     }
 }

@@ -1,14 +1,15 @@
 //! `murmuration host` and `murmuration join`: a peer with nothing to prepare.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use axum::Router;
-use murmuration::{Node, Options, Ticket};
+use clap::builder::BoolishValueParser;
+use murmuration::{Node, Options, Ticket, WORLD_FILE};
 use murmuration_cli::{Daemon, PeerArgs};
 use serde_json::json;
 
-use super::{Output, world};
+use super::{Output, shell_word, world};
 
 /// A guest's default data directory. The last word stands for the start of the world's ID.
 const GUEST_DATA: &str = "murmuration-WORLD";
@@ -16,12 +17,18 @@ const GUEST_DATA: &str = "murmuration-WORLD";
 #[derive(clap::Args)]
 #[command(mut_arg("data", |it| it.required(false).default_value("murmuration-host")))]
 #[command(mut_arg("relay", |it| it.hide(true)))]
-#[command(mut_arg("relay_mbit_s", |it| it.default_value("20").help("The most upload to use for relaying between guests")))]
+#[command(mut_arg("relay_mbit_s", |it| it.help("The most upload to use for relaying between guests [default: 20]")))]
 pub struct Host {
     #[command(flatten)]
     peer: PeerArgs,
 
-    #[command(flatten, next_help_heading = "The world's settings, which count on the first run")]
+    #[command(flatten)]
+    others: RunOnly,
+
+    #[command(
+        flatten,
+        next_help_heading = "The world's settings, which cannot change after the first run"
+    )]
     settings: world::Settings,
 }
 
@@ -38,23 +45,67 @@ pub struct Join {
 
     #[command(flatten)]
     peer: PeerArgs,
+
+    #[command(flatten)]
+    others: RunOnly,
+}
+
+/// The settings that only `run` follows. A file or a variable may give them, and they must not be passed over.
+#[derive(clap::Args)]
+struct RunOnly {
+    #[arg(long, hide = true, env = "MURMURATION_WORLD")]
+    world: Option<PathBuf>,
+    #[arg(long, hide = true, env = "MURMURATION_FOUND", value_parser = BoolishValueParser::new())]
+    found: bool,
+    #[arg(long, hide = true, env = "MURMURATION_JOIN")]
+    join: Vec<String>,
+    #[arg(long, hide = true, env = "MURMURATION_TRUST")]
+    trust: Option<String>,
+}
+
+impl RunOnly {
+    /// The owner's commands take the file in `data` by the same variable, so that one may be named.
+    fn refuse(&self, command: &str, data: &Path) -> anyhow::Result<()> {
+        let own = std::path::absolute(data.join(WORLD_FILE)).ok();
+        let given = [
+            ("world", self.world.as_ref().is_some_and(|it| std::path::absolute(it).ok() != own)),
+            ("found", self.found),
+            ("join", !self.join.is_empty()),
+            ("trust", self.trust.is_some()),
+        ];
+        let Some((name, _)) = given.iter().find(|it| it.1) else { return Ok(()) };
+        bail!(
+            "`{command}` does not follow the setting `{name}`; use `murmuration run`, or take it out of \
+             the flags, --config and MURMURATION_{}",
+            name.to_uppercase()
+        )
+    }
 }
 
 impl Host {
     pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
         output.init_logging(&mut self.peer)?;
-        let voters = self.settings.check(Some(murmuration::peer_id(&self.peer.data)?))?;
+        self.others.refuse("host", &self.peer.data)?;
+        let me = murmuration::peer_id(&self.peer.data)?;
+        let settings = self.settings.chosen(self.peer.rules.clone(), Some(me))?;
         let daemon = Daemon::bind(&self.peer).await?;
-        let options = Options::host(&self.peer.data, |world, _| {
-            self.settings.adjust(world, &self.peer.rules, voters)
-        })?;
-        let node = Node::spawn(self.peer.apply(options)).await?;
+        let options = Options::host(&self.peer.data, |world, _| settings.apply(world))?;
+        let node = Node::spawn(self.peer.apply(options)?).await?;
         let (ticket, reach, data) = (node.ticket().to_string(), node.reach(), &self.peer.data);
+        let who = if node.world().certified {
+            format!(
+                "Each friend also needs a certificate. The friend sends you the key from `murmuration id --data DIR`,\n\
+                 saves what this prints as DIR/certificate, and joins with that --data:\n\n  \
+                 murmuration world certify --world {} --player KEY\n\nFriends join with this:",
+                shell_word(&data.join(WORLD_FILE))
+            )
+        } else {
+            "Friends join with this. It lets anyone in, so share it as you would a password.".into()
+        };
         let printed = output.print(
-            &json!({ "ticket": ticket, "reach": reach, "reach_reason": reach.to_string(), "data": data }),
+            &json!({ "ticket": ticket, "reach": reach, "reach_reason": reach.to_string(), "data": data.to_string_lossy() }),
             format_args!(
-                "Friends join with this. It lets anyone in, so share it as you would a password.\n\n  \
-                 murmuration join {ticket}\n\nThis peer uses UDP port {}: {reach}.\n{}",
+                "{who}\n\n  murmuration join {ticket}\n\nThis peer uses UDP port {}: {reach}.\n{}",
                 node.local_addr().port(),
                 next_steps(data)
             ),
@@ -77,11 +128,14 @@ impl Join {
             self.peer.data =
                 GUEST_DATA.replace("WORLD", &hex::encode(&ticket.world.world.id()[..4])).into();
         }
+        self.others.refuse("join", &self.peer.data)?;
         let (daemon, data) = (Daemon::bind(&self.peer).await?, &self.peer.data);
         let options =
             ticket.map_or_else(|| Options::resume(data), |it| Options::join(&it, data))?;
-        let node = Node::spawn(self.peer.apply(options)).await?;
-        go_on_regardless(output.print(&json!({ "data": data }), next_steps(data)));
+        let node = Node::spawn(self.peer.apply(options)?).await?;
+        go_on_regardless(
+            output.print(&json!({ "data": data.to_string_lossy() }), next_steps(data)),
+        );
         daemon.serve(node, Router::new()).await
     }
 }
@@ -94,7 +148,7 @@ fn go_on_regardless(printed: std::io::Result<()>) {
 }
 
 fn next_steps(data: &Path) -> String {
-    let data = data.display();
+    let data = shell_word(data);
     format!(
         "Ctrl-C quits, and the same command comes back. In another terminal, try:\n  \
          murmuration tail --data {data}\n  murmuration publish --data {data} hello"

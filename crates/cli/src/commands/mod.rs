@@ -15,10 +15,11 @@ mod symptoms;
 pub mod tail;
 pub mod world;
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use murmuration::{Coded, ErrorCode, FileError, StartError, Stopped};
@@ -44,6 +45,18 @@ impl Output {
     pub fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         writeln!(io::stdout(), "{line}")
+    }
+}
+
+/// A path as it must be typed in a command.
+pub fn shell_word(path: &Path) -> String {
+    let dotted = Path::new(".").join(path);
+    let path = if path.as_os_str().as_encoded_bytes().starts_with(b"-") { &dotted } else { path };
+    match path.to_str().map(shlex::try_quote) {
+        Some(Ok(Cow::Borrowed(plain))) => plain.into(),
+        _ if cfg!(windows) => format!("\"{}\"", path.display()),
+        Some(Ok(quoted)) => quoted.into(),
+        _ => format!("$'{}'", path.as_os_str().as_encoded_bytes().escape_ascii()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{Cause, Contact, Phase};
+use murmuration::{Cause, Contact, Phase, Reach};
 use murmuration_cli::{CouncilReport, Report};
 
 use super::doctor::{Finding, Verdict};
@@ -21,6 +21,7 @@ pub(super) fn diagnose(before: &Report, now: &Report, span: Duration) -> Vec<Fin
     let others = [
         watch.council(),
         watch.address(),
+        watch.reach(),
         watch.links(),
         watch.uplink(),
         watch.syncs(),
@@ -125,6 +126,17 @@ impl Watch<'_> {
         addr.ip()
             .is_loopback()
             .then(|| Verdict::Warning.on("address", format!("{addr} is local. {advice}")))
+    }
+
+    fn reach(&self) -> Option<Finding> {
+        let verdict = match self.now.reach {
+            Reach::Public | Reach::PortOpened | Reach::ThisMachine | Reach::NotAsked => {
+                return None;
+            }
+            Reach::SmallMtu => Verdict::Problem,
+            _ => Verdict::Warning,
+        };
+        Some(verdict.on("reach", format!("As for this peer, {}.", self.now.reach_reason)))
     }
 
     fn links(&self) -> Option<Finding> {
@@ -235,6 +247,8 @@ mod tests {
             (json!({ "links": [quiet] }), "links: 0 of 1"),
             (json!({ "totals": { "sent_bytes": 240_000 } }), "uplink: Sending 0.96 of about 1.0"),
             (json!({ "totals": { "log_syncs": 10, "log_sync_us": 1_900_000 } }), "takes 190.0 ms"),
+            (json!({ "reach": "name_only" }), "reach: As for this peer, why"),
+            (json!({ "reach": "small_mtu" }), "reach: As for this peer, why"),
             (json!({ "clock_error_us": -400_000 }), "clock: -400 ms"),
             (json!({ "totals": { "dropped_forged": 3 } }), "input: Dropped 3"),
             (

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::value_parser;
-use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile};
-use murmuration_core::forecast::check_council;
+use murmuration::{
+    CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile, WorldSettings,
+};
 use serde_json::json;
 
-use super::{Output, owner};
+use super::{Output, owner, shell_word};
 
 /// Below this, the largest event with its signature and headers could never be admitted.
 const MIN_BYTES_PER_S: i64 = 2 * MAX_PAYLOAD_BYTES as i64;
@@ -143,14 +144,15 @@ pub struct Council {
 }
 
 impl Council {
+    fn chosen(&self) -> WorldSettings {
+        let &Self { liars_percent, seats, rollbacks, epoch_rounds } = self;
+        WorldSettings { liars_percent, seats, rollbacks, epoch_rounds, ..WorldSettings::default() }
+    }
+
     pub fn settings(&self) -> CouncilSettings {
-        let usual = self.liars_percent.map(CouncilSettings::bearing).unwrap_or_default();
-        CouncilSettings {
-            seats: self.seats.unwrap_or(usual.seats),
-            rollbacks: self.rollbacks,
-            epoch_rounds: self.epoch_rounds.unwrap_or(usual.epoch_rounds),
-            ..usual
-        }
+        let mut world = World::new(PeerId([0; 32]));
+        self.chosen().apply(&mut world);
+        world.council
     }
 }
 
@@ -168,9 +170,8 @@ impl Command {
 
 impl New {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        let voters = self.settings.check(None)?;
-        let file =
-            WorldFile::create(&self.out, |world| self.settings.adjust(world, &self.rules, voters))?;
+        let settings = self.settings.chosen(self.rules, None)?;
+        let file = WorldFile::create(&self.out, |world| settings.apply(world))?;
         WorldFile::edit_lasting_contacts(&self.out, |it| it.clone_from(&self.lasting_contact))?;
         let hosts = match self.lasting_contact.len() {
             0 => "",
@@ -180,7 +181,7 @@ impl New {
             }
         };
         let owner_key = WorldFile::owner_key_path(&self.out);
-        let (out, key) = (self.out.display(), owner_key.display());
+        let (out, key) = (shell_word(&self.out), shell_word(&owner_key));
         let certify = if self.settings.certified {
             format!(
                 "Certify each peer, the first included, with:\n  \
@@ -191,7 +192,7 @@ impl New {
             String::new()
         };
         output.print(
-            &json!({ "id": hex::encode(file.world.id()), "world": self.out, "owner_key": owner_key }),
+            &json!({ "id": hex::encode(file.world.id()), "world": self.out.to_string_lossy(), "owner_key": owner_key.to_string_lossy() }),
             format_args!(
                 "Wrote {out}. Whoever holds it can join, so give it to your players alone.\n\
                  Wrote {key}, the owner's key. No peer needs it: move it offline.\n\n\
@@ -204,7 +205,11 @@ impl New {
 
 impl Settings {
     /// Checks them, and reads the voters.
-    pub fn check(&self, host: Option<PeerId>) -> anyhow::Result<Vec<PeerId>> {
+    pub fn chosen(
+        &self,
+        rules: Option<String>,
+        host: Option<PeerId>,
+    ) -> anyhow::Result<WorldSettings> {
         if let (Some(publisher), Some(capacity)) =
             (self.publisher_bytes_per_s, self.capacity_bytes_per_s)
         {
@@ -213,20 +218,16 @@ impl Settings {
                 "one publisher cannot have more than the world's capacity"
             );
         }
-        check_council(self.council.settings()).map_err(anyhow::Error::msg)?;
-        Ok(murmuration::parse_voters(self.voters.iter().map(String::as_str), host)?)
-    }
-
-    pub fn adjust(&self, world: &mut World, rules: &Option<String>, voters: Vec<PeerId>) {
-        world.voters = voters;
-        world.certified = self.certified;
-        world.rules = rules.clone().unwrap_or_default();
-        world.presence = self.presence;
-        world.council = self.council.settings();
-        world.round_ms = self.round_ms.unwrap_or(world.round_ms);
-        world.publisher_bytes_per_s =
-            self.publisher_bytes_per_s.unwrap_or(world.publisher_bytes_per_s);
-        world.capacity_bytes_per_s =
-            self.capacity_bytes_per_s.unwrap_or(world.capacity_bytes_per_s);
+        let voters = murmuration::parse_voters(self.voters.iter().map(String::as_str), host)?;
+        Ok(WorldSettings {
+            rules,
+            round_ms: self.round_ms,
+            publisher_bytes_per_s: self.publisher_bytes_per_s,
+            capacity_bytes_per_s: self.capacity_bytes_per_s,
+            certified: self.certified.then_some(true),
+            presence: self.presence.then_some(true),
+            voters: Some(voters).filter(|it| !it.is_empty()),
+            ..self.council.chosen()
+        })
     }
 }

@@ -89,7 +89,10 @@ async fn show(swarm: &Shared, peers: u8, listener: TcpListener) -> Result<()> {
     eprintln!("Skyreach is running. Open this address to watch it, and to try to break it:\n");
     println!("    http://{}/{secret}/", listener.local_addr()?);
     let data = swarm.lock().peers[0].data.clone();
-    eprintln!("\nTo follow its events: murmuration tail --data {}", data.display());
+    eprintln!(
+        "\nTo follow its events: murmuration tail --data {}",
+        crate::commands::shell_word(data.as_ref())
+    );
     eprintln!("Ctrl-C stops every peer and deletes its files.");
     Ok(axum::serve(listener, web::router(swarm.clone(), &secret)).await?)
 }

@@ -1,10 +1,15 @@
 //! `host` and `join`, on loopback. `scripts/friends` tries them behind routers.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 
-use crate::harness::{World, eventually, payload};
+use crate::harness::{Peer, Process, World, eventually, payload};
 use crate::openapi;
 
 const HOST: &str = "host --json --round-ms 20 --listen 127.0.0.1:0 --api 127.0.0.1:0";
@@ -107,4 +112,110 @@ fn follow_the_advice_after_damage(was_moved: bool) {
     let host = world.start_with("murmuration-host", trusting()).live();
     assert_eq!(payload(&host.events(0).next().unwrap()), b"kept");
     host.publish(b"next").ok();
+}
+
+#[test]
+fn host_and_join_pass_over_no_setting() {
+    let world = World::new();
+    drop(world.start_with("murmuration-host", world.command(HOST)).live());
+    world.fails(&format!("{HOST} --certified"), "`certified` is false, not true");
+    fs::write(world.path("peer.toml"), "world = 'world'").unwrap();
+    world.fails(&format!("{HOST} --config peer.toml"), "does not follow the setting `world`");
+    world.fails("join --data guest --trust 1", "does not follow the setting `trust`");
+    world.fails("run --world world --data new --found --relay-mbit-s 5", "add --relay");
+    world.start_with("own", world.command(&format!("{HOST} --certified --data own"))).live();
+}
+
+#[test]
+fn the_commands_that_a_host_prints_work_whatever_its_folder_is_called() {
+    let world = World::new();
+    let programs = Path::new(env!("CARGO_BIN_EXE_murmuration")).parent().unwrap();
+    let names: [&[u8]; 3] = [b"Ann's \"saved\" $games", b"-x", b"caf\xe9's"];
+    // Other systems take only Unicode names.
+    for name in names.into_iter().take(if cfg!(target_os = "linux") { 3 } else { 2 }) {
+        let mut command = world.command(&HOST.replace("--json", ""));
+        command.arg(OsStr::from_bytes(&[b"--data=", name].concat()));
+        command.stdout(File::create(world.path("printed")).unwrap());
+        let _host = Process(command.spawn().unwrap());
+        let publish = eventually("the host prints its advice", || {
+            let printed = fs::read_to_string(world.path("printed")).unwrap();
+            printed.lines().find(|it| it.ends_with(" hello")).map(str::to_owned)
+        });
+        let mut shell = Command::new("bash");
+        shell.current_dir(world.path("")).args(["-c", &format!("PATH={programs:?}; {publish}")]);
+        eventually("that publishes", || shell.status().unwrap().success().then_some(()));
+    }
+}
+
+/// The system and the shell each send a hang-up, and the second must not cut the leave short.
+#[test]
+fn a_friend_whose_terminal_closes_leaves_the_world_unless_it_runs_under_nohup() {
+    let world = World::new();
+    let with_hang_ups = |handler, name, flags: &str| {
+        let run = format!(
+            "run --world world --data {name} --listen 127.0.0.1:0 --api 127.0.0.1:0 {flags}"
+        );
+        let mut command = world.command(&run);
+        #[expect(unsafe_code, reason = "the tests themselves may run under nohup")]
+        // SAFETY: `signal` may be called between a fork and an exec.
+        unsafe {
+            command.pre_exec(move || {
+                libc::signal(libc::SIGHUP, handler);
+                Ok(())
+            });
+        }
+        world.start_with(name, command).seated()
+    };
+    let ann = with_hang_ups(libc::SIG_IGN, "ann", "--found");
+    let mut bob = with_hang_ups(libc::SIG_DFL, "bob", &format!("--join {}", ann.contact));
+    ann.process.signal("HUP");
+    bob.process.signal("HUP");
+    eventually("it leaves", || {
+        fs::read_to_string(&bob.log).unwrap().contains("leaving").then_some(())
+    });
+    bob.process.signal("HUP");
+    assert!(bob.process.wait().success());
+    eventually("the host plays on", || (ann.publish(b"alone").status == 200).then_some(()));
+}
+
+#[test]
+fn the_doctor_finds_no_fault_with_a_peer_inside_a_game() {
+    let world = World::new();
+    let mut options = murmuration::Options::host(world.path("game"), |_, _| {}).unwrap();
+    options.listen = "127.0.0.1:0".parse().unwrap();
+    let _game = murmuration::Node::start(options).unwrap();
+    assert!(world.succeeds("doctor --data game").contains("inside a game"));
+    world.fails("status --data game", "inside a game");
+    assert!(world.succeeds("--version").contains("link protocol murmuration/"));
+}
+
+/// The steps of the guide to operations. Only root can take them.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_service_starts_in_a_folder_that_root_has_founded_or_tried() {
+    const SERVICE: u32 = 61_234;
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let world = World::new();
+    let stop = |mut peer: Peer| {
+        eventually("it publishes", || (peer.publish(b"hello").status == 200).then_some(()));
+        peer.process.signal("TERM");
+        assert!(peer.process.wait().success());
+    };
+    stop(world.found("state"));
+    fs::copy(env!("CARGO_BIN_EXE_murmuration"), world.path("program")).unwrap();
+    assert!(
+        Command::new("chown")
+            .args(["-R", &SERVICE.to_string()])
+            .arg(world.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut service = Command::new(world.path("program"));
+    service.uid(SERVICE).gid(SERVICE).current_dir(world.path(""));
+    service
+        .args("run --world world --data state --listen 127.0.0.1:0 --api 127.0.0.1:0".split(' '));
+    stop(world.start_with("state", service));
 }

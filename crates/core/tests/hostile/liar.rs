@@ -12,7 +12,7 @@ use murmuration_core::{Identity, Peer, Round, Scheme, Time};
 
 use crate::forge::{Forge, pack};
 
-/// The transport takes packets of 1,252 bytes, so a liar's datagrams can be longer than honest ones.
+/// The transport takes packets of 1,232 bytes, so a liar's datagrams can be longer than honest ones.
 const MAX_DATAGRAM_BYTES: usize = 1229;
 /// A rare frame is made the most of: this many edited copies of it are sent, over the number sent before.
 const COPIES_OF_THE_FIRST: u32 = 32;

@@ -7,9 +7,10 @@
 //! | `certificate_check` | The owner's certificates, where a world requires them |
 //! | `quic`, `connection` | One QUIC connection, driven so that acknowledgements ride on data |
 //! | `links` | Which connection carries whose datagrams, and when to dial |
-//! | `relay`, `homes` | Carrying packets for members behind NAT, and being such a member |
+//! | `relay`, `halves`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `witnesses` | This peer's public address, by the word of most of its connections |
-//! | `port_mapping`, `upnp` | Asking the home router to forward a port |
+//! | `reach`, `port_mapping`, `forwarder`, `upnp` | Asking the home router to forward a port |
+//! | `detour` | A fresh port, for a host whose router sends the usual one astray |
 //! | `router` | All of those together, without I/O |
 //! | `socket`, `inbox`, `address_hints` | The socket and the timer, when to read, and what a restart remembers |
 //!
@@ -24,6 +25,9 @@ mod backoff;
 mod certificate_check;
 mod connection;
 mod credentials;
+mod detour;
+pub(crate) mod forwarder;
+mod halves;
 mod homes;
 mod inbox;
 mod knock;
@@ -47,7 +51,7 @@ use bytes::Bytes;
 use murmuration_core::PeerId;
 
 pub(crate) use self::credentials::own_version;
-pub(crate) use self::socket::Socket;
+pub(crate) use self::socket::{CHECK_ADDRESS_EVERY, Locator, Socket};
 #[cfg(feature = "lab")]
 pub use self::{
     address_hints::Sighting,

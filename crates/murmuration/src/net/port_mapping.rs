@@ -2,12 +2,16 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::reach::{RENEW_EVERY, ask_router};
+use super::forwarder::Forwarder;
+use super::reach::RENEW_EVERY;
+use crate::lock;
 
 /// How often a router that has granted nothing is asked again.
 const ASK_AGAIN: Duration = Duration::from_secs(300);
@@ -59,7 +63,8 @@ async fn keep_mapped(
     // Its own UPnP would parse answers of any size and depth, from any machine.
     let client =
         portmapper::Client::new(portmapper::Config { enable_upnp: false, ..Default::default() });
-    let (mut mapping, mut upnp_port) = (client.watch_external_address(), None);
+    let (mut mapping, mut has_upnp) = (client.watch_external_address(), false);
+    let forwarder = Arc::new(Mutex::new(Forwarder::for_guest()));
     loop {
         if mapping.borrow_and_update().is_none() {
             let protocols = client.probe().await;
@@ -69,11 +74,12 @@ async fn keep_mapped(
         }
         let mut granted = mapping.borrow_and_update().map(SocketAddr::V4);
         if granted.is_none() {
-            granted = ask_router(own, upnp_port.unwrap_or(own.port())).await.ok();
-            upnp_port = granted.map(|it| it.port()).or(upnp_port);
+            let forwarder = forwarder.clone();
+            granted = spawn_blocking(move || lock(&forwarder).ask(own).ok()).await.unwrap_or(None);
+            has_upnp |= granted.is_some();
         }
         report.send_replace(granted);
-        let pause = if upnp_port.is_some() { RENEW_EVERY } else { ASK_AGAIN };
+        let pause = if has_upnp { RENEW_EVERY } else { ASK_AGAIN };
         if let Ok(Err(_)) = timeout(pause, mapping.changed()).await {
             return;
         }

@@ -21,8 +21,8 @@ use crate::owner::SharedFounding;
 
 /// Between peers, the size that every path carries.
 const PEER_PACKET_BYTES: u16 = 1200;
-/// To and from a relay, room for one of those in an envelope.
-pub const RELAY_PACKET_BYTES: u16 = 1252;
+/// To and from a relay, the size that IPv6's least MTU carries.
+pub const RELAY_PACKET_BYTES: u16 = 1232;
 /// Every packet carries one, and four bytes tell a few thousand connections apart.
 /// On 32 bits, quinn-proto 0.11 overflows when it counts IDs of four bytes, and never connects.
 const CONNECTION_ID_BYTES: usize = if usize::BITS > 32 { 4 } else { 3 };

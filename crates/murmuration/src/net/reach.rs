@@ -4,22 +4,19 @@
 //! needs the same outside port in every run.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use super::forwarder::Forwarder;
 use super::scope::Scope;
-use super::upnp::{self, Gateway};
-use crate::Options;
 use crate::roots::look_up;
+use crate::{Options, lock};
 
 /// A port is asked for again this often, which also notices a new public address.
 pub(crate) const RENEW_EVERY: Duration = Duration::from_secs(60);
-/// The port closes this long after the peer has stopped.
-const LEASE: Duration = Duration::from_secs(180);
-/// How many ports are tried at random if the router will not give the one that is wanted.
-const OTHER_PORTS: usize = 8;
 
 /// From where a peer can be dialled. Each variant's comment is also its sentence for people.
 #[repr(i32)]
@@ -40,66 +37,61 @@ pub enum Reach {
     RouterRefused,
     /// only the local network can dial it, since the router is itself behind another, often the provider's; let a friend or a server host
     DoubleNat,
-    /// only the local network can dial it, since its public name has no address
+    /// its public name has no address, so the tickets that hold that name do not lead to it
     NameNotFound,
+    /// it has a public name, but no router has opened its port, so others can dial it only if that port is forwarded by hand
+    NameOnly,
+    /// only the local network can dial it, since the router says that it has no connection to the internet
+    RouterOffline,
+    /// its links fail, since its network refuses packets of full size; raise the MTU of the interface or the VPN to 1,280 or more
+    SmallMtu,
 }
 
 /// How a peer gets a public address, at its start and from time to time afterwards.
-pub(crate) enum Opener {
-    Settled(Reach),
-    Name(String),
-    /// It holds the port that the router gave last time.
-    Router(Option<u16>),
+pub(crate) struct Opener {
+    /// Whether it was told the address to give out.
+    is_told: bool,
+    name: Option<String>,
+    /// Present if others are to dial this peer, and it may ask its router for that.
+    forwarder: Option<Arc<Mutex<Forwarder>>>,
 }
 
 impl Opener {
-    /// `own` is the peer's address on its own network.
-    pub fn new(options: &Options, own: SocketAddr) -> Self {
-        match Scope::of(own) {
-            _ if options.advertise.is_some() => Self::Settled(Reach::Public),
-            _ if let Some(name) = &options.public_name => Self::Name(name.clone()),
-            Some(Scope::Public) => Self::Settled(Reach::Public),
-            Some(Scope::Loopback) | None => Self::Settled(Reach::ThisMachine),
-            Some(_)
-                if options.relay_bytes_per_s.is_some()
-                    && !options.no_port_mapping
-                    && own.is_ipv4() =>
-            {
-                Self::Router(None)
-            }
-            Some(_) => Self::Settled(Reach::NotAsked),
+    pub fn new(options: &Options, forwarder: Forwarder) -> Self {
+        let is_dialled = options.relay_bytes_per_s.is_some() || options.public_name.is_some();
+        Self {
+            is_told: options.advertise.is_some(),
+            name: options.public_name.clone(),
+            forwarder: (is_dialled && !options.no_port_mapping).then(|| Arc::new(forwarder.into())),
         }
     }
 
-    /// How things stand, and the address to give out if that is not `own`.
-    pub async fn open(&mut self, own: SocketAddr) -> (Reach, Option<SocketAddr>) {
-        let (success, opened) = match self {
-            Self::Settled(reach) => return (*reach, None),
-            Self::Name(name) => {
-                let found = look_up((name.clone(), own.port()), own).await;
-                (Reach::Public, found.ok_or(Reach::NameNotFound))
-            }
-            Self::Router(port) => {
-                let opened = ask_router(own, port.unwrap_or(own.port())).await;
-                *port = opened.map(|it| it.port()).ok().or(*port);
-                (Reach::PortOpened, opened)
-            }
-        };
-        opened.map_or_else(|failure| (failure, None), |addr| (success, Some(addr)))
+    /// Whether there is anything to ask again while the peer's own address stays the same.
+    pub fn has_work(&self) -> bool {
+        !self.is_told && (self.name.is_some() || self.forwarder.is_some())
     }
-}
 
-/// Asks the router to forward the `wanted` port, which old tickets may name, and else any other.
-pub(super) async fn ask_router(own: SocketAddr, wanted: u16) -> Result<SocketAddr, Reach> {
-    let ask = move || {
-        let router = Gateway::find(own.ip(), upnp::ROUTERS).ok_or(Reach::NoUpnp)?;
-        // A router that has no public address says so by giving a private one, or none.
-        let is_public = |&ip: &_| Scope::of((ip, wanted).into()) == Some(Scope::Public);
-        let public = router.outside_address().filter(is_public).ok_or(Reach::DoubleNat)?;
-        let others = (0..OTHER_PORTS).filter_map(|_| Some(getrandom::u32().ok()? as u16 | 1 << 15));
-        let mut ports = std::iter::once(wanted).chain(others);
-        let port = ports.find(|&port| router.forwards(port, own, LEASE));
-        Ok((public, port.ok_or(Reach::RouterRefused)?).into())
-    };
-    spawn_blocking(ask).await.unwrap_or(Err(Reach::RouterRefused))
+    /// How things stand for a peer at `own` on its own network, and the address to give out if that is another.
+    pub async fn open(&self, own: SocketAddr) -> (Reach, Option<SocketAddr>) {
+        let (reach, opened) = match (Scope::of(own), self.forwarder.clone()) {
+            _ if self.is_told => return (Reach::Public, None),
+            (Some(Scope::Public), _) => (Reach::Public, None),
+            (Some(Scope::Loopback) | None, _) => (Reach::ThisMachine, None),
+            (_, Some(forwarder)) if own.is_ipv4() => {
+                let opened = spawn_blocking(move || lock(&forwarder).ask(own)).await;
+                let opened = opened.unwrap_or(Err(Reach::RouterRefused));
+                (opened.err().unwrap_or(Reach::PortOpened), opened.ok())
+            }
+            _ => (Reach::NotAsked, None),
+        };
+        let Some(name) = self.name.clone() else { return (reach, opened) };
+        let named = look_up((name, opened.unwrap_or(own).port()), own).await;
+        match reach {
+            _ if named.is_none() => (Reach::NameNotFound, opened),
+            Reach::NoUpnp | Reach::RouterRefused => (Reach::NameOnly, named),
+            // Whoever forbids asking the router has seen to the port.
+            Reach::NotAsked => (Reach::Public, named),
+            reach => (reach, named),
+        }
+    }
 }

@@ -4,12 +4,13 @@ use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use murmuration_core::{Contact, PeerId, Roots};
 
 use super::address_hints::AddressHints;
 use super::certificate_check::CertificateCheck;
 use super::credentials::Invite;
+use super::halves::{self, Halves};
 use super::homes::{ASK_EVERY, Homes};
 use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
@@ -33,6 +34,7 @@ pub struct Router {
     nearby_relays: HashMap<PeerId, SocketAddr>,
     /// Present if we relay for others.
     budget: Option<Budget>,
+    halves: Halves,
     next_ask: Instant,
     /// When the first datagram came from any member.
     first_heard: Option<Instant>,
@@ -70,6 +72,7 @@ impl Router {
             nearby: Vec::new(),
             nearby_relays: HashMap::new(),
             budget,
+            halves: Halves::default(),
             next_ask: now,
             first_heard: None,
             incoming: VecDeque::new(),
@@ -110,6 +113,12 @@ impl Router {
     pub fn farthest_member(&self, now: Instant) -> Option<SocketAddr> {
         let members = self.links.connections().filter_map(|it| Some(it.witness(now)?.at));
         members.max_by_key(|&at| (Scope::of(at), at))
+    }
+
+    /// Whether an address is that of a relay or a named contact on the internet, which a router may forward.
+    pub fn is_host(&self, addr: SocketAddr) -> bool {
+        let mut hosts = self.homes.named_by_people().chain(self.homes.relays());
+        Scope::of(addr) == Some(Scope::Public) && hosts.any(|it| it == addr)
     }
 
     /// Whom the links let in.
@@ -298,7 +307,9 @@ impl Router {
         match Message::decode(bytes) {
             Some(Message::Envelope(peer, packet)) => {
                 let path = Path::Relayed { relay, peer: Tag(peer) };
-                self.links.receive(now, path, None, BytesMut::from(packet));
+                if let Some(whole) = self.halves.join(path, packet) {
+                    self.links.receive(now, path, None, whole);
+                }
             }
             Some(Message::KeepAlive) => {
                 self.homes.answered(now, relay);
@@ -345,7 +356,9 @@ impl Router {
             match path {
                 Path::Direct(to) => return Some((to, source, bytes)),
                 Path::Relayed { relay, peer } => {
-                    self.send_to_relay(now, relay, Message::Envelope(peer.0, &bytes).encode());
+                    for piece in halves::split(bytes) {
+                        self.send_to_relay(now, relay, Message::Envelope(peer.0, &piece).encode());
+                    }
                 }
             }
         }

@@ -14,7 +14,9 @@ use socket2::{Domain, Type};
 use tokio::time::Sleep;
 
 use super::address_hints::AddressHints;
+use super::detour::Detours;
 use super::inbox::Inbox;
+use super::knock::Greeting;
 use super::port_mapping::PortMapping;
 use super::quic::RELAY_PACKET_BYTES;
 use super::router::Router;
@@ -25,7 +27,15 @@ use crate::{Options, StartError, WireStats};
 
 /// A second of the reference workload, for when the machine is too busy to run us.
 const KERNEL_BUFFER_BYTES: usize = 1 << 20;
-const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(2);
+pub(crate) const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(2);
+/// A link that fails for the size of its packets is dialled again well within this.
+const SMALL_MTU_SHOWN: Duration = Duration::from_secs(15);
+/// `EMSGSIZE`, which the standard library has no name for.
+const MESSAGE_TOO_LONG: i32 = match () {
+    () if cfg!(windows) => 10040,
+    () if cfg!(any(target_os = "linux", target_os = "android")) => 90,
+    () => 40,
+};
 /// Addresses set aside for documentation stand for the internet. Nothing is sent to them.
 const INTERNET: [SocketAddr; 2] = [
     SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 9),
@@ -44,7 +54,12 @@ pub(crate) struct Socket {
     /// A relay never rests, since what it carries for others goes on at once.
     is_relay: bool,
     /// Present if the socket is bound to every interface, so that our address can change.
-    roaming: Option<Roaming>,
+    locator: Option<Locator>,
+    /// When to look at that address next. It is not looked at while another is given out in its place.
+    next_check: Option<Instant>,
+    detours: Detours,
+    /// When the system last refused a packet for its size.
+    too_large: Option<Instant>,
     asks_router: bool,
     port_mapping: Option<PortMapping>,
     /// Where to keep our address hints, and what is kept there.
@@ -104,13 +119,8 @@ impl Socket {
         let roams = bound.ip().is_unspecified() && options.advertise.is_none();
         let contacts = options.join.iter().chain(&options.world.lasting_contacts);
         let contacts = Vec::from_iter(contacts.filter_map(crate::NamedContact::literal));
-        let roaming = roams.then(|| Roaming::new(now, bound, &contacts));
-        let loopback = match bound {
-            SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::LOCALHOST, bound.port())),
-            SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::LOCALHOST, bound.port())),
-        };
-        let found = roaming.as_ref().map(|roaming| roaming.address(None).unwrap_or(loopback));
-        let own = options.advertise.or(found).unwrap_or(bound);
+        let locator = roams.then(|| Locator::new(bound, &contacts));
+        let own = options.advertise.or(locator.map(Locator::own)).unwrap_or(bound);
         let mut socket = Self {
             inbox: Inbox::new(now, &socket)?,
             is_relay: options.relay_bytes_per_s.is_some(),
@@ -120,7 +130,10 @@ impl Socket {
             is_ipv6: local.is_ipv6(),
             router: Router::new(now, options, secret, own, remembered.as_ref()),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            roaming,
+            locator,
+            next_check: Some(now),
+            detours: Detours::default(),
+            too_large: None,
             asks_router: !options.no_port_mapping,
             port_mapping: None,
             memory,
@@ -150,6 +163,11 @@ impl Socket {
         self.router.address_hints(self.bound.port()).own
     }
 
+    /// How to find that address again, if it can change.
+    pub fn locator(&self) -> Option<Locator> {
+        self.locator
+    }
+
     /// The address and the relay that others should dial.
     pub fn contact(&self) -> (SocketAddr, Option<SocketAddr>) {
         self.router.contact()
@@ -170,6 +188,15 @@ impl Socket {
 
     fn flush(&mut self, now: Instant) {
         while let Some((to, src_ip, bytes)) = self.router.poll_packet(now) {
+            if self.detours.divert(now, to, &bytes) {
+                self.sent.count(to, &bytes);
+                continue;
+            }
+            if matches!(Greeting::decode(&bytes), Some(Greeting::Knock(..)))
+                && self.router.is_host(to)
+            {
+                self.detours.knocked(now, to, &bytes);
+            }
             let destination = match to {
                 SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),
                 _ => to,
@@ -179,6 +206,11 @@ impl Socket {
             // A full queue or a missing route is packet loss like any other.
             match self.udp.try_send((&self.socket).into(), &transmit) {
                 Ok(()) => self.sent.count(to, &bytes),
+                Err(error) if error.raw_os_error() == Some(MESSAGE_TOO_LONG) => {
+                    if self.too_large.replace(now).is_none() {
+                        tracing::warn!(%to, bytes = bytes.len(), "a packet was larger than the network's MTU");
+                    }
+                }
                 Err(error) => tracing::debug!(%to, %error, "a packet was not sent"),
             }
         }
@@ -191,6 +223,7 @@ impl Socket {
             // Answers must come from the address that was dialled, if we have several.
             let local = meta.dst_ip.filter(|_| self.bound.ip().is_unspecified());
             self.received.count(from, packet);
+            self.detours.heard(from);
             if packet.len() <= RELAY_PACKET_BYTES.into() {
                 self.router.receive(now, arrived, from, local, packet);
             }
@@ -200,9 +233,10 @@ impl Socket {
     fn handle_timeout(&mut self, now: Instant) {
         self.router.handle_timeout(now);
         self.remember();
-        if let Some(roaming) = self.roaming.as_mut().filter(|roaming| roaming.next_check <= now) {
-            roaming.next_check = now + CHECK_ADDRESS_EVERY;
-            if let Some(own) = roaming.address(self.router.farthest_member(now)) {
+        if let Some(locator) = self.locator.filter(|_| self.next_check.is_some_and(|at| at <= now))
+        {
+            self.next_check = Some(now + CHECK_ADDRESS_EVERY);
+            if let Some(own) = locator.address(self.router.farthest_member(now)) {
                 self.router.move_to(own);
             }
             let ipv6 = self.is_ipv6.then(public_ipv6).flatten();
@@ -232,6 +266,10 @@ impl Transport for Socket {
             self.receive(now);
             self.handle_timeout(now);
         }
+        self.detours.poll(now, cx, |from, packet| {
+            self.received.count(from, packet);
+            self.router.receive(now, now, from, None, packet);
+        });
         // Whatever a batch of packets leads to is sent together, once all of it has been read.
         if let Some(incoming) = self.router.poll_incoming() {
             return Poll::Ready(incoming);
@@ -258,9 +296,13 @@ impl Transport for Socket {
         Poll::Pending
     }
 
-    fn advertise(&mut self, addr: SocketAddr) {
-        self.roaming = None;
-        self.router.advertise(addr);
+    fn advertise(&mut self, addr: Option<SocketAddr>) {
+        self.next_check = addr.is_none().then(Instant::now);
+        addr.into_iter().for_each(|addr| self.router.advertise(addr));
+    }
+
+    fn has_small_mtu(&self) -> bool {
+        self.too_large.is_some_and(|at| at.elapsed() < SMALL_MTU_SHOWN)
     }
 
     fn rest(&mut self, resting: bool) {
@@ -309,16 +351,25 @@ fn public_ipv6() -> Option<IpAddr> {
 }
 
 /// Finds which of the machine's addresses leads to the other peers.
-struct Roaming {
+#[derive(Clone, Copy)]
+pub(crate) struct Locator {
     bound: SocketAddr,
     contact: Option<SocketAddr>,
-    next_check: Instant,
 }
 
-impl Roaming {
-    fn new(now: Instant, bound: SocketAddr, join: &[Contact]) -> Self {
+impl Locator {
+    fn new(bound: SocketAddr, join: &[Contact]) -> Self {
         let contact = join.iter().map(|contact| contact.addr).find(|addr| !addr.ip().is_loopback());
-        Self { bound, contact, next_check: now }
+        Self { bound, contact }
+    }
+
+    /// That address, or the loopback one while the machine has no network.
+    pub fn own(self) -> SocketAddr {
+        let loopback: IpAddr = match self.bound {
+            SocketAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            SocketAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+        };
+        self.address(None).unwrap_or((loopback, self.bound.port()).into())
     }
 
     /// The way to a connected `member` serves on a network with no way to the internet.

@@ -22,8 +22,23 @@ const SERVICES: [&str; 3] = [
     "urn:schemas-upnp-org:service:WANIPConnection:2",
     "urn:schemas-upnp-org:service:WANPPPConnection:1",
 ];
+/// Routers list one or two services.
+const MOST_SERVICES: usize = 4;
+/// A peer that stops waits this long for its router to close a port.
+const CLOSING: Duration = Duration::from_secs(1);
+
+/// Why a router did not do as it was asked.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    /// The port is forwarded to another address.
+    Taken,
+    /// It takes no lease but one of zero, which lasts until the port is closed.
+    OnlyPermanent,
+    Other,
+}
 
 /// A router's service for forwarding ports.
+#[derive(Clone)]
 pub(crate) struct Gateway {
     addr: SocketAddr,
     path: String,
@@ -32,8 +47,12 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    /// Asks at `routers` from the interface of `own`, and takes the first answer that leads to such a service.
-    pub fn find(own: IpAddr, routers: SocketAddrV4) -> Option<Self> {
+    /// Asks at `routers` from the interface of `own`, and gives the services of the first answer that leads to any.
+    pub fn find(own: IpAddr, routers: SocketAddrV4) -> Vec<Self> {
+        Self::search(own, routers).unwrap_or_default()
+    }
+
+    fn search(own: IpAddr, routers: SocketAddrV4) -> Option<Vec<Self>> {
         let (start, socket) = (Instant::now(), UdpSocket::bind((own, 0)).ok()?);
         let search = format!(
             "M-SEARCH * HTTP/1.1\r\nHost: {ROUTERS}\r\nMan: \"ssdp:discover\"\r\nMX: 1\r\n\
@@ -45,60 +64,93 @@ impl Gateway {
             socket.set_read_timeout(Some(time_until(start + SEARCH)?)).ok()?;
             let Ok((bytes, from)) = socket.recv_from(&mut packet) else { continue };
             let answer = String::from_utf8_lossy(&packet[..bytes]);
-            if let Some(gateway) = Self::described_by(&answer, from, start + PATIENCE) {
-                return Some(gateway);
+            let services = Self::described_by(&answer, from, start + PATIENCE);
+            if services.as_ref().is_some_and(|it| !it.is_empty()) {
+                return services;
             }
         }
     }
 
     /// Only a machine on the local network is followed, and only to itself.
-    fn described_by(answer: &str, from: SocketAddr, deadline: Instant) -> Option<Self> {
+    fn described_by(answer: &str, from: SocketAddr, deadline: Instant) -> Option<Vec<Self>> {
         Scope::of(from).filter(|&scope| scope != Scope::Public)?;
         let (addr, path) = locate(header(answer, "location")?, from.ip())?;
         let request = format!("GET /{path} HTTP/1.1\r\nHost: {addr}\r\nConnection: close\r\n\r\n");
-        let description = exchange(addr, &request, deadline.min(Instant::now() + SEARCH))?;
+        let description = exchange(addr, &request, deadline.min(Instant::now() + SEARCH))?.ok()?;
         let base = text_of(&description, "URLBase").and_then(|url| locate(url, addr.ip()));
         let (mut service, mut url) = (None, None);
-        let (service, url) = tags(&description).find_map(|(name, text)| {
+        let services = tags(&description).filter_map(|(name, text)| {
             match name {
                 "service" => (service, url) = (None, None),
                 "serviceType" => service = SERVICES.into_iter().find(|&it| it == text),
                 "controlURL" => url = Some(text),
                 _ => {}
             }
-            service.zip(url)
-        })?;
-        let (addr, path) = if url.starts_with("http://") {
-            locate(url, addr.ip())?
-        } else {
-            (base.map_or(addr, |(addr, _)| addr), path_of(url)?)
-        };
-        Some(Self { addr, path: path.into(), service, deadline })
+            service.zip(url).inspect(|_| (service, url) = (None, None))
+        });
+        let gateways = services.filter_map(|(service, url)| {
+            let (addr, path) = if url.starts_with("http://") {
+                locate(url, addr.ip())?
+            } else {
+                (base.map_or(addr, |(addr, _)| addr), path_of(url)?)
+            };
+            Some(Self { addr, path: path.into(), service, deadline })
+        });
+        Some(gateways.take(MOST_SERVICES).collect())
     }
 
     /// The router's address on its other side.
     pub fn outside_address(&self) -> Option<IpAddr> {
-        text_of(&self.call("GetExternalIPAddress", &[])?, "NewExternalIPAddress")?.parse().ok()
+        self.ask("GetExternalIPAddress", &[], "NewExternalIPAddress")?.parse().ok()
     }
 
-    /// Whether the router agrees to forward a UDP `port` to `own`.
-    pub fn forwards(&self, port: u16, own: SocketAddr, lease: Duration) -> bool {
-        let arguments: [(&str, &dyn std::fmt::Display); 8] = [
-            ("RemoteHost", &""),
-            ("ExternalPort", &port),
-            ("Protocol", &"UDP"),
+    /// Whether it says that its line is up.
+    pub fn is_connected(&self) -> bool {
+        self.ask("GetStatusInfo", &[], "NewConnectionStatus").is_some_and(|it| it == "Connected")
+    }
+
+    /// What was given as the label of a UDP port that it forwards.
+    pub fn label_of(&self, port: u16) -> Option<String> {
+        self.ask("GetSpecificPortMappingEntry", &naming(&port), "NewPortMappingDescription")
+    }
+
+    /// Asks it to stop forwarding a UDP port.
+    pub fn close(&self, port: u16) {
+        let router = Self { deadline: Instant::now() + CLOSING, ..self.clone() };
+        if router.call("DeletePortMapping", &naming(&port)).is_err() {
+            tracing::warn!(
+                port,
+                "the router did not close a UDP port; close it in the router's settings"
+            );
+        }
+    }
+
+    /// Asks it to forward a UDP `port` to `own`.
+    pub fn forward(
+        &self,
+        port: u16,
+        own: SocketAddr,
+        lease: Duration,
+        label: &str,
+    ) -> Result<(), Refusal> {
+        let arguments: [Argument<'_>; _] = [
             ("InternalPort", &own.port()),
             ("InternalClient", &own.ip()),
             ("Enabled", &1),
-            ("PortMappingDescription", &"Murmuration"),
+            ("PortMappingDescription", &label),
             ("LeaseDuration", &lease.as_secs()),
         ];
-        let arguments = arguments.map(|(name, value)| format!("<New{name}>{value}</New{name}>"));
-        self.call("AddPortMapping", &arguments).is_some()
+        self.call("AddPortMapping", &[&naming(&port), &arguments[..]].concat()).map(drop)
     }
 
-    fn call(&self, action: &str, arguments: &[String]) -> Option<String> {
-        let (Self { addr, path, service, deadline }, arguments) = (self, arguments.concat());
+    fn ask(&self, action: &str, arguments: &[Argument<'_>], field: &str) -> Option<String> {
+        text_of(&self.call(action, arguments).ok()?, field).map(Into::into)
+    }
+
+    fn call(&self, action: &str, arguments: &[Argument<'_>]) -> Result<String, Refusal> {
+        let Self { addr, path, service, deadline } = self;
+        let tagged = |(name, value): &Argument<'_>| format!("<New{name}>{value}</New{name}>");
+        let arguments = String::from_iter(arguments.iter().map(tagged));
         let body = format!(
             "<?xml version=\"1.0\"?>\n<s:Envelope xmlns:s=\"http://schemas.xmlsoap.org/soap/envelope/\" \
              s:encodingStyle=\"http://schemas.xmlsoap.org/soap/encoding/\"><s:Body>\
@@ -109,8 +161,20 @@ impl Gateway {
              Content-Type: text/xml; charset=\"utf-8\"\r\nSOAPAction: \"{service}#{action}\"\r\n\r\n{body}",
             body.len()
         );
-        exchange(*addr, &request, *deadline)
+        let answer = exchange(*addr, &request, *deadline).ok_or(Refusal::Other)?;
+        answer.map_err(|fault| match text_of(&fault, "errorCode") {
+            Some("718") => Refusal::Taken,
+            Some("725") => Refusal::OnlyPermanent,
+            _ => Refusal::Other,
+        })
     }
+}
+
+type Argument<'a> = (&'a str, &'a dyn std::fmt::Display);
+
+/// The arguments that say which outside port a request is about.
+fn naming(port: &u16) -> [Argument<'_>; 3] {
+    [("RemoteHost", &""), ("ExternalPort", port), ("Protocol", &"UDP")]
 }
 
 fn time_until(deadline: Instant) -> Option<Duration> {
@@ -143,12 +207,12 @@ fn tags(xml: &str) -> impl Iterator<Item = (&str, &str)> {
     })
 }
 
-fn text_of<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+pub(super) fn text_of<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
     tags(xml).find(|&(its, _)| its == name).map(|(_, text)| text)
 }
 
-/// Sends an HTTP request. Returns the body of the answer, if that is a success and keeps to the limits.
-fn exchange(addr: SocketAddr, request: &str, deadline: Instant) -> Option<String> {
+/// Sends an HTTP request. Returns the body of a success or of a failure, if the answer keeps to the limits.
+fn exchange(addr: SocketAddr, request: &str, deadline: Instant) -> Option<Result<String, String>> {
     let mut stream = TcpStream::connect_timeout(&addr, time_until(deadline)?).ok()?;
     stream.set_write_timeout(Some(time_until(deadline)?)).ok()?;
     stream.write_all(request.as_bytes()).ok()?;
@@ -159,8 +223,8 @@ fn exchange(addr: SocketAddr, request: &str, deadline: Instant) -> Option<String
         answer.extend_from_slice(&piece[..bytes]);
         match body_of(&answer, bytes == 0) {
             Some(body) => {
-                let is_success = answer.get(9..12) == Some(b"200");
-                return is_success.then(|| String::from_utf8_lossy(&body).into_owned());
+                let body = String::from_utf8_lossy(&body).into_owned();
+                return Some(if answer.get(9..12) == Some(b"200") { Ok(body) } else { Err(body) });
             }
             None if bytes == 0 => break,
             None => {}
@@ -196,36 +260,47 @@ fn split_at<'a>(bytes: &'a [u8], mark: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::net::TcpListener;
     use std::thread;
 
     use super::*;
 
     const HERE: Ipv4Addr = Ipv4Addr::LOCALHOST;
-    const OK: &str = "HTTP/1.1 200 OK\r\n\r\n";
+    pub const OK: &str = "HTTP/1.1 200 OK\r\n\r\n";
     const DESCRIPTION: &str = "<root><service><serviceType>other</serviceType><controlURL>/no</controlURL>\
         </service><service><controlURL>/ctl</controlURL>\n<serviceType>\
         urn:schemas-upnp-org:service:WANIPConnection:1</serviceType></service></root>";
 
-    /// Searches where one machine answers. That says that it is at `host`, and has `serve` answer each request.
-    fn find(
+    /// Where to search so that one machine answers. That says that it is at `host`, and has `serve` answer each request.
+    pub fn serve(
         host: &'static str,
-        serve: fn(&str, &mut TcpStream) -> std::io::Result<()>,
-    ) -> Option<Gateway> {
+        serve: impl Fn(&str, &mut TcpStream) -> std::io::Result<()> + Send + 'static,
+    ) -> SocketAddrV4 {
         let (udp, web) =
             (UdpSocket::bind((HERE, 0)).unwrap(), TcpListener::bind((host, 0)).unwrap());
         let (routers, addr) = (udp.local_addr().unwrap().port(), web.local_addr().unwrap());
         thread::spawn(move || {
             let answer = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{addr}/root.xml\r\n\r\n");
-            udp.send_to(answer.as_bytes(), udp.recv_from(&mut [0; 999]).unwrap().1).unwrap();
+            while let Ok((_, from)) = udp.recv_from(&mut [0; 999]) {
+                udp.send_to(answer.as_bytes(), from).unwrap();
+            }
+        });
+        thread::spawn(move || {
             for mut stream in web.incoming().flatten() {
                 let mut request = [0; 2000];
                 let bytes = stream.read(&mut request).unwrap();
                 _ = serve(&String::from_utf8_lossy(&request[..bytes]), &mut stream);
             }
         });
-        Gateway::find(HERE.into(), SocketAddrV4::new(HERE, routers))
+        SocketAddrV4::new(HERE, routers)
+    }
+
+    fn find(
+        host: &'static str,
+        answer: fn(&str, &mut TcpStream) -> std::io::Result<()>,
+    ) -> Option<Gateway> {
+        Gateway::find(HERE.into(), serve(host, answer)).pop()
     }
 
     fn honest(request: &str, stream: &mut TcpStream) -> std::io::Result<()> {
@@ -250,7 +325,7 @@ mod tests {
     fn an_honest_router_gives_its_address_and_a_port() {
         let router = find("127.0.0.1", honest).unwrap();
         assert_eq!(router.outside_address(), Some([203, 0, 113, 9].into()));
-        let forwards = |port| router.forwards(port, (HERE, 7).into(), SEARCH);
+        let forwards = |port| router.forward(port, (HERE, 7).into(), SEARCH, "").is_ok();
         assert_eq!([7700, 80].map(forwards), [true, false]);
     }
 
