@@ -29,7 +29,8 @@ Founding by `sudo` left a file in `/dev/shm` that the service's user could neith
 | Ignore another user's file, or keep one for each user | Refused. Root's would stay behind, and could later vouch for an old log |
 | Let anyone write it | Refused. Any local user could put an old one back |
 | Remove it at every polite stop | Refused. A lone seat would lose the check that shows a restored log |
-| Remove it when root stops a peer politely after its first run, and give a new file to the directory's owner | **Chosen.** That one stop counts as a reboot, which costs only time |
+| Remove it when root stops any peer politely after its first run | Built, and wrong. Four friends who ran as root and quit together then all counted as rebooted, and three could not reopen their world. An existing test caught it |
+| The same for a world's only member, and give a new file to the directory's owner | **Chosen.** That one stop counts as a reboot, which costs a lone seat no time. Any other member that leaves politely removes its file already |
 
 If root runs its own directory twice and then gives it away, the service still stops with the message that says which file to remove.
 

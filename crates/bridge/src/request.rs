@@ -165,7 +165,10 @@ fn world_settings(
     let words = words.transpose().map_err(bad_request)?;
     let voters = words.map(|it| parse_voters(it.iter().map(String::as_str), host));
     let voters = voters.transpose().map_err(bad_request)?;
-    Ok(WorldSettings { voters, ..serde_json::from_value(given.into()).map_err(bad_request)? })
+    let explain = |error: serde_json::Error| {
+        bad_request(error.to_string().replace("unknown field", "a world has no setting"))
+    };
+    Ok(WorldSettings { voters, ..serde_json::from_value(given.into()).map_err(explain)? })
 }
 
 pub(crate) fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, Problem> {

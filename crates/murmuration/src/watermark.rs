@@ -59,8 +59,8 @@ impl WatermarkFile {
         Ok(())
     }
 
-    /// Notes that the peer was asked to stop. No other user could move or remove root's file, so it would keep a
-    /// service from starting. Without it the next start only counts as a reboot.
+    /// Notes that the world's only member has stopped politely. No other user could move or remove root's file, so
+    /// it would keep a service from starting. Without it the next start counts as a reboot, and waits for nobody.
     pub fn hand_over(&mut self) -> io::Result<()> {
         if self.is_roots_setup { self.remove() } else { Ok(()) }
     }

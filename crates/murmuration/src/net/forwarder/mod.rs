@@ -32,7 +32,9 @@ pub(crate) struct Forwarder {
 
 /// The ports that a router keeps open until it is told otherwise. It is `None` once they have been closed.
 #[derive(Clone)]
-pub(crate) struct Leases(Arc<Mutex<Option<Vec<(Gateway, u16)>>>>);
+pub(crate) struct Leases(Arc<Mutex<Option<Vec<Lease>>>>);
+
+type Lease = (Gateway, u16);
 
 impl Leases {
     pub fn new() -> Self {
