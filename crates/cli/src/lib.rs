@@ -20,6 +20,7 @@ mod messages;
 mod proof;
 mod server;
 mod settings;
+mod signals;
 mod worker;
 
 pub use advice::remedy;
