@@ -152,23 +152,25 @@ async def play(peer):
     """Follows the stream through every restart, by the rules of docs/embedding.md."""
     world, state = peer.world, ""
     while await asyncio.sleep(0.1, True):
-        async with aclosing(read(peer, peer.position, "game")) as items:
+        async with aclosing(read(peer, peer.position, "game", f"after={peer.place}")) as items:
             async for item in items:
                 if item.get("reason") == "lost" and world.snapshot_every:
                     state = await load_snapshot(peer, item["through"])
                     break
                 peer.position = item.get("position") or item.get("through") or peer.position
+                peer.place = item.get("place", peer.place)
                 if "payload" in item and world.snapshot_every:
                     state = next_state(state, item["payload"])
                     if peer.position % world.snapshot_every == 0:
                         body = snapshot_of(digest(b"forged") if peer.liar else state)
-                        world.spawn(peer.ask("PUT", f"/v1/snapshots/{peer.position}", body))
+                        world.spawn(peer.ask("PUT", f"/v1/snapshots/{peer.place}", body))
 
 
 async def load_snapshot(peer, at_least):
     while (answer := await peer.ask("GET", f"/v1/snapshot?at_least={at_least}")).status != 200:
         await asyncio.sleep(1)
     peer.position = int(answer.headers["murmuration-position"])
+    peer.place = answer.headers["murmuration-place"]
     facts = {"position": peer.position, "at_least": at_least, "bytes": digest(answer.body)}
     peer.world.note("snapshot", peer=peer.index, **facts)
     return answer.body[:20].decode()

@@ -45,6 +45,7 @@ class Peer:
         self.process = None
         self.status = {}
         self.position = 0  # how far its game has read
+        self.place = "0"  # the same, as the peer gave it
         self.disk = 0  # counts the times that its disk lost something
         self.is_paused = False
         self.runs = 0

@@ -114,20 +114,18 @@ paths:
       summary: Follow the ordered stream
       description: |
         An endless stream of items. Give `after` or `cursor`. To resume, ask again with `after` set
-        to the last event's or presence's `position`, or the last `lost` gap's `through`: nothing comes twice and
+        to the `place` of the last item that had one: nothing comes twice and
         nothing is skipped. History past retention is one `lost` gap. If the peer has not reached
         `after` yet, the stream waits. A slow reader never slows the peer.
 
-        Pass that item's `history` and `checksum` too. If the owner's recovery has given up an event that the reader
-        has had, the stream ends with a `given_up` gap, and asking again gets 409. It also ends with that gap if the
-        checksum is known to be of other events. If the peer is live for 15 s without hearing of that history, or
-        reaches `after` and cannot compare its checksum, the stream ends with a `refusal`, and asking again gets 409.
+        If the owner's recovery has given up an event that the reader has had, the stream ends with a `given_up` gap,
+        and asking again gets 409. It also ends with that gap if the place is known to follow other events.
+        If the peer is live for 15 s without hearing of the place's history, or reaches `after` and cannot
+        tell which events it follows, the stream ends with a `refusal`, and asking again gets 409.
         It also ends with one if the log cannot be read for 60 s. If the peer stops, it ends with a heartbeat that says `stopped`.
 
         With `Accept: text/event-stream` the same items come as Server-Sent Events: `event` is the
-        item's type, `data` its JSON and `id` the place to resume after: `POSITION@HISTORY:CHECKSUM`.
-        Of the gaps only a `lost` one has an `id`. A place whose checksum is not known has none,
-        and then no history either if that is 0.
+        item's type, `data` its JSON and `id` its `place`, if it has one.
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"
@@ -137,7 +135,7 @@ paths:
         - name: Last-Event-ID
           in: header
           description: Overrides `after` and `cursor`. `EventSource` sends it when it reconnects.
-          schema: { type: string, pattern: "^[0-9]+(@[0-9]+(:[0-9]+)?)?$" }
+          schema: { $ref: "#/components/schemas/Place" }
       security: [token: [], query_token: []]
       responses:
         "200":
@@ -153,9 +151,8 @@ paths:
         "409": &given_up
           description: |
             `given_up`: the owner's recovery gave up the events after `stands`. `unknown_history`: this
-            peer's world has not heard of that history. `checksum_needed`: the world has gone on from a
-            trusted folder, so every position but 0 needs its checksum, and must be one that this peer can compare.
-            In any world, a checksum of other events gets this too at a checkpoint's position.
+            peer's world has not heard of that history. `checksum_needed`: a recovery or a trusted
+            folder has made the position ambiguous, and it came with no checksum that this peer can compare.
           content: *error
         "503": { $ref: "#/components/responses/CursorsUnknown" }
 
@@ -336,8 +333,9 @@ paths:
           application/json:
             schema:
               type: object
-              required: [position]
+              description: Give `place`, or else `position` with its history and checksum. An item will do.
               properties:
+                place: { $ref: "#/components/schemas/Place" }
                 history: { type: [integer, "null"], description: That of the item with this position. }
                 checksum: { type: [integer, "null"], description: The same. }
                 generation: { $ref: "#/components/schemas/Generation" }
@@ -377,7 +375,8 @@ paths:
         - name: position
           in: path
           required: true
-          schema: { $ref: "#/components/schemas/Position" }
+          description: The `place` of the last item that it includes, or else that item's position.
+          schema: { $ref: "#/components/schemas/Place" }
         - $ref: "#/components/parameters/History"
         - $ref: "#/components/parameters/Checksum"
       requestBody:
@@ -412,7 +411,7 @@ paths:
       summary: Get the game's own newest snapshot, or else one whose hash the world has sealed
       description: |
         Call it when the game starts, and after a `lost` gap. Load the snapshot, then follow the
-        stream after its position. After a desync it is always a sealed one.
+        stream after its place. After a desync it is always a sealed one.
       parameters:
         - name: at_least
           in: query
@@ -426,8 +425,12 @@ paths:
               description: The last event that it includes.
               required: true
               schema: { $ref: "#/components/schemas/Position" }
+            Murmuration-Place:
+              description: The place to resume after.
+              required: true
+              schema: { $ref: "#/components/schemas/Place" }
             Murmuration-Checksum:
-              description: The checksum to resume with, if the peer needs one.
+              description: A part of that place.
               schema: { $ref: "#/components/schemas/Checksum" }
           content:
             application/octet-stream: {}
@@ -741,19 +744,17 @@ components:
     After:
       name: after
       in: query
-      description: Start with the event after this position. 0 is the very beginning.
-      schema: { $ref: "#/components/schemas/Position" }
+      description: Start with the event after this place or position. 0 is the very beginning.
+      schema: { $ref: "#/components/schemas/Place" }
     History:
       name: history
       in: query
-      description: |
-        The `history` of the item that had the position. Without it, a peer whose data directory is
-        new, restored or repaired refuses a position that a recovery has made ambiguous.
+      description: With a position in place of a `place`, the `history` of the item that had it.
       schema: { $ref: "#/components/schemas/History" }
     Checksum:
       name: checksum
       in: query
-      description: The `checksum` of that item. With it, a peer that has other events up to there says so.
+      description: Likewise its `checksum`. 0 means none.
       schema: { $ref: "#/components/schemas/Checksum" }
     Clock:
       name: clock
@@ -806,9 +807,15 @@ components:
         UTF-8, also in a header, with no space at either end. A key of the form `seq.RUN.N`, with 32 random
         hexadecimal digits and a decimal count, is numbered: a peer takes any amount of those. It keeps the
         receipts of the latest 131,072, and answers 504 to a retry of an earlier one, which it never sends again.
+    Place:
+      type: string
+      pattern: "^[0-9A-Za-z@:._~-]{1,63}$"
+      description: |
+        Opaque, and safe in a URL. It tells a position from any other of that number, at any peer. A bare position
+        is taken for a place too, wherever it can mean only one event.
     Checksum:
       type: integer
-      minimum: 1
+      minimum: 0
       maximum: 4294967295
       description: Of all the events up to a place. It tells orders apart that no recovery does, as after a restored backup.
     History:
@@ -834,8 +841,9 @@ components:
 
     Receipt:
       type: object
-      required: [id, position]
+      required: [id, position, place]
       properties:
+        place: { $ref: "#/components/schemas/Place" }
         id: { $ref: "#/components/schemas/EventId" }
         position: { $ref: "#/components/schemas/Position" }
 
@@ -853,12 +861,13 @@ components:
         fate:
           enum: [delivered, pending, never, unknown]
           description: |
-            `delivered`: its event has this `id` and `position`. `pending`: its event is on its way, or
+            `delivered`: its event has this `id`, `position` and `place`. `pending`: its event is on its way, or
             the peer has yet to see the rounds that could hold it; ask again. `never`: it has no event,
             and will have none unless it is published again. `unknown`: its event could be in history
             that the peer has forgotten, or that nobody retains.
         id: { type: string }
         position: { type: integer, minimum: 1 }
+        place: { $ref: "#/components/schemas/Place" }
 
     Outcome:
       description: What `POST /v1/events` would have answered, with its `status`. `skipped` is 424.
@@ -900,9 +909,10 @@ components:
 
     Event:
       type: object
-      required: [type, position, history, checksum, id, timestamp, time_ms, broadcaster, payload]
+      required: [type, position, place, history, checksum, id, timestamp, time_ms, broadcaster, payload]
       properties:
         type: { const: event }
+        place: { $ref: "#/components/schemas/Place" }
         checksum: { $ref: "#/components/schemas/Checksum" }
         history: { $ref: "#/components/schemas/History" }
         position: { $ref: "#/components/schemas/Position" }
@@ -935,9 +945,10 @@ components:
     Lost:
       description: This stream lacks positions `after + 1` to `through`, which others delivered.
       type: object
-      required: [reason, after, through, history, message]
+      required: [reason, after, through, place, history, checksum, message]
       properties:
         reason: { const: lost }
+        place: { $ref: "#/components/schemas/Place" }
         after: { $ref: "#/components/schemas/Position" }
         through: { $ref: "#/components/schemas/Position" }
         history: { $ref: "#/components/schemas/History" }
@@ -956,9 +967,10 @@ components:
     Presence:
       description: A player joined or left. Only a world made with `--presence` has these.
       type: object
-      required: [type, position, history, checksum, time_ms, peer, joined]
+      required: [type, position, place, history, checksum, time_ms, peer, joined]
       properties:
         type: { const: presence }
+        place: { $ref: "#/components/schemas/Place" }
         checksum: { $ref: "#/components/schemas/Checksum" }
         position: { $ref: "#/components/schemas/Position" }
         history: { $ref: "#/components/schemas/History" }
@@ -1011,8 +1023,9 @@ components:
 
     Cursor:
       type: object
-      required: [name, position]
+      required: [name, position, place, generation]
       properties:
+        place: { $ref: "#/components/schemas/Place" }
         name: { $ref: "#/components/schemas/CursorName" }
         position: { $ref: "#/components/schemas/Position" }
         history: { type: [integer, "null"] }
@@ -1044,7 +1057,7 @@ components:
     Status:
       type: object
       required: [state, cause, reason, reach, reach_reason,
-        is_copy, contact, members, council, shortfall, checkpoint, position,
+        is_copy, contact, members, council, shortfall, checkpoint, position, place,
         retained_after, retained_bytes, round, rounds_behind, round_ms, time_ms, rules, clock_error_us,
         uplink_bytes_per_s, links, gaps, snapshots, sealed_snapshot, desync, totals, uptime_s, version]
       properties:
@@ -1068,6 +1081,7 @@ components:
           oneOf: [$ref: "#/components/schemas/Shortfall", type: "null"]
         checkpoint: { type: [string, "null"], description: "The latest, as `--trust` takes it." }
         position: { type: integer, description: The last one delivered. }
+        place: { $ref: "#/components/schemas/Place" }
         history: { $ref: "#/components/schemas/History" }
         stands_through:
           type: [integer, "null"]

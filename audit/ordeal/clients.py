@@ -38,6 +38,12 @@ class Message:
         return {"payload": base64.b64encode(self.payload).decode(), **key}
 
 
+class Place(tuple):
+    """A position, a history and perhaps a checksum, with the opaque `place` that came beside them."""
+
+    opaque: str | None = None
+
+
 class Clients:
     def __init__(self, world):
         self.world, self.write, self.now = world, world.write, world.now
@@ -47,6 +53,7 @@ class Clients:
         self.positions = defaultdict(set)  # Those that receipts have named, by tag.
         self.poll_s = 0.25
         self.gives_checksums = False  # Whether a reader's place has a third part.
+        self.needs_places = False  # A reader that gave no checksum was refused, so all give their opaque places.
 
     def dice(self, *purpose):
         return random.Random(f"{self.world.seed} {purpose}")
@@ -123,9 +130,10 @@ class Clients:
             self.write("no_status", **row, status=reply.status)
         return status
 
-    async def put_snapshot(self, peer, snapshot):
+    async def put_snapshot(self, peer, snapshot, place=None):
         path = f"/v1/snapshots/{snapshot['position']}?history={snapshot['history']}"
         path += f"&checksum={snapshot['checksum']}" if "checksum" in snapshot else ""
+        path = f"/v1/snapshots/{opaque}" if (opaque := self.opaque(place)) else path
         began, run = self.now(), peer.run
         reply = await peer.api.request("PUT", path, json.dumps(snapshot).encode().ljust(70_000))
         row = dict(t0=began, peer=peer.name, run=run, status=reply.status)
@@ -140,8 +148,9 @@ class Clients:
             at_least=at_least, snapshot=snapshot,
             position=int(reply.headers.get("murmuration-position", 0)),
         )  # fmt: skip
-        if snapshot and self.gives_checksums:
-            snapshot = {**snapshot, "checksum": int(reply.headers.get("murmuration-checksum", 0))}
+        if snapshot:
+            checksum, place = reply.headers.get("murmuration-checksum", 0), reply.headers.get("murmuration-place")
+            snapshot = {**snapshot, "checksum": int(checksum), "place": place}
         return reply.status, snapshot
 
     async def probe(self, peer, limit):
@@ -274,15 +283,23 @@ class Clients:
 
     def place(self, item):
         checksum = self.gives_checksums and item.get("checksum")
-        return (*place_of(item), checksum) if checksum else place_of(item)
+        place = Place((*place_of(item), checksum) if checksum else place_of(item))
+        place.opaque = item.get("place")
+        return place
+
+    def opaque(self, place):
+        """The opaque form of a place, if it is to be used. A third are in any case."""
+        is_due = self.needs_places or (place and place[0] % 3 == 0)
+        return getattr(place, "opaque", None) if is_due else None
 
     async def read(self, peer, reader, place, how="after"):
         """One reading. It yields the rows of the items that have a place, and of a `given_up`."""
         (after, history, *checksum), reading = place, next(self.numbers)
-        query, headers = f"after={after}&history={history}", None
-        query += f"&checksum={checksum[0]}" if checksum else ""
+        opaque, headers = self.opaque(place), None
+        query = f"after={after}&history={history}" + (f"&checksum={checksum[0]}" if checksum else "")
+        query = f"after={opaque}" if opaque else query
         if how == "sse":
-            last = f"{after}@{history}:{checksum[0]}" if checksum else f"{after}@{history}" if history else after
+            last = opaque or f"{after}@{history}" + (f":{checksum[0]}" if checksum else "")
             query, headers = "after=0&clock=true", {"Accept": "text/event-stream", "Last-Event-ID": last}
         elif how == "cursor":
             query = f"cursor={reader}"
@@ -293,7 +310,9 @@ class Clients:
         self.write(
             "reading", t0=began, reading=reading, reader=reader, peer=peer.name, run=run,
             after=after, history=history, status=reply.status, error=reply.json.get("error"),
+            has_checksum=bool(checksum or (opaque and how != "cursor")),
         )  # fmt: skip
+        self.needs_places |= reply.json.get("error") == "checksum_needed"
         if reply.json.get("error") == "given_up":
             gap = dict(type="gap", reason="given_up", stands=reply.json["stands"])
             yield self.write("item", reading=reading, **gap)
@@ -355,14 +374,18 @@ class Clients:
         dice, path = self.dice("cursor", peer.name), "/v1/cursors/ordeal"
 
         async def ask(method, place=None):
-            body = json.dumps(dict(zip(("position", "history", "checksum"), place))).encode() if place else b""
+            parts = {**dict(zip(("position", "history", "checksum"), place or ())), "place": self.opaque(place)}
+            body = json.dumps(parts).encode() if place else b""
             began, reply = self.now(), await peer.api.request(method, path, body)
             row = dict(t0=began, peer=peer.name, method=method, status=reply.status, sent=place)
             self.write("cursor", **row, position=reply.json.get("position", 0))
             return reply
 
         while await peer.up.wait():
-            if (reply := await ask("GET")).status in (200, 404):
+            reply = await ask("GET")
+            if reply.status == 200 and self.needs_places and reply.json["position"] and "checksum" not in reply.json:
+                await ask("DELETE")
+            elif reply.status in (200, 404):
                 start = self.place({"position": 0, **reply.json, "history": reply.json.get("history") or 0})
                 async with aclosing(self.read(peer, "ordeal", start, "cursor")) as rows:
                     async for row in rows:
@@ -393,7 +416,7 @@ class Clients:
                     state = next_state(game["state"], row["position"], name_of(row))
                     game = dict(zip(("position", "history", "checksum"), self.place(row)), state=state)
                     if game["position"] % every == 0:
-                        await self.put_snapshot(peer, game)
+                        await self.put_snapshot(peer, game, self.place(row))
             await sleep(0.5)
 
     def read_everywhere(self, snapshot_every=None):

@@ -48,7 +48,7 @@ async def moved(w):
 
 @trial(cores=1, seconds=120)
 async def moved_bare(w):
-    """The same with the readers of all other trials, which give none."""
+    """The same with the readers of all other trials, which give their places only once one was refused."""
     await move_twice(w)
 
 

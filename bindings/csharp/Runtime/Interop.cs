@@ -91,6 +91,7 @@ namespace Murmuration
                 Error = item->error,
                 RetryAfterMs = item->retry_after_ms,
                 Position = item->position,
+                Place = Text(item->place),
                 History = item->history,
                 Checksum = item->checksum,
                 Count = item->count,
@@ -116,6 +117,7 @@ namespace Murmuration
             Rules = Text(status->rules),
             Members = status->members,
             Position = status->position,
+            Place = Text(status->place),
         };
 
         internal static string Text(byte* text)

@@ -349,7 +349,11 @@ namespace Murmuration
         /// </summary>
         public ulong relay_bytes_per_s;
         /// <summary>
-        ///  The last position that your saved game has applied. 0 is the very beginning.
+        ///  The `place` of the last item that your saved game has applied. NULL means the position in `after`.
+        /// </summary>
+        public byte* place;
+        /// <summary>
+        ///  The last position that your saved game has applied, if it saved no `place`. 0 is the very beginning.
         /// </summary>
         public ulong after;
         /// <summary>
@@ -362,8 +366,8 @@ namespace Murmuration
         /// </summary>
         public uint checksum;
         /// <summary>
-        ///  Whether your saved game knows its history. If not, a data directory that is new, restored or
-        ///  repaired refuses any position that a recovery has made ambiguous.
+        ///  Whether your saved game knows its history. With neither that nor a checksum, a position that a
+        ///  recovery has made ambiguous is refused.
         /// </summary>
         [MarshalAs(UnmanagedType.U1)] public bool has_history;
         /// <summary>
@@ -412,16 +416,20 @@ namespace Murmuration
         /// </summary>
         public Cause cause;
         /// <summary>
-        ///  A place in the stream, counted from 1. It is the same at every peer.
+        ///  A position in the stream, counted from 1. It is the same at every peer.
         /// </summary>
         public ulong position;
         /// <summary>
-        ///  For an event or a lost gap, the history of that place. Save it with the position.
+        ///  For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+        ///  position from any other of that number. Save it with your state, and start with it as `place`.
+        /// </summary>
+        public fixed byte place[64];
+        /// <summary>
+        ///  A part of that place.
         /// </summary>
         public ulong history;
         /// <summary>
-        ///  For an event, a join or a leave, a checksum of all up to that place. Save it too.
-        ///  A snapshot or a lost gap has one if the peer needs it.
+        ///  A part of that place.
         /// </summary>
         public uint checksum;
         /// <summary>
@@ -484,6 +492,10 @@ namespace Murmuration
         ///  The last position that it delivered.
         /// </summary>
         public ulong position;
+        /// <summary>
+        ///  The place of that position.
+        /// </summary>
+        public fixed byte place[64];
         /// <summary>
         ///  The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
         /// </summary>
@@ -820,7 +832,7 @@ namespace Murmuration
         /// </summary>
         UnknownHistory,
         /// <summary>
-        ///  A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+        ///  A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
         /// </summary>
         ChecksumNeeded,
     }

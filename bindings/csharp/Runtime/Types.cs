@@ -119,7 +119,9 @@ namespace Murmuration
         public ulong RetentionBytes { get; set; }
         /// <summary>How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.</summary>
         public ulong RelayBytesPerSecond { get; set; }
-        /// <summary>The last position that your saved game has applied. 0 is the very beginning.</summary>
+        /// <summary>The <see cref="Item.Place"/> of the last item that your saved game has applied.</summary>
+        public string Place { get; set; }
+        /// <summary>The last position that your saved game has applied, if it saved no <see cref="Place"/>. 0 is the very beginning.</summary>
         public ulong After { get; set; }
         /// <summary>The <see cref="Item.History"/> of the item that had that position, if your saved game knows it.</summary>
         public ulong? History { get; set; }
@@ -135,11 +137,16 @@ namespace Murmuration
         /// <summary>Why a call was refused.</summary>
         public ErrorCode Error { get; internal set; }
         internal uint RetryAfterMs;
-        /// <summary>A place in the stream, counted from 1. It is the same at every peer.</summary>
+        /// <summary>A position in the stream, counted from 1. It is the same at every peer.</summary>
         public ulong Position { get; internal set; }
-        /// <summary>For an event or a lost gap, the history of that place. Save it with the position.</summary>
+        /// <summary>
+        /// For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+        /// position from any other of that number. Save it with your state, and start with it as <see cref="PeerOptions.Place"/>.
+        /// </summary>
+        public string Place { get; internal set; } = "";
+        /// <summary>A part of that place.</summary>
         public ulong History { get; internal set; }
-        /// <summary>For an event, a join or a leave, a checksum of all up to that place. Save it too. A snapshot or a lost gap has one if the peer needs it.</summary>
+        /// <summary>A part of that place.</summary>
         public uint Checksum { get; internal set; }
         /// <summary>How many events a gap stands for.</summary>
         public ulong Count { get; internal set; }
@@ -182,6 +189,8 @@ namespace Murmuration
         public string Rules { get; internal set; }
         /// <summary>How many members it knows of, itself included.</summary>
         public ulong Members { get; internal set; }
+        /// <summary>The place of <see cref="Position"/>.</summary>
+        public string Place { get; internal set; }
         /// <summary>The last position that it delivered.</summary>
         public ulong Position { get; internal set; }
     }

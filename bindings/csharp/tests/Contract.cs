@@ -150,18 +150,20 @@ static class Contract
 
     static Peer ACrashLeavesACallInDoubtAndItsKeySettlesIt(Peer cat)
     {
+        string place = cat.Status.Place;
         Task call = cat.PublishAsync("é");
         cat.Dispose();
         Seen.Remove(cat);
         string key = Throws<UnknownException>("same key", () => Finish(call)).Key;
         Throws<ObjectDisposedException>("", () => cat.PublishAsync("never"));
 
-        Peer again = Enter("cat", null, 150);
+        Peer again = Enter("cat", null, place);
         Finish(again.PublishAsync("é", key));
         Task<Item> used = again.LookUpAsync(key), unused = again.LookUpAsync("unused");
         Finish(Task.WhenAll(used, unused));
         Check(used.Result.Kind == Kind.Accepted && used.Result.Position == 151, "a key's position");
         Check(unused.Result.Kind == Kind.Never, "a key that was never used");
+        Check(used.Result.Place == Events(again).First().Place && used.Result.Place == again.Status.Place, "its place");
         Finish(again.PublishAsync(""));
         Until(() => Events(again).Any(item => item.Text == ""));
         Check(Events(again).Select(item => item.Text).SequenceEqual(new[] { "é", "" }), "delivered once");
@@ -191,10 +193,10 @@ static class Contract
         Join = through == null ? null : new[] { through.Status.Contact },
     };
 
-    static Peer Enter(string name, Peer through = null, ulong after = 0)
+    static Peer Enter(string name, Peer through = null, string place = null)
     {
         var options = Options(name, through);
-        options.After = after;
+        options.Place = place;
         var peer = new Peer(options);
         Seen[peer] = new List<Item>();
         Until(() => peer.Status.Reason == "publishing and delivering");

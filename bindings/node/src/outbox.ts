@@ -105,8 +105,8 @@ export class Outbox {
       const results = await Promise.race([flights[0].results, sleep(PACE_MS)]);
       if (!results) continue;
       flights.shift()!.calls.forEach((call, index) => {
-        const { status, id, position } = results[index];
-        if (status === 200) call.resolve({ id, position });
+        const { status, id, position, place } = results[index];
+        if (status === 200) call.resolve({ id, position, place });
         else failed.push([call, results[index]]);
       });
     }

@@ -195,7 +195,7 @@ export class Peer implements AsyncDisposable {
   }
 
   async *#items(place: Place, signal?: AbortSignal): AsyncGenerator<Item, void> {
-    const { position: after, history, checksum } = parsePlace(place);
+    const { place: after, history, checksum } = parsePlace(place);
     const stream = this.#streams++;
     try {
       while (!signal?.aborted) {
@@ -211,14 +211,13 @@ export class Peer implements AsyncDisposable {
 
   /** Stores the game's state after an item, and offers it to newcomers. All must pick the same positions. */
   async putSnapshot(place: Place, data: Uint8Array): Promise<void> {
-    const { position, history, checksum } = parsePlace(place);
-    await this.#call({ call: "put_snapshot", position, history, checksum }, { data });
+    await this.#call({ call: "put_snapshot", ...parsePlace(place) }, { data });
   }
 
   /** This game's newest snapshot from `atLeast` on, or else one that the world has sealed. */
   async snapshot(atLeast = 0, { signal }: Abortable = {}): Promise<Snapshot | undefined> {
     const { ok, data } = await this.#call({ call: "snapshot", at_least: atLeast }, { signal });
-    return ok === null ? undefined : { position: ok[0], data, ...(ok[1] && { checksum: ok[1] }) };
+    return ok === null ? undefined : { ...ok, checksum: ok.checksum ?? undefined, data };
   }
 
   /** Who is in the world. Show this list, and let the game's rules go by `presence` items alone. */

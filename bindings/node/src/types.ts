@@ -1,10 +1,11 @@
 /** What the peer answers. */
 
-/** An event in its place. `position` is the same at every peer. */
+/** An event in the order. `position` is the same at every peer. */
 export interface Event {
   type: "event";
   position: number;
-  /** Save these two with the position, to resume. */
+  /** Opaque. Save it with your state, and resume after it. It holds the position and the next two. */
+  place: string;
   history: number;
   checksum: number;
   id: string;
@@ -29,14 +30,16 @@ export interface LostGap {
   reason: "lost";
   after: number;
   through: number;
+  place: string;
   history: number;
-  checksum?: number;
+  checksum: number;
 }
 
 /** The player `peer` joined or left. Only a world made with `presence` has these. */
 export interface Presence {
   type: "presence";
   position: number;
+  place: string;
   history: number;
   checksum: number;
   time_ms: number;
@@ -58,8 +61,11 @@ export interface Desync {
 
 export type Item = Event | Presence | Time | Desync | LateGap | LostGap;
 
-/** A place in the stream: a position with its history and checksum, as an `Event` has them, or a bare position. */
-export type Place = number | Bookmark;
+/**
+ * A place in the stream: the `place` of an item, a receipt, a snapshot or a cursor, or that thing itself.
+ * A bare position will do where it can mean only one event.
+ */
+export type Place = string | { place: string } | Bookmark | number;
 
 /** A position, with what tells it from any other of that number. */
 export interface Bookmark {
@@ -68,8 +74,14 @@ export interface Bookmark {
   checksum?: number;
 }
 
-export function parsePlace(place: Place): Bookmark {
-  return typeof place === "number" ? { position: place } : place;
+/** A place as the peer takes it. The peer puts the parts together. */
+export function parsePlace(given: Place): { place: string | number; history?: number; checksum?: number } {
+  if (typeof given !== "object") return { place: given };
+  const { place, position, history, checksum } = given as Bookmark & { place?: string };
+  // A copy of an item may have been given another position.
+  return place !== undefined && (position === undefined || history === undefined)
+    ? { place }
+    : { place: position, history, checksum };
 }
 
 /** An item from its JSON, unless this package does not know its kind. It may throw `GivenUp`. */
@@ -84,6 +96,7 @@ export function parseItem(it: any): Item | undefined {
 export interface Receipt {
   id: string;
   position: number;
+  place: string;
 }
 
 /** What became of a key. `never` holds until it is published again. */
@@ -92,6 +105,7 @@ export type Fate = ({ fate: "delivered" } & Receipt) | { fate: "pending" | "neve
 /** The game's state just after the event at `position`. It is also the `Place` to resume after. */
 export interface Snapshot {
   position: number;
+  place: string;
   checksum?: number;
   data: Buffer;
 }
@@ -158,6 +172,8 @@ export interface Status extends State {
   is_copy: boolean;
   members: number;
   position: number;
+  /** The place of that position. Read after it to get only what is new. */
+  place: string;
   /** What another peer can be given to `trust`. */
   checkpoint: string | null;
   /** The world's time, as far as it has delivered. Show it, but keep it out of the game's rules. */

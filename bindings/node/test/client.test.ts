@@ -49,7 +49,7 @@ test("every event arrives once, though the peer is killed mid-call", async (t) =
     seen.map((event) => event.position),
     positions,
   );
-  const placed = seen.map(({ payload, id, position }) => [`${payload}`, { id, position }] as const);
+  const placed = seen.map(({ payload, id, position, place }) => [`${payload}`, { id, position, place }] as const);
   assert.deepEqual(new Map(placed), receipts);
   assert.deepEqual(await read(witness.client, [], t.signal), seen);
 });
@@ -72,8 +72,8 @@ test("errors say whether the event may still be delivered", async (t) => {
   await peer.kill();
   await assert.rejects(hasty.publish("never"), { name: "Refused" });
   await peer.start();
-  assert.deepEqual(await peer.client.cursor("reader"), { position: 1, history: 0 });
-  assert.deepEqual(await peer.client.cursor("other"), { position: 0, history: 0 });
+  assert.deepEqual(await peer.client.cursor("reader"), { position: 1, place: "1@0", history: 0 });
+  assert.deepEqual(await peer.client.cursor("other"), { position: 0, place: "0", history: 0 });
   assert.equal((await peer.client.publish("next")).position, 2);
 });
 
@@ -92,14 +92,15 @@ test("a commit that is not stored throws", async (t) => {
 
 test("a snapshot reaches a peer that has none", async (t) => {
   const [first, second, third] = (await threePeers(t)).map((peer) => peer.client);
-  const { position } = await first.publish("end");
+  const { position, place } = await first.publish("end");
   const data = Buffer.from("\0state");
   for (const client of [first, second]) {
     await read(client, [], t.signal);
     await client.putSnapshot(position, data);
   }
   await waitUntil(async () => (await third.snapshot(position)) !== undefined);
-  assert.deepEqual(await third.snapshot(position), { position, data });
+  const snapshot = (await third.snapshot(position))!;
+  assert.deepEqual([snapshot.position, snapshot.place, snapshot.data], [position, place, data]);
   assert.equal(await third.snapshot(position + 1), undefined);
 });
 

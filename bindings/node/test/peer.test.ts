@@ -62,7 +62,8 @@ test("it shares one order with daemons, and keeps its own", async (t) => {
     await client.putSnapshot(200, data);
   }
   await waitUntil(async () => (await peer.snapshot(200)) !== undefined);
-  assert.deepEqual(await peer.snapshot(200), { position: 200, data });
+  const snapshot = (await peer.snapshot(200))!;
+  assert.deepEqual([snapshot.position, snapshot.data], [200, data]);
 });
 
 test("a restart resumes after its snapshot", async (t) => {
@@ -76,7 +77,8 @@ test("a restart resumes after its snapshot", async (t) => {
   await assert.rejects(peer.publish("never"), { name: "Stopped" });
 
   peer = await enter(t, world, dataDir);
-  assert.deepEqual(await peer.snapshot(), { position: 1, data: Buffer.from("state") });
+  const { position, place, data } = (await peer.snapshot())!;
+  assert.deepEqual([position, place, `${data}`], [1, first.place, "state"]);
   assert.equal(`${(await read(peer, 1, 1))[0].payload}`, "second");
   assert.deepEqual(await peer.lookUp("key"), { fate: "delivered", ...first });
   assert.deepEqual(await peer.lookUp("unused"), { fate: "never" });
@@ -95,8 +97,10 @@ test("a trusted folder resumes at a snapshot with its checksum", async (t) => {
   t.after(() => peer.stop());
   const snapshot = await peer.snapshot();
   await assert.rejects(read(peer, 1, 1), { code: "checksum_needed" });
-  const { value } = await peer.events(snapshot)[Symbol.asyncIterator]().next();
-  assert.equal((value as Event).position, 2);
+  for (const place of [snapshot, snapshot!.place, { position: 1, checksum: snapshot!.checksum }]) {
+    const { value } = await peer.events(place)[Symbol.asyncIterator]().next();
+    assert.equal((value as Event).place, (await peer.status()).place);
+  }
 });
 
 test("mistakes are explained", async (t) => {

@@ -19,8 +19,8 @@ async def follow(peer: Peer) -> int:
         if not snapshot and needed:
             await asyncio.sleep(1)  # never play on past a gap
             continue
-        total, position = (int(snapshot.data), snapshot.position) if snapshot else (0, 0)
-        async for item in peer.events(position, checksum=snapshot.checksum if snapshot else 0):
+        total = int(snapshot.data) if snapshot else 0
+        async for item in peer.events(snapshot.place if snapshot else 0):
             if isinstance(item, LostGap | Desync):
                 needed = item.through if isinstance(item, LostGap) else item.position
                 break
@@ -35,9 +35,7 @@ async def follow(peer: Peer) -> int:
 async def save(peer: Peer, event: Event, total: int) -> None:
     state = b"%d" % total
     try:
-        await asyncio.to_thread(
-            peer.put_snapshot, event.position, state, event.history, event.checksum
-        )
+        await asyncio.to_thread(peer.put_snapshot, event.place, state)
     except Refused as refusal:
         if refusal.code != "desync":  # the stream tells of that too
             raise

@@ -10,6 +10,7 @@ from ._peer import Peer, States, Stream, create_world, repair
 from ._publication import Publication
 from ._types import (
     Cause,
+    Cursor,
     Desync,
     Event,
     Fate,
@@ -39,6 +40,7 @@ __all__ = [
     "Cause",
     "Client",
     "ClientStream",
+    "Cursor",
     "Desync",
     "Event",
     "Fate",

@@ -19,7 +19,7 @@ from http.client import HTTPConnection, HTTPException
 from typing import Any
 
 from ._keys import NumberedKeys
-from ._types import Receipt, Refused, Unknown
+from ._types import Receipt, Refused, Unknown, parse
 
 _MAX_EVENTS = 1000
 _MAX_BYTES = 1 << 20
@@ -116,7 +116,7 @@ class Outbox:
             if (results := _results(flights[0])) is not None:
                 for call, result in zip(flights.popleft().calls, results, strict=True):
                     if result["status"] == 200:
-                        call.outcome.set_result(Receipt(result["id"], result["position"]))
+                        call.outcome.set_result(parse(Receipt, result))
                     else:
                         failed.append((call, result))
         return failed

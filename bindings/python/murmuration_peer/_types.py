@@ -9,7 +9,7 @@ _T = TypeVar("_T")
 
 @dataclass(frozen=True)
 class Event:
-    """An event in its place. Save `history` and `checksum` with `position`, to resume."""
+    """An event in the order. Save its opaque `place` with your state, and resume after that."""
 
     position: int
     id: str
@@ -19,6 +19,7 @@ class Event:
     history: int = 0
     time_ms: int = 0
     checksum: int = 0
+    place: str = ""
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,7 @@ class Presence:
     history: int = 0
     time_ms: int = 0
     checksum: int = 0
+    place: str = ""
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,7 @@ class LostGap:
     through: int
     history: int = 0
     checksum: int = 0
+    place: str = ""
 
 
 Item = Event | Presence | Time | Desync | LateGap | LostGap
@@ -87,7 +90,7 @@ def parse_item(it: dict[str, Any]) -> Item | None:
     kind = _ITEMS.get((it["type"], it.get("reason")))
     if "payload" in it:
         it["payload"] = base64.b64decode(it["payload"])
-    return parse(kind, {"checksum": 0, **it}) if kind else None
+    return parse(kind, it) if kind else None
 
 
 def parse(kind: type[_T], it: dict[str, Any]) -> _T:
@@ -101,11 +104,12 @@ class Receipt:
 
     id: str
     position: int
+    place: str = ""
 
 
 @dataclass(frozen=True)
 class Fate:
-    """What became of a key. Only one that is `delivered` has an `id` and a `position`.
+    """What became of a key. Only one that is `delivered` has the rest.
 
     `never` holds until the key is published again. `unknown` is for history that the peer lacks.
     """
@@ -113,19 +117,30 @@ class Fate:
     fate: Literal["delivered", "pending", "never", "unknown"]
     id: str | None = None
     position: int | None = None
+    place: str | None = None
 
 
 def parse_fate(it: dict[str, Any]) -> Fate:
-    return Fate(it["fate"], it.get("id"), it.get("position"))
+    return Fate(it["fate"], it.get("id"), it.get("position"), it.get("place"))
 
 
 @dataclass(frozen=True)
 class Snapshot:
-    """The game's state just after the event at `position`. Resume with its `checksum` too."""
+    """The game's state just after the event at `position`. Resume after its `place`."""
 
     position: int
     data: bytes
     checksum: int = 0
+    place: str = ""
+
+
+class Cursor(tuple[Any, ...]):
+    """How far a named consumer has got. Pass its `place` to `events`.
+
+    It is also a tuple of the position, the history and, if one was committed, the checksum.
+    """
+
+    place = "0"
 
 
 State = Literal["joining", "catching_up", "live", "holding", "diverged", "stopped"]
@@ -197,6 +212,8 @@ class Status:
     is_copy: bool
     members: int
     position: int
+    place: str
+    """The place of that position. Read after it to get only what is new."""
     checkpoint: str | None
     time_ms: int
     """The world's time, as far as it has delivered. Keep it out of the game's rules."""

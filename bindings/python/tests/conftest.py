@@ -9,9 +9,14 @@ from pathlib import Path
 
 import pytest
 
-from murmuration_peer import Client
+from murmuration_peer import Client, Peer
 
 PROGRAM = os.environ.get("MURMURATION", "murmuration")
+
+
+def state_at(peer: Peer | Client, at_least: int) -> tuple[int, bytes] | None:
+    snapshot = peer.snapshot(at_least)
+    return (snapshot.position, snapshot.data) if snapshot else None
 
 
 def wait_until(condition: Callable[[], object]) -> None:

@@ -19,7 +19,6 @@ from murmuration_peer import (
     LostGap,
     Receipt,
     Refused,
-    Snapshot,
     StillPending,
     Unknown,
 )
@@ -69,7 +68,7 @@ def test_every_event_arrives_once_though_the_peer_is_killed_mid_call(peers: list
         reading.result()
 
     assert [event.position for event in seen] == list(range(1, len(receipts) + 1))
-    assert {event.payload: Receipt(event.id, event.position) for event in seen} == receipts
+    assert {it.payload: Receipt(it.id, it.position, it.place) for it in seen} == receipts
     assert read(witness.client, []) == seen
 
 
@@ -98,11 +97,14 @@ def test_errors_say_whether_the_event_may_still_be_delivered(peers: list[Daemon]
 
 
 def test_a_snapshot_reaches_a_peer_that_has_none(peers: list[Daemon]) -> None:
-    position = peers[0].client.publish(b"move").result().position
+    receipt = peers[0].client.publish(b"move").result()
+    position = receipt.position
     for peer in peers[:2]:
         next(item for item in peer.client.events() if isinstance(item, Event))
         peer.client.put_snapshot(position, b"\x00state")
-    wait_until(lambda: peers[2].client.snapshot(position) == Snapshot(position, b"\x00state"))
+    wait_until(lambda: peers[2].client.snapshot(position) is not None)
+    assert (it := peers[2].client.snapshot(position))
+    assert (it.position, it.data, it.place) == (position, b"\x00state", receipt.place)
     assert peers[2].client.snapshot(position + 1) is None
 
 
@@ -117,6 +119,7 @@ def test_a_cursor_keeps_its_checksum(peers: list[Daemon]) -> None:
     with pytest.raises(GivenUp):
         client.commit("reader", first.position, first.history, first.checksum ^ 2)
     assert client.cursor("reader") == (first.position, first.history, first.checksum)
+    assert client.cursor("reader").place == first.place
 
 
 def test_a_commit_that_is_not_stored_raises(peers: list[Daemon]) -> None:

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import Daemon, wait_until
+from conftest import Daemon, state_at, wait_until
 
 from murmuration_peer import (
     Client,
@@ -19,7 +19,6 @@ from murmuration_peer import (
     Presence,
     Refused,
     Showdown,
-    Snapshot,
     Time,
     create_world,
 )
@@ -74,7 +73,7 @@ def test_a_game_whose_state_differs_is_told_in_its_stream(peers: list[Daemon]) -
         next(item for item in daemon.client.events() if isinstance(item, Event))
         daemon.client.put_snapshot(1, state)
     assert next(item for item in wrong.events(1) if isinstance(item, Desync)).position == 1
-    wait_until(lambda: wrong.snapshot(1) == Snapshot(1, b"true"))
+    wait_until(lambda: state_at(wrong, 1) == (1, b"true"))
 
 
 def test_the_guides_auction_runs(tmp_path: Path) -> None:
@@ -102,10 +101,14 @@ def test_a_place_or_a_state_of_other_events_is_refused(peers: list[Daemon]) -> N
     reader: Peer | Client
     for reader in (peer, client):
         first = next(it for it in reader.events() if isinstance(it, Event))
-        resumed = reader.events(first.position, first.history, first.checksum)
-        assert next(it for it in resumed if isinstance(it, Event)).position == 2
+        by_parts = reader.events(first.position, first.history, first.checksum)
+        for resumed in (reader.events(first.place), by_parts):
+            assert next(it for it in resumed if isinstance(it, Event)).position == 2
+        with pytest.raises(Refused, match="just as it came"):
+            next(reader.events(first.place + "&after=0"))
         with pytest.raises(GivenUp):
             next(reader.events(first.position, first.history, first.checksum ^ 2))
         with pytest.raises(GivenUp):
             reader.put_snapshot(first.position, b"state", first.history, first.checksum ^ 2)
+        reader.put_snapshot(first.place, b"state")
     peer.stop()

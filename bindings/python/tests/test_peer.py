@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import Daemon, wait_until
+from conftest import Daemon, state_at, wait_until
 
 from murmuration_peer import (
     Event,
@@ -15,7 +15,6 @@ from murmuration_peer import (
     Item,
     Peer,
     Refused,
-    Snapshot,
     StillPending,
     Stopped,
     Unknown,
@@ -60,7 +59,7 @@ def test_it_shares_one_order_with_daemons_and_keeps_its_own(peers: list[Daemon])
     for daemon in peers[:2]:
         next(item for item in daemon.client.events(202) if isinstance(item, Event))
         daemon.client.put_snapshot(200, b"\0state")
-    wait_until(lambda: peer.snapshot(200) == Snapshot(200, b"\0state"))
+    wait_until(lambda: state_at(peer, 200) == (200, b"\0state"))
     peer.stop()
 
 
@@ -116,7 +115,9 @@ def test_a_restart_resumes_after_its_snapshot(tmp_path: Path) -> None:
         peer.publish("never").result()
 
     with enter(tmp_path, "game") as peer:
-        assert peer.snapshot() == Snapshot(1, b"state")
+        assert (snapshot := peer.snapshot())
+        assert (snapshot.position, snapshot.data) == (1, b"state")
+        assert snapshot.place == first.result().place == peer.look_up(first.key).place
         assert events([next(peer.events(after=1))])[0].payload == b"second"
         assert (peer.look_up(first.key).position, peer.look_up("unused").fate) == (1, "never")
         assert peer.publish("first", key=first.key).result(120) == first.result()
@@ -133,8 +134,9 @@ def test_a_trusted_folder_resumes_at_a_snapshot_with_its_checksum(tmp_path: Path
         assert snapshot
         with pytest.raises(Refused, match="needs a checksum"):
             next(peer.events(snapshot.position))
-        stream = peer.events(snapshot.position, checksum=snapshot.checksum)
-        assert events([next(stream)])[0].payload == b"second"
+        by_parts = peer.events(snapshot.position, checksum=snapshot.checksum)
+        for stream in (peer.events(snapshot.place), by_parts):
+            assert events([next(stream)])[0].place == peer.status().place
 
 
 def test_asyncio_loses_nothing_to_a_wait_that_times_out(tmp_path: Path) -> None:

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bookmark, Bytes, Node, OwnerKey, Position};
+use murmuration::{Bytes, Node, OwnerKey, Position};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::request::{Request, bad_request, create_world};
-use crate::{Accepted, Fate, PlayersReport, Problem, Reader, RollReport, ShortfallReport};
+use crate::{Accepted, Fate, Place, PlayersReport, Problem, Reader, RollReport, ShortfallReport};
 
 type Outcome = Result<Answer, Problem>;
 type Stream = Arc<futures_util::lock::Mutex<Reader>>;
@@ -105,7 +105,7 @@ impl Bridge {
             }
             Request::Read { stream, after, history, checksum } => {
                 let node = node?;
-                let after = Bookmark { position: Position(after), history, checksum };
+                let after = after.with(history, checksum)?;
                 let open = || Arc::new(Reader::new(&node, after, true).into());
                 let reader = self.streams().entry(stream).or_insert_with(open).clone();
                 async move { ok(reader.lock().await.next_items().await?) }.boxed()
@@ -113,15 +113,18 @@ impl Bridge {
             Request::Forget { stream } => {
                 ready(ok(self.streams().remove(&stream).map(drop))).boxed()
             }
-            Request::PutSnapshot { position, history, checksum } => {
-                let place = Bookmark { position: Position(position), history, checksum };
+            Request::PutSnapshot { place, history, checksum } => {
+                let place = place.with(history, checksum)?;
                 node?.put_snapshot(place, data).map(|it| ok(it.map(drop)?)).boxed()
             }
             Request::Snapshot { at_least } => {
                 let call = node?.snapshot(Position(at_least));
                 async move {
                     let Some(found) = call.await? else { return ok(()) };
-                    Ok(Answer { data: found.bytes, ..ok((found.position.0, found.checksum))? })
+                    let (place, checksum) = (Place(found.bookmark()), found.checksum);
+                    let about =
+                        json!({"position": found.position, "place": place, "checksum": checksum});
+                    Ok(Answer { data: found.bytes, ..ok(about)? })
                 }
                 .boxed()
             }
@@ -160,7 +163,7 @@ impl Drop for Bridge {
 }
 
 fn status(node: &Node) -> Outcome {
-    let status = node.status();
+    let (status, place) = (node.status(), node.place());
     ok(json!({
         "state": status.phase,
         "cause": status.cause,
@@ -171,7 +174,8 @@ fn status(node: &Node) -> Outcome {
         "is_copy": status.is_copy,
         "members": status.members,
         "shortfall": status.shortfall.as_ref().map(ShortfallReport::from),
-        "position": status.position.0,
+        "position": place.position,
+        "place": Place(place),
         "time_ms": node.time().as_millis() as u64,
         "rules": node.world().rules,
         "history": status.history.0,

@@ -17,6 +17,7 @@
 
 mod bridge;
 mod game;
+mod place;
 mod problem;
 mod reader;
 mod request;
@@ -25,6 +26,7 @@ mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use game::{PlayersReport, RevealedReport, ShowdownCall};
+pub use place::Place;
 pub use problem::Problem;
 pub use reader::Reader;
 pub use roll::{RollReport, ShortfallReport};

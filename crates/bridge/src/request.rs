@@ -11,7 +11,7 @@ use murmuration::{
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{Problem, RollReport, ShowdownCall};
+use crate::{Place, Problem, RollReport, ShowdownCall};
 
 /// One call. `Publish` and `PutSnapshot` also take the bytes that come with it.
 #[derive(Deserialize)]
@@ -47,7 +47,7 @@ pub(crate) enum Request {
     /// The next items of a stream that the caller numbers. Its first read opens it after `after`.
     Read {
         stream: u64,
-        after: u64,
+        after: Place,
         history: Option<HistoryId>,
         checksum: Option<u32>,
     },
@@ -55,7 +55,7 @@ pub(crate) enum Request {
         stream: u64,
     },
     PutSnapshot {
-        position: u64,
+        place: Place,
         history: Option<HistoryId>,
         checksum: Option<u32>,
     },

@@ -3,12 +3,11 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
-    Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, HistoryId, KeyFate, Phase, Position,
-    Receipt, Subscription,
+    Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, KeyFate, Phase, Receipt, Subscription,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Problem;
+use crate::{Place, Problem};
 
 /// An event's bytes, written as base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,12 +34,13 @@ impl<'de> Deserialize<'de> for Payload {
 pub enum Item {
     /// A delivered event.
     Event {
-        /// Its place in the stream.
+        /// Its position in the stream.
         position: u64,
-        /// The history to resume in after it.
+        /// The place to resume after.
+        place: Place,
+        /// A part of that place.
         history: u64,
-        /// The checksum to resume with after it.
-        #[serde(default)]
+        /// A part of that place.
         checksum: u32,
         /// Its name and sort key.
         id: String,
@@ -55,12 +55,13 @@ pub enum Item {
     },
     /// A player joined or left.
     Presence {
-        /// Its place in the stream.
+        /// Its position in the stream.
         position: u64,
-        /// The history to resume in after it.
+        /// The place to resume after.
+        place: Place,
+        /// A part of that place.
         history: u64,
-        /// The checksum to resume with after it.
-        #[serde(default)]
+        /// A part of that place.
         checksum: u32,
         /// Its world time.
         time_ms: u64,
@@ -116,11 +117,12 @@ pub enum GapItem {
         after: u64,
         /// The last missing position.
         through: u64,
-        /// The history to resume in after that.
+        /// The place to resume after.
+        place: Place,
+        /// A part of that place.
         history: u64,
-        /// The checksum to resume with, if the peer needs one.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        checksum: Option<u32>,
+        /// A part of that place.
+        checksum: u32,
         /// The same, for people.
         message: String,
     },
@@ -136,26 +138,23 @@ pub enum GapItem {
 impl Item {
     /// The place to resume after, if this item moves it.
     pub fn resume_after(&self) -> Option<Bookmark> {
-        let (position, history, checksum) = match *self {
-            Self::Event { position, history, checksum, .. }
-            | Self::Presence { position, history, checksum, .. } => (position, history, checksum),
-            Self::Gap(GapItem::Lost { through, history, checksum, .. }) => {
-                (through, history, checksum.unwrap_or(0))
-            }
-            _ => return None,
-        };
-        let checksum = Some(checksum).filter(|&it| it != 0);
-        Some(Bookmark { checksum, ..Bookmark::new(Position(position), HistoryId(history)) })
+        match *self {
+            Self::Event { place, .. }
+            | Self::Presence { place, .. }
+            | Self::Gap(GapItem::Lost { place, .. }) => Some(place.0),
+            _ => None,
+        }
     }
 
     /// The delivery that `stream` has just handed out.
     pub fn new(delivery: Delivery, stream: &Subscription) -> Self {
-        let Bookmark { history, checksum, .. } = stream.bookmark();
+        let place @ Place(Bookmark { history, checksum, .. }) = Place(stream.bookmark());
         let (history, checksum) = (history.unwrap_or_default(), checksum.unwrap_or_default());
         let time_ms = stream.time().as_millis() as u64;
         match delivery {
             Delivery::Event(event) => Self::Event {
                 position: event.position.0,
+                place,
                 history: history.0,
                 checksum,
                 id: event.id.to_string(),
@@ -166,6 +165,7 @@ impl Item {
             },
             Delivery::Presence(presence) => Self::Presence {
                 position: presence.position.0,
+                place,
                 history: history.0,
                 checksum,
                 time_ms,
@@ -173,7 +173,7 @@ impl Item {
                 joined: presence.joined,
             },
             Delivery::Time(time) => Self::Time { time_ms: time.as_millis() as u64 },
-            Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, history, stream.bookmark().checksum)),
+            Delivery::Gap(gap) => Self::Gap(GapItem::new(gap, place)),
         }
     }
 }
@@ -191,7 +191,7 @@ impl From<GivenUp> for Item {
 }
 
 impl GapItem {
-    fn new(gap: Gap, history: HistoryId, checksum: Option<u32>) -> Self {
+    fn new(gap: Gap, place: Place) -> Self {
         match gap {
             Gap::Late { after, count } => Self::Late {
                 after: after.0,
@@ -201,8 +201,9 @@ impl GapItem {
             Gap::Lost { after, through } => Self::Lost {
                 after: after.0,
                 through: through.0,
-                history: history.0,
-                checksum,
+                place,
+                history: place.0.history.unwrap_or_default().0,
+                checksum: place.0.checksum.unwrap_or_default(),
                 message: format!(
                     "positions {} to {through} are outside this peer's retention; load a \
                      snapshot, or read them from a peer that keeps more history",
@@ -218,13 +219,19 @@ impl GapItem {
 pub struct Accepted {
     /// Its name.
     pub id: String,
-    /// Its place in the stream.
+    /// Its position in the stream.
     pub position: u64,
+    /// The place to read on after, for all that follows it.
+    pub place: Place,
 }
 
 impl From<Receipt> for Accepted {
     fn from(receipt: Receipt) -> Self {
-        Self { id: receipt.id.to_string(), position: receipt.position.0 }
+        Self {
+            id: receipt.id.to_string(),
+            position: receipt.position.0,
+            place: Place(receipt.place),
+        }
     }
 }
 

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::params::MAX_SEATS;
 use crate::parcel::{Item, Parcel, ParcelSet};
 use crate::proof::Proof;
 use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Round, Timestamp};
+use crate::vote::Memory;
 
 /// The events that one round delivered. There may be none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +138,13 @@ impl Block {
     /// The hash of the whole history through its round.
     pub fn chain(&self) -> Hash {
         self.chain
+    }
+
+    /// Whether a seat that sealed it had restarted, and had yet to find its fence. If that seat's log was
+    /// trusted, only a later round may say so.
+    pub fn has_restarted_votes(&self) -> bool {
+        let signers = self.proof.iter().flat_map(|it| it.signers.unpack(MAX_SEATS));
+        signers.flatten().any(|it| it.memory != Memory::Sure)
     }
 
     /// The round that it seals.

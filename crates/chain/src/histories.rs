@@ -51,6 +51,11 @@ impl Histories {
         before.map_or(HistoryId::default(), |it| it.terms.history)
     }
 
+    /// The earliest position after which any of them goes on. Each later one may mean several events.
+    pub fn first_branch(&self) -> Option<Position> {
+        self.all().map(|it| it.terms.position).min()
+    }
+
     /// The recoveries of the history that stands, the latest first, as far back as they are known.
     fn standing(&self) -> impl Iterator<Item = &Countersigned> {
         std::iter::successors(self.get(self.latest()), |it| self.get(it.terms.previous))

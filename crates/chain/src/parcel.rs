@@ -342,15 +342,6 @@ impl ParcelSet {
         if self.parcels.len() <= most { self } else { self.parcels[..most].to_vec().into() }
     }
 
-    /// As much of it as a vote can name. A seat that `withholds` events takes no parcel that may hold one.
-    pub fn for_a_vote(self, withholds: bool) -> Self {
-        if !withholds {
-            return self.truncated(MAX_LISTED);
-        }
-        let others = self.parcels.into_iter().filter(|it| !it.header.name.is_ordinary());
-        Vec::from_iter(others.take(MAX_LISTED)).into()
-    }
-
     /// The digest of the set whose parcels have these hashes, in its order. There must be some.
     pub fn digest_of(hashes: &[Hash]) -> Digest {
         Digest(blake3::hash(hashes.as_flattened()).into())

@@ -27,7 +27,7 @@ pub use daemon::{Daemon, init_logging};
 pub use data_dir::Addresses;
 pub use messages::{
     Accepted, Answer, CouncilReport, Cursor, DesyncReport, Fate, GapItem, Item, LinkReport,
-    MAX_BATCH_EVENTS, Outcome, Payload, Problem, Publication, Report, RollReport, ShortfallReport,
-    SnapshotReport,
+    MAX_BATCH_EVENTS, Outcome, Payload, Place, Problem, Publication, Report, RollReport,
+    ShortfallReport, SnapshotReport,
 };
 pub use settings::{LogFormat, PeerArgs, RunArgs};

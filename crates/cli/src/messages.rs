@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use murmuration::{Bookmark, Cause, CouncilStatus, HistoryId, Offer, Phase, Position, Reach};
+use murmuration::{Cause, CouncilStatus, Offer, Phase, Reach};
 pub use murmuration_bridge::{
-    Accepted, Fate, GapItem, Item, Payload, Problem, RollReport, ShortfallReport,
+    Accepted, Fate, GapItem, Item, Payload, Place, Problem, RollReport, ShortfallReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub struct Cursor {
     pub name: String,
     /// The last position that it has dealt with.
     pub position: u64,
+    /// The place to resume after.
+    pub place: Place,
     /// The history of that position, unless the peer could not tell.
     pub history: Option<u64>,
     /// The checksum of that position, if the consumer gave it.
@@ -61,17 +63,6 @@ pub struct Cursor {
     pub checksum: Option<u32>,
     /// What a commit must name. It changes whenever the cursor is deleted or goes back.
     pub generation: u32,
-}
-
-impl Cursor {
-    /// Its place in the stream.
-    pub fn bookmark(&self) -> Bookmark {
-        Bookmark {
-            position: Position(self.position),
-            history: self.history.map(HistoryId),
-            checksum: self.checksum,
-        }
-    }
 }
 
 /// The answer to `GET /v1/ticket`.
@@ -107,6 +98,8 @@ pub struct Report {
     pub checkpoint: Option<String>,
     /// The last position that it delivered.
     pub position: u64,
+    /// The place of that position.
+    pub place: Place,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: u64,
     /// The last position that stands, if a recovery has given up the end of its log.

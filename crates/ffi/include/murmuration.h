@@ -106,7 +106,7 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_NO_HISTORY,
   // A place in the stream is in a history of which the peer's world has not heard.
   MURMURATION_ERROR_CODE_UNKNOWN_HISTORY,
-  // A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+  // A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
   MURMURATION_ERROR_CODE_CHECKSUM_NEEDED,
 };
 #ifndef __cplusplus
@@ -437,15 +437,17 @@ typedef struct {
   uint64_t retention_bytes;
   // How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
   uint64_t relay_bytes_per_s;
-  // The last position that your saved game has applied. 0 is the very beginning.
+  // The `place` of the last item that your saved game has applied. NULL means the position in `after`.
+  const char *place;
+  // The last position that your saved game has applied, if it saved no `place`. 0 is the very beginning.
   uint64_t after;
   // The `history` of the item that had that position, if `has_history` is set.
   uint64_t history;
   // The `checksum` of that item, or 0. With it the stream ends as given up if the peer has other events
   // up to there, as after a restored backup.
   uint32_t checksum;
-  // Whether your saved game knows its history. If not, a data directory that is new, restored or
-  // repaired refuses any position that a recovery has made ambiguous.
+  // Whether your saved game knows its history. With neither that nor a checksum, a position that a
+  // recovery has made ambiguous is refused.
   bool has_history;
   // Whether this is the world's first peer.
   bool found;
@@ -486,12 +488,14 @@ typedef struct {
   MurmurationState state;
   // The cause of that state.
   MurmurationCause cause;
-  // A place in the stream, counted from 1. It is the same at every peer.
+  // A position in the stream, counted from 1. It is the same at every peer.
   uint64_t position;
-  // For an event or a lost gap, the history of that place. Save it with the position.
+  // For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+  // position from any other of that number. Save it with your state, and start with it as `place`.
+  char place[64];
+  // A part of that place.
   uint64_t history;
-  // For an event, a join or a leave, a checksum of all up to that place. Save it too.
-  // A snapshot or a lost gap has one if the peer needs it.
+  // A part of that place.
   uint32_t checksum;
   // How many events a gap stands for.
   uint64_t count;
@@ -523,6 +527,8 @@ typedef struct {
   uint64_t members;
   // The last position that it delivered.
   uint64_t position;
+  // The place of that position.
+  char place[64];
   // The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
   uint64_t time_ms;
   // Its public key.

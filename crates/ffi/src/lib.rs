@@ -14,9 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
-use murmuration::{
-    Bookmark, ErrorCode, HistoryId, OwnerKey, PeerId, Position, Stopped, World, WorldFile,
-};
+use murmuration::{ErrorCode, OwnerKey, PeerId, Position, Stopped, World, WorldFile};
 use peer::Peer;
 use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
 
@@ -75,9 +73,7 @@ pub unsafe extern "C" fn murmuration_start(options: *const Options, peer: *mut *
         required(peer, "peer")?.write(std::ptr::null_mut());
         let given = required(options.cast_mut(), "options")?.as_ref();
         let options = settings::options(given)?;
-        let history = given.has_history.then_some(HistoryId(given.history));
-        let checksum = Some(given.checksum).filter(|&it| it != 0);
-        let after = Bookmark { position: Position(given.after), history, checksum };
+        let after = settings::place(given)?;
         peer.write(Box::into_raw(Box::new(Peer::start(options, after)?)));
         Ok(Code::Ok)
     })

@@ -79,7 +79,7 @@ impl Peer {
             None => self.node.publish(payload),
         };
         self.expect(call, tag, |outcome| match outcome {
-            Ok(receipt) => at(Kind::Accepted, receipt.position),
+            Ok(receipt) => (Item::placed(Kind::Accepted, receipt.place), Bytes::new()),
             Err(PublishError::Unknown) => at(Kind::Unknown, Position(0)),
             Err(refusal) => refused(refusal),
         });
@@ -87,7 +87,9 @@ impl Peer {
 
     pub(crate) fn look_up(&self, key: &str, after: Position, tag: u64) {
         self.expect(self.node.look_up(key.as_bytes(), after), tag, |fate| match fate {
-            Ok(KeyFate::Delivered(receipt)) => at(Kind::Accepted, receipt.position),
+            Ok(KeyFate::Delivered(receipt)) => {
+                (Item::placed(Kind::Accepted, receipt.place), Bytes::new())
+            }
             Ok(KeyFate::Pending) => at(Kind::Pending, Position(0)),
             Ok(KeyFate::Never) => at(Kind::Never, Position(0)),
             Ok(KeyFate::Unknown) | Err(_) => at(Kind::Unknown, Position(0)),
@@ -193,8 +195,7 @@ impl Inbox {
             Some(snapshot) => {
                 (self.applied, self.wake_ups, self.results) =
                     (snapshot.bookmark(), BTreeMap::new(), VecDeque::new());
-                let checksum = snapshot.checksum.unwrap_or(0);
-                (Item { checksum, ..at(Kind::Snapshot, snapshot.position).0 }, snapshot.bytes)
+                (Item::placed(Kind::Snapshot, self.applied), snapshot.bytes)
             }
             None => at(Kind::NoSnapshot, Position(0)),
         };
@@ -216,14 +217,7 @@ impl Inbox {
         let mut applied = |kind, timestamp: Timestamp, peer: PeerId| {
             self.applied = place;
             let (timestamp, broadcaster) = (timestamp.0, peer.0);
-            Item {
-                history,
-                checksum: place.checksum.unwrap_or(0),
-                time_ms,
-                timestamp,
-                broadcaster,
-                ..at(kind, place.position).0
-            }
+            Item { time_ms, timestamp, broadcaster, ..Item::placed(kind, place) }
         };
         let item = match delivery {
             Delivery::Event(Event { id, payload, .. }) => {
@@ -240,13 +234,7 @@ impl Inbox {
                 Item { history, count, ..Item::new(Kind::LateGap) }
             }
             Delivery::Gap(Gap::Lost { after, through }) => {
-                let checksum = place.checksum.unwrap_or(0);
-                Item {
-                    history,
-                    checksum,
-                    count: through.since(after),
-                    ..at(Kind::LostGap, through).0
-                }
+                Item { count: through.since(after), ..Item::placed(Kind::LostGap, place) }
             }
         };
         Ok(Some((item, Bytes::new())))

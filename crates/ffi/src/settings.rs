@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use murmuration::{CouncilSettings, PeerId, World, WorldFile, parse_voters};
+use murmuration::{
+    BadPlace, Bookmark, CouncilSettings, HistoryId, PeerId, Position, World, WorldFile,
+    parse_voters,
+};
 
 use crate::boundary::{Failure, optional_text, parse, text};
 use crate::types::{Options, WorldSettings};
@@ -98,4 +101,19 @@ pub unsafe fn options(given: &Options) -> Result<murmuration::Options, Failure> 
     options.trust_folder = given.trust_folder;
     options.follow_only = given.follow_only;
     Ok(options)
+}
+
+/// Where the stream starts.
+pub(crate) unsafe fn place(given: &Options) -> Result<Bookmark, Failure> {
+    let place = match unsafe { optional_text(given.place, "place") }? {
+        Some(text) => parse(text, "place")?,
+        None => Bookmark::from(Position(given.after)),
+    };
+    let whole = match [0, place.position.0].contains(&given.after) {
+        true => {
+            place.with(given.has_history.then_some(HistoryId(given.history)), Some(given.checksum))
+        }
+        false => Err(BadPlace::Contradictory),
+    };
+    whole.map_err(|error| Failure::argument("place", error))
 }

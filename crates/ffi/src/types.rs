@@ -2,7 +2,7 @@
 
 use std::ffi::c_char;
 
-use murmuration::{Cause, ErrorCode, Node, Phase, Reach};
+use murmuration::{Bookmark, Cause, ErrorCode, Node, Phase, Reach};
 
 /// How a call went. After a negative one, `murmuration_error_code` says what exactly went wrong, and
 /// `murmuration_error` has a sentence for people.
@@ -132,15 +132,17 @@ pub struct Options {
     pub retention_bytes: u64,
     /// How much to carry for players behind NAT. 0 means 20 Mbit/s at a host, and else nothing.
     pub relay_bytes_per_s: u64,
-    /// The last position that your saved game has applied. 0 is the very beginning.
+    /// The `place` of the last item that your saved game has applied. NULL means the position in `after`.
+    pub place: *const c_char,
+    /// The last position that your saved game has applied, if it saved no `place`. 0 is the very beginning.
     pub after: u64,
     /// The `history` of the item that had that position, if `has_history` is set.
     pub history: u64,
     /// The `checksum` of that item, or 0. With it the stream ends as given up if the peer has other events
     /// up to there, as after a restored backup.
     pub checksum: u32,
-    /// Whether your saved game knows its history. If not, a data directory that is new, restored or
-    /// repaired refuses any position that a recovery has made ambiguous.
+    /// Whether your saved game knows its history. With neither that nor a checksum, a position that a
+    /// recovery has made ambiguous is refused.
     pub has_history: bool,
     /// Whether this is the world's first peer.
     pub found: bool,
@@ -222,12 +224,14 @@ pub struct Item {
     pub state: State,
     /// The cause of that state.
     pub cause: Cause,
-    /// A place in the stream, counted from 1. It is the same at every peer.
+    /// A position in the stream, counted from 1. It is the same at every peer.
     pub position: u64,
-    /// For an event or a lost gap, the history of that place. Save it with the position.
+    /// For an event, a join, a leave, a lost gap, a snapshot or an accepted event, the opaque text that tells its
+    /// position from any other of that number. Save it with your state, and start with it as `place`.
+    pub place: [c_char; 64],
+    /// A part of that place.
     pub history: u64,
-    /// For an event, a join or a leave, a checksum of all up to that place. Save it too.
-    /// A snapshot or a lost gap has one if the peer needs it.
+    /// A part of that place.
     pub checksum: u32,
     /// How many events a gap stands for.
     pub count: u64,
@@ -277,6 +281,8 @@ pub struct Status {
     pub members: u64,
     /// The last position that it delivered.
     pub position: u64,
+    /// The place of that position.
+    pub place: [c_char; 64],
     /// The world's time, as far as it has delivered. Show it, but keep it out of the game's rules.
     pub time_ms: u64,
     /// Its public key.
@@ -293,7 +299,20 @@ pub struct Status {
     pub reach_reason: [c_char; 256],
 }
 
+const _: () = assert!(Bookmark::MAX_TEXT_BYTES < 64, "an item has room for a place and its NUL");
+
 impl Item {
+    /// An item about a place in the stream.
+    pub(crate) fn placed(kind: Kind, place: Bookmark) -> Self {
+        Self {
+            position: place.position.0,
+            place: c_text(&place.to_string()),
+            history: place.history.unwrap_or_default().0,
+            checksum: place.checksum.unwrap_or(0),
+            ..Self::new(kind)
+        }
+    }
+
     pub(crate) fn new(kind: Kind) -> Self {
         let (position, history, count, tag, time_ms, timestamp, broadcaster, data, length) =
             Default::default();
@@ -306,6 +325,7 @@ impl Item {
             state,
             cause,
             position,
+            place: [0; 64],
             history,
             checksum: 0,
             count,
@@ -334,7 +354,7 @@ impl From<Phase> for State {
 
 impl Status {
     pub(crate) fn of(node: &Node) -> Self {
-        let status = node.status();
+        let (status, place) = (node.status(), node.place());
         Self {
             state: status.phase.into(),
             cause: status.cause,
@@ -342,7 +362,8 @@ impl Status {
             reach_reason: c_text(&node.reach().to_string()),
             is_copy: status.is_copy,
             members: status.members as u64,
-            position: status.position.0,
+            position: place.position.0,
+            place: c_text(&place.to_string()),
             time_ms: node.time().as_millis() as u64,
             rules: c_text(&node.world().rules),
             id: status.contact.id.0,

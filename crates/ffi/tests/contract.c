@@ -27,6 +27,9 @@ static MurmurationItem next(MurmurationPeer *peer, MurmurationKind kind) {
   }
 }
 
+// The receipt of the first event.
+static MurmurationItem first;
+
 static void bad_arguments_are_errors(MurmurationOptions options, MurmurationPeer *running) {
   MurmurationPeer *peer = running;
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_FAILED && !peer);
@@ -34,6 +37,10 @@ static void bad_arguments_are_errors(MurmurationOptions options, MurmurationPeer
   options.join = "nobody";
   assert(murmuration_start(&options, &peer) == MURMURATION_CODE_BAD_ARGUMENT);
   assert(strstr(murmuration_error(), "join"));
+  options.join = NULL, options.place = "the end";
+  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_BAD_ARGUMENT);
+  options.place = "2", options.after = 1;
+  assert(murmuration_start(&options, &peer) == MURMURATION_CODE_BAD_ARGUMENT);
   assert(murmuration_start(NULL, &peer) == MURMURATION_CODE_BAD_ARGUMENT);
   assert(murmuration_start(&options, NULL) == MURMURATION_CODE_BAD_ARGUMENT);
   assert(murmuration_world_new("\xff") == MURMURATION_CODE_BAD_ARGUMENT);
@@ -53,7 +60,7 @@ static void outcomes_carry_their_tags(MurmurationPeer *peer) {
   assert(item.error == MURMURATION_ERROR_CODE_TOO_LARGE && item.retry_after_ms == 0);
   for (uint64_t tag = 8; tag <= 9; tag++) {
     murmuration_publish(peer, (const uint8_t *)"first", 5, "same key", tag);
-    item = next(peer, MURMURATION_KIND_ACCEPTED);
+    first = item = next(peer, MURMURATION_KIND_ACCEPTED);
     assert(item.tag == tag && item.position == 1);
   }
   murmuration_publish(peer, (const uint8_t *)"a\0b", 3, NULL, 10);
@@ -69,6 +76,7 @@ static void the_stream_follows_on_from_a_snapshot(MurmurationPeer *peer) {
   murmuration_load_snapshot(peer, 1);
   MurmurationItem item = next(peer, MURMURATION_KIND_SNAPSHOT);
   assert(item.position == 1 && item.length == 5 && !memcmp(item.data, "state", 5));
+  assert(!strcmp(item.place, first.place));
   murmuration_load_snapshot(peer, 2);
   next(peer, MURMURATION_KIND_NO_SNAPSHOT);
   assert(next(peer, MURMURATION_KIND_EVENT).position == 2);
@@ -99,6 +107,7 @@ static void a_game_whose_history_is_given_up_is_told(MurmurationPeer *peer, Murm
   MurmurationPeer *bob;
   murmuration_publish(peer, (const uint8_t *)"mine", 4, NULL, 30);
   item = next(peer, MURMURATION_KIND_EVENT);
+  assert(!murmuration_status(peer, &status) && !strcmp(status.place, item.place));
   options.after = item.position, options.history = item.history, options.has_history = true;
   assert(murmuration_leave(peer) == MURMURATION_CODE_OK);
   while (murmuration_poll(peer, &item) == MURMURATION_CODE_OK) continue;
@@ -223,8 +232,9 @@ int main(void) {
   outcomes_carry_their_tags(peer);
   murmuration_free(peer);
 
-  options.after = 1;
-  peer = start_live(options);
+  MurmurationOptions resuming = options;
+  resuming.place = first.place;
+  peer = start_live(resuming);
   MurmurationItem item = next(peer, MURMURATION_KIND_EVENT);
   assert(item.position == 2 && item.length == 3 && !memcmp(item.data, "a\0b", 3));
   the_stream_follows_on_from_a_snapshot(peer);

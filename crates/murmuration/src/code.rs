@@ -104,7 +104,7 @@ pub enum ErrorCode {
     NoHistory,
     /// A place in the stream is in a history of which the peer's world has not heard.
     UnknownHistory,
-    /// A place in the stream needs its checksum, since the world has gone on from a trusted folder.
+    /// A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
     ChecksumNeeded,
 }
 

@@ -10,9 +10,9 @@ use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
-use crate::bookmark::Doubts;
 use crate::data_dir::DataDir;
 use crate::feed::{Cursor, Deliveries};
+use crate::judge::Doubts;
 use crate::log::Log;
 use crate::{LogError, LogStats, Pending, Stopped, lock};
 
@@ -28,7 +28,7 @@ enum Job {
 enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
-    CheckpointAt(Position, oneshot::Sender<Option<bool>>),
+    Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -85,10 +85,10 @@ impl DiskHandle {
         batch
     }
 
-    /// Whether the log has a checkpoint at a position, unless it is closed.
-    pub fn has_checkpoint_at(&self, position: Position) -> Pending<Option<bool>> {
+    /// The log's [checksum](Log::checksum_at) of a position, unless it is closed.
+    pub fn checksum_at(&self, position: Position) -> Pending<Option<Result<Option<u32>, Stopped>>> {
         let (reply, answer) = Pending::new(None);
-        let _ = self.jobs.send(Job::Read(Query::CheckpointAt(position, reply)));
+        let _ = self.jobs.send(Job::Read(Query::Checksum(position, reply)));
         answer
     }
 
@@ -128,7 +128,7 @@ fn serve(
             match job {
                 Job::Append(records) => appends.extend(records),
                 Job::Read(query) => queries.push_back(query),
-                // Doubts only lessen while a peer runs, so the old file errs on the safe side.
+                // The log has the same recoveries, and the next start writes this again.
                 Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
                 Job::Close => open = false,
             }
@@ -142,7 +142,7 @@ fn serve(
             }
             appends.clear();
             let _ = done.send(Done::Synced(synced));
-            log.trim(snapshot)?;
+            dir.trim(&mut log, snapshot)?;
             *lock(stats) = log.stats();
         }
         // One read between commits: appends wait for little, and readers are never starved.
@@ -157,8 +157,9 @@ fn serve(
                 let batch = log.look(|log| log.deliveries(cursor))?;
                 drop(reply.send(batch.map_err(Stopped::unreadable)))
             }
-            Some(Query::CheckpointAt(position, reply)) => {
-                _ = reply.send(Some(log.has_checkpoint_at(position)))
+            Some(Query::Checksum(position, reply)) => {
+                let checksum = log.look(|log| log.checksum_at(position))?;
+                drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
             }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}

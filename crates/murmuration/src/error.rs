@@ -199,7 +199,7 @@ pub enum StartError {
         (Position(0), false) => "after a recovery or a restored backup, this peer cannot vouch for the \
                                  reader's events after position 0".into(),
         (stands, false) => format!("a restored backup or the owner's recovery gave up the events after position {stands} \
-                                    (or may have, if the reader gave no checksum)"),
+                                    (or may have, if the reader gave a bare position)"),
         (stands, true) => format!("the owner's recovery gave up the events after position {stands}"),
     },
     if *.needs_repair { "stop the peer, repair its data directory, start it again, " } else { "" }
@@ -251,13 +251,12 @@ pub enum Stopped {
          none, go back to a snapshot and read on from there"
     )]
     UnknownHistory(HistoryId),
-    /// A place has no checksum, or none that this peer can compare, and a peer may once have been
-    /// started on a trusted folder. If that was only moved, nothing was lost, but no peer can tell a move from
-    /// a restored backup. A checksum of other events gets this too, at a checkpoint's position. The peer is still running.
+    /// A position can mean more than one event, since the owner has recovered the world or a peer was started on a
+    /// trusted folder, and the place has no checksum that this peer can compare. The peer is still running.
     #[error(
         "position {0} needs a checksum that this peer can compare, since it may have had other events, as after a \
-         restored backup; if you left out the one that came with that item or snapshot, give it; if not, what you \
-         have read may not stand, so start from a snapshot or from 0"
+         recovery or a restored backup; give the whole place that came with that item or snapshot; if you did, or \
+         have none, what you have read may not stand, so start from a snapshot or from 0"
     )]
     ChecksumNeeded(Position),
     /// It has seen two proofs that conflict, so it will not be live again.

@@ -38,6 +38,7 @@ mod driver;
 mod error;
 mod feed;
 mod founding;
+mod judge;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
@@ -46,8 +47,10 @@ mod node;
 mod options;
 mod owner;
 mod pending;
+mod places;
 mod presence;
 mod publishing;
+mod receipt;
 mod repair;
 mod roots;
 mod runtime;
@@ -70,13 +73,13 @@ mod world_file;
 pub use bytes::Bytes;
 pub use murmuration_core::{
     Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Gap, HistoryId, KeyFate, LinkStatus, MAX_CERTIFICATE_LIFE,
+    Date, Desync, Event, EventId, Gap, HistoryId, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Receipt, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp,
-    Validity, World,
+    Position, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp, Validity,
+    World,
 };
 
-pub use bookmark::Bookmark;
+pub use bookmark::{BadPlace, Bookmark};
 pub use code::{Coded, ErrorCode};
 pub use data_dir::{peer_id, verify_log};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
@@ -89,6 +92,7 @@ pub use owner::describe_recovery;
 pub use pending::Pending;
 pub use presence::{Players, Presence};
 pub use publishing::Publication;
+pub use receipt::{KeyFate, Receipt};
 pub use repair::{Repaired, repair};
 pub use roots::{NamedContact, NewRoots};
 #[doc(hidden)]

@@ -57,12 +57,7 @@ pub(crate) fn finish(dir: &DataDir) -> Result<Option<Repaired>, StartError> {
     }
     let Some(Plan { branch, head, notes }) = dir.load(PLAN)? else { return Ok(None) };
     let (stands, mut doubts) = (branch.position, dir.doubts()?);
-    let (first, last) = doubts.dropped.unwrap_or((stands, head));
-    doubts.dropped = doubts.dropped.filter(|_| head <= stands);
-    doubts.dropped =
-        doubts.dropped.or((head > stands).then_some((first.min(stands), last.max(head))));
-    // The log may be cut to before the game's position, and then miss that a later recovery gave that up.
-    doubts.begin(Record::histories(&notes).latest());
+    doubts.note_fork(stands, if head > stands { head } else { Position(0) });
     dir.set_doubts(&doubts)?;
 
     // Its checkpoint and its members may be of the history that was given up.

@@ -15,6 +15,8 @@ pub(crate) struct Opened {
     pub log: Log,
     /// The log from its last checkpoint on.
     pub recovered: Vec<Record>,
+    /// That of the log's last position.
+    pub checksum: Option<u32>,
     pub snapshot_store: SnapshotStore,
     /// Whether the key is known never to have written to a log.
     pub never_ran: bool,
@@ -50,13 +52,16 @@ pub(crate) fn open(
     }
     let snapshot_store = dir.snapshot_store(&recovered)?;
     // This needs no room on the disk, and all that follows does.
-    log.trim(snapshot_store.manifests().last().map(|newest| newest.offer().position))?;
+    dir.trim(&mut log, snapshot_store.manifests().last().map(|newest| newest.offer().position))?;
     let usage = dir.vet(options, &mut log, &mut recovered)?;
+    let head = log.head();
+    let checksum = log.look(|log| log.checksum_at(head))??;
     let has_run_here = has_been_here && usage == Usage::Surely;
     Ok(Opened {
         dir,
         log,
         recovered,
+        checksum,
         snapshot_store,
         never_ran: usage == Usage::Never,
         has_run_here,

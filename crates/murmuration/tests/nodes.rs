@@ -92,8 +92,11 @@ fn a_reader_resumes_across_a_restart_with_nothing_twice_and_nothing_skipped() {
     until(|| restarted.status().phase == Phase::Live);
     receipts.extend(publish(&restarted, 5));
     seen.extend(events(&mut restarted.subscribe(Position(4)), 11));
-    let seen = seen.iter().map(|event| Receipt { id: event.id, position: event.position });
-    assert_eq!(seen.collect::<Vec<_>>(), receipts);
+    let seen = seen.iter().map(|event| (event.id, event.position));
+    assert_eq!(
+        Vec::from_iter(seen),
+        Vec::from_iter(receipts.iter().map(|it| (it.id, it.position)))
+    );
 }
 
 #[test]

@@ -48,9 +48,10 @@ fn live(node: Node) -> Node {
 
 /// Publishes an event, and stores a snapshot after it whose bytes are the event's.
 fn play(node: &Node, state: &'static str) -> Snapshot {
-    let position = answer(node.publish(state)).unwrap().position;
-    answer(node.put_snapshot(position, state)).unwrap();
-    Snapshot { position, bytes: state.into(), checksum: None }
+    let place @ Bookmark { position, history, checksum } =
+        answer(node.publish(state)).unwrap().place;
+    answer(node.put_snapshot(place, state)).unwrap();
+    Snapshot { position, bytes: state.into(), history, checksum }
 }
 
 fn snapshot(node: &Node) -> Option<Snapshot> {
@@ -142,10 +143,7 @@ fn a_game_whose_state_differs_is_told_and_gets_the_worlds() {
     wrong.stop().wait();
     let wrong = start(&world, &dirs[2], Some(&host));
     assert_eq!(answer(wrong.desynced()).unwrap(), desync);
-    assert_eq!(
-        fetch(&wrong),
-        Snapshot { position: first.position, bytes: "true".into(), checksum: None }
-    );
+    assert_eq!(fetch(&wrong), Snapshot { bytes: "true".into(), ..first });
     assert_eq!((wrong.status().desync, wrong.snapshots()), (None, host.snapshots()));
     assert!(host_told.try_take().is_none());
 }

@@ -8,12 +8,12 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
-use murmuration::{Bookmark, HistoryId, Node, Position, Stopped};
+use murmuration::{BadPlace, Bookmark, HistoryId, Node};
 use serde::{Deserialize, Serialize};
 
 use super::cursor_file::{Cursors, MAX_CURSORS};
 use super::{ApiError, Shared, request};
-use crate::Cursor;
+use crate::{Cursor, Place};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -36,14 +36,15 @@ fn checked(name: Name) -> Result<String, ApiError> {
 
 fn describe(cursors: &Cursors, name: &str) -> Result<Cursor, ApiError> {
     let generation = cursors.generation(name);
-    let Some(&Bookmark { position, history, checksum }) = cursors.places.get(name) else {
+    let Some(&place) = cursors.places.get(name) else {
         let mut missing =
             ApiError::not_found(format!("there is no cursor {name}; a PUT creates it"));
         missing.problem.generation = Some(generation);
         return Err(missing);
     };
-    let history = history.map(|history| history.0);
-    Ok(Cursor { name: name.into(), position: position.0, history, checksum, generation })
+    let Bookmark { position, history, checksum } = place;
+    let (position, history) = (position.0, history.map(|history| history.0));
+    Ok(Cursor { name: name.into(), position, place: Place(place), history, checksum, generation })
 }
 
 #[derive(Serialize)]
@@ -62,24 +63,39 @@ pub(super) async fn get(State(api): Shared, name: Name) -> Result<Json<Cursor>, 
     describe(&api.cursors.read(&api.node)?, &name).map(Json)
 }
 
+/// Any item that has a place will do for one.
+#[derive(Deserialize)]
+struct Commit {
+    place: Option<Place>,
+    position: Option<Place>,
+    history: Option<HistoryId>,
+    checksum: Option<u32>,
+    generation: Option<u32>,
+}
+
+impl Commit {
+    fn place(&self) -> Result<Bookmark, ApiError> {
+        let missing =
+            || ApiError::bad_request("give the `place` of the last item that is dealt with");
+        let Place(place) = self.place.or(self.position).ok_or_else(missing)?;
+        if self.position.is_some_and(|it| it.0.position != place.position) {
+            return Err(BadPlace::Contradictory.into());
+        }
+        Ok(place.with(self.history, self.checksum)?)
+    }
+}
+
 pub(super) async fn put(
     State(api): Shared,
     name: Name,
     body: Body,
 ) -> Result<Json<Cursor>, ApiError> {
-    #[derive(Deserialize)]
-    struct Commit {
-        position: Position,
-        history: Option<HistoryId>,
-        checksum: Option<u32>,
-        generation: Option<u32>,
-    }
     let name = checked(name)?;
     // The body may take a minute to come.
     let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
-    let Commit { position, history, checksum, generation } = request::json(body, 1024).await?;
-    let checksum = checksum.filter(|&it| it != 0);
-    let place = verify(&api.node, Bookmark { position, history, checksum }).await?;
+    let commit: Commit = request::json(body, 1024).await?;
+    let place @ Bookmark { position, checksum, .. } = verify(&api.node, commit.place()?).await?;
+    let generation = commit.generation;
 
     let mut turn = api.cursors.take_turn(&api.node).await?;
     let cursors = &mut turn.cursors;
@@ -119,16 +135,12 @@ pub(super) async fn put(
 
 /// The same place with its history, if this peer has delivered those very events.
 async fn verify(node: &Node, place: Bookmark) -> Result<Bookmark, ApiError> {
-    let (place, status) = (node.check(place)?, node.status());
-    if place.history.is_none_or(|it| it > status.history) {
-        return Err(Stopped::UnknownHistory(place.history.unwrap_or(status.history)).into());
-    } else if place.position > status.position {
+    node.verify(place).await?.ok_or_else(|| {
+        let delivered = node.place().position;
         let message =
-            format!("this peer is at position {}; commit only what it delivered", status.position);
-        return Err(ApiError::new(StatusCode::CONFLICT, "not_delivered", message));
-    }
-    node.compare(place).await?;
-    Ok(place)
+            format!("this peer is at position {delivered}; commit only what it delivered");
+        ApiError::new(StatusCode::CONFLICT, "not_delivered", message)
+    })
 }
 
 fn moved(what: String) -> ApiError {

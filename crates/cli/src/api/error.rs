@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use murmuration::{GivenUp, PublishError, Refused, Stopped};
+use murmuration::{BadPlace, GivenUp, PublishError, Refused, Stopped};
 
 use crate::Problem;
 
@@ -46,6 +46,12 @@ impl ApiError {
 impl From<Refused> for ApiError {
     fn from(refused: Refused) -> Self {
         PublishError::from(refused).into()
+    }
+}
+
+impl From<BadPlace> for ApiError {
+    fn from(error: BadPlace) -> Self {
+        Self::bad_request(error)
     }
 }
 

@@ -58,6 +58,7 @@ impl Api {
         });
         let totals =
             TOTALS.iter().map(|(name, _, of)| (name.to_string(), of(&status.counters, &stats)));
+        let place = self.node.place();
         Report {
             state: status.phase,
             history: status.history.0,
@@ -68,7 +69,8 @@ impl Api {
             members: status.members as u64,
             council: (&status.council).into(),
             checkpoint: status.checkpoint.map(|id| id.to_string()),
-            position: status.position.0,
+            position: place.position.0,
+            place: crate::Place(place),
             retained_after: stats.log.retained_after.0,
             retained_bytes: stats.log.retained_bytes,
             round: status.round.0,

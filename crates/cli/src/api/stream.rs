@@ -14,12 +14,12 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
-use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Phase, Position, States, Stopped};
+use murmuration::{Bookmark, Cause, GivenUp, HistoryId, Phase, States, Stopped};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Api, ApiError, Shared, cursors, request};
-use crate::{Item, Problem};
+use crate::{Item, Place, Problem};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 /// A read that fails is repeated for as long as clients repeat a call, and this often.
@@ -29,7 +29,7 @@ const REREAD_PAUSE: Duration = Duration::from_millis(200);
 /// Where a stream starts, and whether it follows the clock.
 #[derive(Deserialize)]
 pub(super) struct Start {
-    after: Option<Position>,
+    after: Option<Place>,
     history: Option<HistoryId>,
     checksum: Option<u32>,
     cursor: Option<String>,
@@ -39,11 +39,7 @@ pub(super) struct Start {
 
 impl Start {
     pub fn place(&self, api: &Api) -> Result<Option<Bookmark>, ApiError> {
-        let after = self.after.map(|position| Bookmark {
-            position,
-            history: self.history,
-            checksum: self.checksum.filter(|&it| it != 0),
-        });
+        let after = self.after.map(|it| it.0.with(self.history, self.checksum)).transpose()?;
         let Some(name) = &self.cursor else { return Ok(after) };
         cursors::check_name(name)?;
         Ok(Some(api.cursors.read(&api.node)?.places.remove(name).or(after).unwrap_or_default()))
@@ -65,10 +61,8 @@ impl Reader {
     pub async fn new(api: Arc<Api>, after: Bookmark, clock: bool) -> Result<Self, ApiError> {
         api.node.check(after)?;
         // The stream compares too, and tells of any other outcome, or of one that a slow disk holds up.
-        // In a history of which the peer has yet to hear, the position may have another event.
-        if after.history <= Some(api.node.status().history)
-            && let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
-                timeout(HEARTBEAT, api.node.compare(after)).await
+        if let Ok(Err(refusal @ Stopped::ChecksumNeeded(_))) =
+            timeout(HEARTBEAT, api.node.verify(after)).await
         {
             return Err(refusal.into());
         }
@@ -162,7 +156,8 @@ pub(super) async fn events(
 ) -> Result<Response, ApiError> {
     let start = request::query::<Start>(&uri)?;
     let after = last_event_id(&headers)?.map_or_else(|| start.place(&api), |it| Ok(Some(it)))?;
-    let advice = "say where to start, with after=POSITION (0 is the beginning) or cursor=NAME";
+    let advice =
+        "say where to start, with after=PLACE, after=POSITION (0 is the beginning) or cursor=NAME";
     let after = after.ok_or_else(|| ApiError::bad_request(advice))?;
     let reader = Reader::new(api, after, start.clock).await?;
 
@@ -187,26 +182,9 @@ pub(super) async fn events(
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
-/// An event's ID is `POSITION@HISTORY:CHECKSUM`. A gap has no checksum, and leaves out a world's first history.
-fn event_id(Bookmark { position, history, checksum }: Bookmark) -> String {
-    match (history.unwrap_or_default(), checksum) {
-        (history, Some(checksum)) => format!("{position}@{history}:{checksum}"),
-        (HistoryId(0), None) => position.to_string(),
-        (history, None) => format!("{position}@{history}"),
-    }
-}
-
 fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
-    let Some(id) = headers.get("last-event-id") else { return Ok(None) };
-    let place = id.to_str().ok().and_then(|id| {
-        let (position, rest) = id.split_once('@').unwrap_or((id, "0"));
-        let (history, checksum) = rest.split_once(':').unwrap_or((rest, "0"));
-        let place =
-            Bookmark::new(Position(position.parse().ok()?), HistoryId(history.parse().ok()?));
-        Some(Bookmark { checksum: Some(checksum.parse().ok()?).filter(|&it| it != 0), ..place })
-    });
-    let advice = "Last-Event-ID must be a position, POSITION@HISTORY or POSITION@HISTORY:CHECKSUM";
-    place.map(Some).ok_or_else(|| ApiError::bad_request(advice))
+    let place = headers.get("last-event-id").map(|id| id.to_str().unwrap_or_default().parse());
+    place.transpose().map_err(|error| ApiError::bad_request(format!("Last-Event-ID: {error}")))
 }
 
 fn write_line(item: &Item, out: &mut Vec<u8>) {
@@ -224,7 +202,7 @@ fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {
         Item::Refusal(_) => "refusal",
         Item::Heartbeat { .. } | Item::Unknown => "heartbeat",
     };
-    let id = item.resume_after().map(|it| format!("id: {}\n", event_id(it))).unwrap_or_default();
+    let id = item.resume_after().map(|it| format!("id: {it}\n")).unwrap_or_default();
     write!(out, "event: {kind}\n{id}data: ").expect("memory takes every write");
     write_line(item, out);
     out.push(b'\n');

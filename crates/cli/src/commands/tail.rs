@@ -1,6 +1,5 @@
 //! `murmuration tail`.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -15,9 +14,9 @@ const RECONNECT: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Start after this position; 0 is the very beginning [default: the last 10 events]
-    #[arg(long, value_name = "POSITION")]
-    after: Option<u64>,
+    /// Start after this place, as `--json` prints it, or position; 0 is the very beginning [default: the last 10 events]
+    #[arg(long, value_name = "PLACE")]
+    after: Option<Bookmark>,
 
     /// The history that the position was read in, as `--json` prints it
     #[arg(long, value_name = "HISTORY", requires = "after")]
@@ -25,7 +24,7 @@ pub struct Args {
 
     /// The checksum of that position, likewise; with it, other events up to there are an error
     #[arg(long, value_name = "CHECKSUM", requires = "after")]
-    checksum: Option<NonZeroU32>,
+    checksum: Option<u32>,
 
     /// Start from this cursor in the peer, and move it as events are printed
     #[arg(long, value_name = "NAME")]
@@ -69,13 +68,12 @@ impl Args {
         }
     }
 
-    async fn start(&self, client: &Client) -> Result<(Bookmark, u32), ClientError> {
+    async fn start(&self, client: &Client) -> anyhow::Result<(Bookmark, u32)> {
         let status = client.status().await?;
         let recent = status.position.saturating_sub(RECENT_EVENTS).max(status.retained_after);
         let recent = Bookmark::new(Position(recent), HistoryId(status.history));
-        let (history, checksum) = (self.history.map(HistoryId), self.checksum.map(u32::from));
-        let after =
-            self.after.map(|after| Bookmark { position: Position(after), history, checksum });
+        let history = self.history.map(HistoryId);
+        let after = self.after.map(|it| it.with(history, self.checksum)).transpose()?;
         let Some(name) = &self.cursor else { return Ok((after.unwrap_or(recent), 0)) };
         let (stored, generation) = client.cursor(name).await?;
         Ok((stored.or(after).unwrap_or_default(), generation))

@@ -98,7 +98,7 @@ fn a_cursor_only_moves_forward_and_survives_a_kill() {
     let peer = world.start("a", "").live();
     assert_eq!(
         peer.get("/v1/cursors").ok(),
-        json!({ "cursors": [{ "name": "ledger", "position": 3, "history": 0, "generation": 0 }] })
+        json!({ "cursors": [{ "name": "ledger", "position": 3, "place": "3@0", "history": 0, "generation": 0 }] })
     );
     assert_eq!(peer.items("cursor=ledger&after=1").next().unwrap()["position"], 4);
     assert!(world.succeeds("tail --data a --cursor ledger -n 1").starts_with("       4  "));

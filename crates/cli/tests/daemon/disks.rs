@@ -50,7 +50,7 @@ impl Peer {
 }
 
 fn delivered(receipt: &Value) -> Value {
-    json!({ "fate": "delivered", "id": receipt["id"], "position": receipt["position"] })
+    json!({ "fate": "delivered", "id": receipt["id"], "position": receipt["position"], "place": receipt["place"] })
 }
 
 #[test]
@@ -296,7 +296,7 @@ fn a_trusted_folder_asks_for_checksums_and_gives_one_with_a_snapshot() {
 }
 
 #[test]
-fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_stays() {
+fn a_place_just_before_a_trusted_log_is_served_or_else_refused_on_every_route() {
     let world = World::with(FAST);
     let host = world.start("a", "--found --retention-mib 1").live();
     let (mut stream, mut events) = (host.events(0), BTreeMap::new());
@@ -306,12 +306,18 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_st
         (host.status()["retained_after"] != 0).then_some(())
     });
     drop(host);
-    let host = world.start("a", "").live();
+    let host = world.start("a", "--trust-folder").live();
     let edge = host.status()["retained_after"].as_u64().unwrap();
     let checksum = &events[&edge]["checksum"];
     commit(&host, &json!({ "position": edge, "history": 0, "checksum": checksum }));
+    assert_eq!(first_at_cursor(&host), events[&(edge + 1)]);
+    let other = format!("after={edge}&checksum={}", checksum.as_u64().unwrap() ^ 2);
+    assert_eq!(host.items(&other).next().unwrap()["reason"], "given_up");
+
+    // An earlier release kept no checksum of what it dropped.
     drop(host);
-    let host = world.start("a", "--trust-folder").live();
+    world.shell("rm a/log-edge");
+    let host = world.start("a", "").live();
     let (place, id) = (format!("after={edge}&checksum={checksum}"), format!("{edge}@0:{checksum}"));
     for (path, headers) in [
         (format!("events?{place}"), &[][..]),
@@ -330,14 +336,12 @@ fn a_place_just_before_a_trusted_log_is_refused_on_every_route_and_its_cursor_st
 /// A recovery may have put another event at that position, and then the reader's checksum is true.
 #[test]
 fn a_checksum_is_not_refused_before_the_peer_has_heard_of_its_history() {
-    let world = World::with(FAST);
+    let world = World::new();
     let host = world.found("a");
-    host.publish_all(&payloads(96, 16 * 1024));
-    let ask = |query| host.send(&format!("GET /v1/events?checksum=1&{query}"), &[], b"").unwrap();
-    let checkpoint = eventually("a checkpoint", || {
-        (1..=96).rev().find(|it| ask(format!("after={it}")).status() == 409)
-    });
-    assert_eq!(ask(format!("after={checkpoint}&history=1")).status(), 200);
+    (0..2).for_each(|_| _ = host.publish(b"sold the island").ok());
+    let first = |query| openapi::parse("Item", &host.lines(query, &[]).next().unwrap());
+    assert_eq!(first("after=1&checksum=1")["reason"], "given_up");
+    assert_eq!(first("after=1&checksum=1&history=1")["type"], "heartbeat");
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod keys;
 mod openapi;
 mod operating;
 mod owner;
+mod places;
 mod refusals;
 mod reopening;
 mod roots;

@@ -112,8 +112,11 @@ fn every_described_operation_is_served_and_guarded() {
 #[test]
 fn the_check_catches_a_missing_a_mistyped_and_an_undescribed_field() {
     let check = |text| validate("/components/schemas/Cursor", &serde_json::from_str(text).unwrap());
-    assert!(check(r#"{"name": "a", "position": 1}"#).is_ok());
-    assert!(check(r#"{"name": "a"}"#).is_err());
-    assert!(check(r#"{"name": "a", "position": "1"}"#).is_err());
-    assert!(check(r#"{"name": "a", "position": 1, "extra": 1}"#).is_err());
+    assert!(check(r#"{"name": "a", "position": 1, "place": "1", "generation": 0}"#).is_ok());
+    assert!(check(r#"{"name": "a", "place": "1", "generation": 0}"#).is_err());
+    assert!(check(r#"{"name": "a", "position": "1", "place": "1", "generation": 0}"#).is_err());
+    assert!(
+        check(r#"{"name": "a", "position": 1, "place": "1", "generation": 0, "extra": 1}"#)
+            .is_err()
+    );
 }

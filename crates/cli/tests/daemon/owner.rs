@@ -146,7 +146,8 @@ fn a_client_whose_events_were_given_up_is_told_before_and_after_the_repair() {
     drop(a);
     go_on_alone(&b, "b");
     let history = b.events(1).next().unwrap()["history"].clone();
-    b.call("PUT /v1/cursors/game", &[], br#"{"position": 2}"#).ok();
+    let body = format!(r#"{{"position": 2, "history": {history}}}"#);
+    b.call("PUT /v1/cursors/game", &[], body.as_bytes()).ok();
     drop(b);
     let a = world.start("a", "");
     go_on_alone(&a, "a");

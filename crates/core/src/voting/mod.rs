@@ -170,10 +170,6 @@ impl Voting {
             cx.progress.excuse(net.now);
         }
         let is_moving = !cx.progress.is_stalled(net);
-        // No position may be used again before the guests can know that, which its hello tells them.
-        let withholds = restart.fence().was_trusted
-            && !restart.fence().is_known()
-            && !ledger.may_reuse_positions();
 
         // Drafts come in order, so one is lost, or its round was empty, if a later one has come.
         let last = |is_it: fn(&OpenRound) -> bool| {
@@ -220,7 +216,7 @@ impl Voting {
                 }
             } else if is_wanted {
                 if open.attempt() > 0 || room > 0 || round == ledger.head + 1 || is_quiet {
-                    let has_begun = open.prevote(net, ledger, timing, (unsettled, withholds));
+                    let has_begun = open.prevote(net, ledger, timing, unsettled);
                     room -= usize::from(has_begun).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {

@@ -88,7 +88,7 @@ fn every_peer_knows_of_trusted_logs_once_more_seats_than_may_lie_have_them() {
 
 /// The host's word is in its hello, which need not be in the first round that it seals.
 #[test]
-fn a_guest_delivers_no_event_before_it_knows_of_its_hosts_trusted_start() {
+fn a_guest_delivers_no_event_unwarned_before_it_knows_of_its_hosts_trusted_start() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(1));
     village.houses[1].expired = Some(Vec::new());
     village.cut_power(0);
@@ -98,13 +98,30 @@ fn a_guest_delivers_no_event_before_it_knows_of_its_hosts_trusted_start() {
     while village.story(1).is_empty() {
         village.run(0.001);
     }
-    assert!(village.with(1, |peer, _| peer.may_reuse_positions()), "it delivers before it knows");
+    assert_warned_until_it_knows(&mut village, 1);
 }
 
-/// A seat that was not trusted holds no event back, and may have its way in a contested round.
+/// From its first event until it knows of a trusted start, each round shows that a restarted seat sealed it.
+/// A reader that gives no checksum waits for as long.
+fn assert_warned_until_it_knows(village: &mut Village, guest: usize) {
+    for _ in 0..20_000 {
+        if village.with(guest, |peer, _| peer.may_reuse_positions()) {
+            return;
+        }
+        let blocks = village.houses[guest].disk.iter().filter_map(|record| match record {
+            Record::Block(block) => Some(block),
+            _ => None,
+        });
+        let mut since = blocks.skip_while(|block| block.events().is_empty());
+        assert!(since.all(|block| block.has_restarted_votes()), "it delivers before it knows");
+        village.run(0.001);
+    }
+    panic!("it never hears of the trusted start");
+}
+
+/// A contested round may seal events before that hello.
 #[test]
-#[should_panic(expected = "it delivers before it knows")]
-fn known_issue_a_guest_delivers_an_event_before_it_knows_that_one_of_its_hosts_was_trusted() {
+fn nor_before_it_knows_that_one_of_its_hosts_was_trusted() {
     for turn in 0..40 {
         let mut village = Village::with_settings(4, |it| it.followers.extend([2, 3]));
         village.houses[2].expired = Some(Vec::new());
@@ -126,8 +143,7 @@ fn known_issue_a_guest_delivers_an_event_before_it_knows_that_one_of_its_hosts_w
                 break;
             }
         }
-        let knows = village.with(2, |peer, _| peer.may_reuse_positions());
-        assert!(knows, "it delivers before it knows");
+        assert_warned_until_it_knows(&mut village, 2);
     }
 }
 

@@ -20,20 +20,21 @@ fn a_game_whose_events_were_given_up_is_told_however_it_resumes() {
     // Each goes on without the other, and Ann's recovery is the later.
     ann.stop().wait();
     game.go_on_alone(&bob, &["Bob's island", "Bob's ship"]);
-    bob.put_snapshot(Position(3), "Bob's world").wait().unwrap();
+    bob.put_snapshot(bob.place(), "Bob's world").wait().unwrap();
     let mut stream = bob.subscribe(Position(1));
     assert_eq!(next(&mut stream).unwrap(), "Bob's island");
-    let (saved, id) = (stream.bookmark(), bob.id());
+    let (saved, last, id) = (stream.bookmark(), bob.place(), bob.id());
     bob.stop().wait();
     assert_eq!(repair(&game.dir.path().join("bob")).unwrap(), None, "it has heard of nothing");
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["Ann's island", "Ann's ship", "Ann's port", "Ann's fort"]);
-    assert_eq!(next(&mut ann.subscribe(Position(2))).unwrap(), "Ann's ship");
+    assert_eq!(read(&mut ann.subscribe(Position(2))), Err(Refusal::ChecksumNeeded(2)));
 
     // A reader that is running is told, and so is one that has yet to reach the branch.
     let bob = game.start("bob", Some(&ann));
     let told = GivenUp { stands: Position(1), needs_repair: true };
-    assert_eq!(next(&mut bob.subscribe(Position(3))), Err(told));
+    assert_eq!(next(&mut bob.subscribe(last)), Err(told));
+    assert_eq!(next(&mut bob.subscribe(last.position)), Err(told));
     let mut stream = bob.subscribe(Position(0));
     assert_eq!([next(&mut stream), next(&mut stream)], [Ok("before".into()), Err(told)]);
     assert!(matches!(repair(&game.dir.path().join("bob")), Err(StartError::DirectoryInUse(_))));
@@ -55,25 +56,22 @@ fn a_game_whose_events_were_given_up_is_told_however_it_resumes() {
     assert_eq!(next(&mut bob.subscribe(saved)), told);
     assert_eq!(next(&mut bob.subscribe(saved.position)), told);
     assert_eq!(next(&mut bob.subscribe(stream.bookmark())).unwrap(), "Ann's ship");
-    assert_eq!(next(&mut bob.subscribe(Position(4))).unwrap(), "Ann's fort");
+    assert_eq!(read(&mut bob.subscribe(Position(4))), Err(Refusal::ChecksumNeeded(4)));
     bob.put_snapshot(Position(3), "Ann's world").wait().unwrap();
     let snapshot = bob.snapshot(Position(0)).wait().unwrap().unwrap();
-    assert_eq!(next(&mut bob.subscribe(snapshot.position)).unwrap(), "Ann's port");
+    assert_eq!(next(&mut bob.subscribe(snapshot.bookmark())).unwrap(), "Ann's port");
 
-    // A new folder, or one whose log was thrown away, does not know where a bare position is from.
+    // A new folder, or one whose log was thrown away, takes bare positions only up to the branch.
     bob.stop().wait();
     fs::remove_dir_all(game.dir.path().join("bob/log")).unwrap();
-    let told = Err(GivenUp { stands: Position(0), needs_repair: false });
-    for name in ["bob", "new"] {
+    for name in ["bob", "bob", "new", "new"] {
         let node = game.start(name, Some(&ann));
-        assert_eq!(next(&mut node.subscribe(Position(4))), told);
+        assert_eq!(read(&mut node.subscribe(Position(4))), Err(Refusal::ChecksumNeeded(4)));
         assert!(next(&mut node.subscribe(saved)).is_err());
         assert_eq!(next(&mut node.subscribe(stream.bookmark())).unwrap(), "Ann's ship");
-        assert_eq!(next(&mut node.subscribe(Position(4))), told);
         assert_eq!(next(&mut node.subscribe(Position(0))).unwrap(), "before");
-        node.stop().wait();
-        let node = game.start(name, Some(&ann));
-        assert_eq!(next(&mut node.subscribe(Position(4))).unwrap(), "Ann's fort");
+        assert_eq!(next(&mut node.subscribe(Position(1))).unwrap(), "Ann's island");
+        assert_eq!(read(&mut node.subscribe(Position(4))), Err(Refusal::ChecksumNeeded(4)));
         node.stop().wait();
     }
 }
@@ -120,7 +118,8 @@ fn a_new_log_refuses_a_bare_position_past_the_branch_of_a_recovery_that_lost() {
     let mut options = Options::new(game.world.clone(), game.dir.path().join("ann"));
     options.join.push(bob.status().contact.into());
     let ann = game.run(options);
-    let resumed = next(&mut ann.subscribe(Position(3)));
+    until(|| ann.status().position == Position(4));
+    let resumed = read(&mut ann.subscribe(Position(3)));
     assert!(resumed.is_err(), "after Ann's island and Ann's ship it reads {resumed:?}");
 }
 
@@ -244,20 +243,23 @@ fn after_a_trusted_start_positions_need_their_checksums_for_good() {
 
 /// The folder was only moved, so no event was given up.
 #[test]
-#[should_panic(expected = "a position that it has served is refused")]
-fn known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
+fn a_trusted_folder_takes_every_place_that_it_has_handed_out() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
-    let after = |node: &Node, position| {
-        let read = read(&mut node.subscribe(Position(position)));
-        read.expect("a position that it has served is refused")
+    let (item, last) = (after_the_first(&ann).bookmark(), ann.place());
+    let receipt = answer(ann.publish_with_key("bid", b"key")).unwrap();
+    publish(&ann, &["outbid"]);
+    let check = |node: &Node| {
+        for (place, next) in [(item, "moved"), (last, "bid"), (receipt.place, "outbid")] {
+            let saved: Bookmark = place.to_string().parse().unwrap();
+            assert_eq!(read(&mut node.subscribe(saved)).unwrap(), next);
+        }
+        assert_eq!(answer(node.look_up(b"key", Position(0))).unwrap(), KeyFate::Delivered(receipt));
+        node.place()
     };
-    let early = read(&mut ann.subscribe(Position(2)));
-    assert_eq!(after(&ann, 1), "moved");
-    assert_eq!(early, Err(Refusal::ChecksumNeeded(2)));
-    assert_eq!(after(&ann, 2), "on we go");
+    let end = check(&ann);
     ann.stop().wait();
-    assert_eq!(after(&game.start("ann", None), 2), "on we go");
+    assert_eq!(check(&game.start("ann", None)), end);
 }
 
 #[test]
@@ -392,7 +394,7 @@ fn guest_from_a_checkpoint(game: &Game, ann: &Node) -> (Node, Bookmark) {
 }
 
 #[test]
-fn a_snapshot_from_before_its_peers_log_is_not_called_given_up_by_a_peer_that_lacks_it() {
+fn a_snapshot_at_the_start_of_a_guests_log_resumes_at_a_peer_that_lacks_the_snapshot() {
     let game = fast_world(20);
     let ann = trusted_host(&game);
     let (bob, start) = guest_from_a_checkpoint(&game, &ann);
@@ -406,15 +408,16 @@ fn a_snapshot_from_before_its_peers_log_is_not_called_given_up_by_a_peer_that_la
     let item = next_item(&mut bob.subscribe(in_the_gap));
     assert!(matches!(item, Ok(Delivery::Gap(Gap::Lost { .. }))), "{item:?}");
     assert_eq!(read(&mut ann.subscribe(in_the_gap)), Err(Refusal::ChecksumNeeded(1)));
-    let at_the_start = load(start.position);
-    assert!(read(&mut bob.subscribe(at_the_start)).is_ok());
-    let told = Err(Refusal::ChecksumNeeded(start.position.0));
-    assert_eq!(read(&mut ann.subscribe(at_the_start)), told);
+    let (at_the_start, next) = (load(start.position), read(&mut ann.subscribe(start)).unwrap());
+    assert_ne!(at_the_start, start);
+    for node in [&ann, &bob] {
+        assert_eq!(read(&mut node.subscribe(at_the_start)).unwrap(), next);
+    }
 }
 
 /// A guest's trusted start is not sealed, so its host knows of none.
 #[test]
-fn nor_is_that_of_a_trusted_guest_called_given_up_by_its_host() {
+fn so_does_that_of_a_trusted_guest_at_its_host() {
     let game = fast_world(20);
     let ann = game.start("ann", None);
     let (bob, start) = guest_from_a_checkpoint(&game, &ann);
@@ -424,7 +427,7 @@ fn nor_is_that_of_a_trusted_guest_called_given_up_by_its_host() {
     (options.trust_folder, options.follow_only) = (true, true);
     let loaded = game.run(options).snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
     assert!(loaded.checksum.is_some());
-    assert_eq!(read(&mut ann.subscribe(loaded)), Err(Refusal::ChecksumNeeded(start.position.0)));
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), read(&mut ann.subscribe(start)).unwrap());
 }
 
 /// A checkpoint may yet come at its last position, and then the checksum may be a stand-in.
@@ -466,7 +469,7 @@ fn a_live_peer_does_not_call_its_last_position_given_up_just_before_a_checkpoint
 }
 
 #[test]
-fn a_peer_that_skipped_from_a_position_does_not_know_that_it_had_no_checkpoint() {
+fn a_peer_that_skipped_from_a_position_still_tells_other_events_there() {
     let mut game = fast_world(20);
     game.retention_bytes = 1 << 20;
     let ann = trusted_host(&game);
@@ -479,7 +482,7 @@ fn a_peer_that_skipped_from_a_position_does_not_know_that_it_had_no_checkpoint()
     let bob = follower(&game, Some(&ann));
     until(|| bob.status().position > Position(3));
     assert_eq!(read(&mut bob.subscribe(with_another_checksum(2))), Err(Refusal::GivenUpAfter(0)));
-    assert_eq!(read(&mut bob.subscribe(with_another_checksum(3))), Err(Refusal::ChecksumNeeded(3)));
+    assert_eq!(read(&mut bob.subscribe(with_another_checksum(3))), Err(Refusal::GivenUpAfter(0)));
 }
 
 #[test]
@@ -499,10 +502,12 @@ fn an_overruled_peer_keeps_no_reader_waiting_for_it_to_be_live() {
 }
 
 #[test]
-fn a_peer_that_has_stopped_does_not_guess_that_a_position_had_a_checkpoint() {
+fn a_peer_that_has_stopped_does_not_guess_what_its_log_has() {
     let game = Game::new(20);
     let ann = game.start("ann", None);
     publish(&ann, &["one", "two", "three"]);
+    ann.stop().wait();
+    let ann = game.start("ann", None);
     ann.stop().wait();
     let told = next_item(&mut ann.subscribe(with_another_checksum(2)));
     assert!(matches!(told, Err(Stopped::Shutdown)), "{told:?}");
@@ -510,8 +515,7 @@ fn a_peer_that_has_stopped_does_not_guess_that_a_position_had_a_checkpoint() {
 
 /// In a quiet world most positions are a checkpoint's, since one comes every 4,096 rounds.
 #[test]
-#[should_panic(expected = "it is told Err(ChecksumNeeded(")]
-fn known_issue_a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up() {
+fn a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up() {
     let game = fast_world(20);
     let ann = game.start("ann", None);
     (0..2).for_each(|_| pass_checkpoint(&ann));
@@ -531,22 +535,21 @@ fn known_issue_a_true_checksum_just_before_a_trusted_log_is_served() {
 
 /// Earlier versions made every snapshot's checksum of its position and its hash.
 #[test]
-#[should_panic(expected = "it is told Err(GivenUpAfter(0))")]
-fn known_issue_an_earlier_versions_place_at_a_dropped_snapshot_is_said_to_be_given_up() {
+fn an_earlier_versions_place_at_a_snapshot_is_served_even_once_that_is_dropped() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
     let offer = ann.put_snapshot(after_the_first(&ann).bookmark(), "first").wait().unwrap();
     let checksum = crc32fast::hash(&[&1u64.to_le_bytes()[..], &offer.hash].concat());
     let loaded = Bookmark { checksum: Some(checksum), ..Position(1).into() };
     assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
+    until(|| ann.status().sealed_snapshot == Some(offer));
     ann.stop().wait();
     fs::remove_dir_all(game.dir.path().join("ann/snapshots")).unwrap();
     let ann = game.start("ann", None);
-    let told = read(&mut ann.subscribe(loaded));
-    assert!(!matches!(told, Err(Refusal::GivenUpAfter(_))), "it is told {told:?}");
+    assert_eq!(read(&mut ann.subscribe(loaded)).unwrap(), "moved");
 }
 
-/// The snapshot comes with no checksum, since the guest has yet to hear that one is needed.
+/// The guest has yet to hear that places need their checksums.
 #[test]
 fn a_guests_game_goes_on_from_the_snapshot_that_it_loaded_before_its_hosts_trusted_start() {
     let game = Game::new(20);
@@ -595,10 +598,8 @@ fn go_on_after_the_hosts_trusted_start(game: &Game, [ann, bob]: [Node; 2], place
     assert_eq!(read(&mut bob.subscribe(Position(2))), Err(Refusal::ChecksumNeeded(2)));
 }
 
-/// Games resume at a snapshot's bare position wherever no checksum is needed, which is the same request.
 #[test]
-#[should_panic(expected = "it reads Ok(\"Ann's ship\")")]
-fn known_issue_a_bare_position_that_was_given_up_resumes_at_a_snapshot_that_was_just_loaded() {
+fn a_bare_position_that_was_given_up_is_refused_at_a_snapshot_that_was_just_loaded() {
     let game = Game::new(20);
     let (ann, bob) = game.two();
     ann.leave().wait().unwrap();
@@ -607,12 +608,15 @@ fn known_issue_a_bare_position_that_was_given_up_resumes_at_a_snapshot_that_was_
     let ann = game.start("ann", None);
     game.go_on_alone(&ann, &["Ann's island", "Ann's ship"]);
     let cat = game.enter("cat", Some(&ann));
-    let told = Err(Refusal::GivenUpAfter(0));
+    let told = Err(Refusal::ChecksumNeeded(2));
     assert_eq!(read(&mut cat.subscribe(Position(2))), told);
     let mut stream = cat.subscribe(Bookmark::new(Position(1), HistoryId(0)));
     next(&mut stream).unwrap();
     cat.put_snapshot(stream.bookmark(), "Ann's world").wait().unwrap();
-    cat.snapshot(Position(0)).wait().unwrap().unwrap();
+    let loaded = cat.snapshot(Position(0)).wait().unwrap().unwrap().bookmark();
+    for place in [loaded, Bookmark { history: None, ..loaded }] {
+        assert_eq!(read(&mut cat.subscribe(place)).unwrap(), "Ann's ship");
+    }
     let resumed = read(&mut cat.subscribe(Position(2)));
     assert_eq!(resumed, told, "after Bob's island it reads {resumed:?}");
 }
@@ -754,7 +758,7 @@ fn part_within_a_burst() -> Option<(Game, Position)> {
     (bob.status().checkpoint == first).then_some(())?;
     publish_kib(&bob, 320);
     until(|| bob.status().checkpoint != first);
-    bob.put_snapshot(bob.status().position, "Bob's world").wait().unwrap();
+    bob.put_snapshot(bob.place(), "Bob's world").wait().unwrap();
     until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
     let kept_after = bob.stats().log.retained_after;
     bob.stop().wait();
@@ -777,7 +781,7 @@ fn a_peer_is_repaired_whose_log_keeps_the_last_round_that_stands_but_no_checkpoi
     assert_eq!(next(&mut stream).unwrap(), "Ann's island");
 }
 
-/// Ann has the event, and no checkpoint there to tell her that a checksum may be a stand-in.
+/// Ann has the event, and no checkpoint there.
 #[test]
 fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_called_given_up() {
     let (game, _) = in_time(part_within_a_burst);
@@ -798,7 +802,7 @@ fn a_snapshot_just_before_what_is_left_of_a_burst_leads_to_no_place_that_is_call
     });
     bob.stop().wait();
     let ann = game.start("ann", None);
-    for place in at_the_start.into_iter().chain([after_it.unwrap()]) {
+    for place in [at_the_start.unwrap(), after_it.unwrap()] {
         let told = ann.subscribe(place).next_timeout(Duration::from_millis(300)).err();
         assert!(told.is_none(), "at {place:?} it is told {told:?}");
     }
@@ -819,6 +823,8 @@ fn a_snapshot_that_is_not_handed_out_does_not_keep_a_game_from_a_later_one() {
     bob.stop().wait();
 
     fs::remove_dir_all(folder.join("snapshots")).unwrap();
+    // An earlier release kept no checksum of what it dropped.
+    fs::remove_file(folder.join("log-edge")).unwrap();
     let bob = game.enter("bob", Some(&cat));
     let mut stream = bob.subscribe(Position(0));
     next_item(&mut stream).unwrap();

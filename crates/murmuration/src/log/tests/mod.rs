@@ -650,10 +650,10 @@ fn a_reader_gets_the_same_stream_from_any_position_whether_from_memory_or_disk()
     records.extend(std::iter::repeat_n(late(180), 3000));
     let (mut log, _) = Log::open(Box::new(Memory::default()), ME, u64::MAX).unwrap();
     log.commit(&records).unwrap();
-    let mut feed = Feed::new(Position(0));
+    let mut feed = Feed::new(Position(0), None);
     records.into_iter().for_each(|record| feed.push(record));
 
-    let whole = stream_after(0, &Feed::new(log.head()), &mut log);
+    let whole = stream_after(0, &Feed::new(log.head(), None), &mut log);
     assert_eq!(whole[0], Delivery::Gap(lost(0, 20)));
     assert_eq!(whole.len(), 1 + 160 + 80 + 3000);
     for position in (20..185).step_by(3).chain([180]) {

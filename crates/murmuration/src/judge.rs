@@ -1,0 +1,166 @@
+//! What a peer knows of a place without reading its log: whether a recovery gave it up, and whether its
+//! position can mean more than one event.
+
+use murmuration_core::{Block, Histories, HistoryId, Lineage, Peer, Position, Record};
+use serde::{Deserialize, Serialize};
+
+use crate::disk_thread::DiskHandle;
+use crate::{Bookmark, GivenUp, Stopped};
+
+/// A restarted seat votes as one for a window after its hello is sealed, or three if its log is blank. A liar
+/// can do so for ever, so readers wait for only this many such rounds in a row: eight windows.
+const MAX_UNSETTLED_ROUNDS: u64 = 256;
+
+/// Why a position may have had other events, as far as that outlasts the log. This is the file `stream`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubts {
+    /// Only release 97098353 gave this a meaning.
+    unused: Option<HistoryId>,
+    /// The first position after which some recovery went on. Nobody passes on a recovery that a later one
+    /// has overruled, so a new log would not hear of it again. Then the last position that a repair dropped.
+    forked: Option<(Position, Position)>,
+    /// The log ended here when its player vouched for it. If it was a backup, a game may have read other
+    /// events at any position, since an earlier backup may have run on too.
+    pub trusted_at: Option<Position>,
+}
+
+impl Doubts {
+    /// A recovery went on after `branch`, and a repair has dropped the later positions up to `dropped`.
+    pub fn note_fork(&mut self, branch: Position, dropped: Position) {
+        let (first, last) = self.forked.unwrap_or((branch, dropped));
+        self.forked = Some((first.min(branch), last.max(dropped)));
+    }
+}
+
+/// Judges readers' places by what the peer knows.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Judge {
+    pub histories: Histories,
+    /// The last position that stands, if the peer's own log goes past it.
+    pub log_stands_through: Option<Position>,
+    pub doubts: Doubts,
+    pub is_live: bool,
+    /// The last history that a reader named, and of which the peer did not hear in a long time live.
+    pub unheard_of: Option<HistoryId>,
+    /// The furthest that a reader has been served in this run.
+    pub served: Position,
+    /// Whether the peer [may reuse positions](Peer::may_reuse_positions).
+    needs_checksums: bool,
+    /// Later positions were sealed by seats that have restarted, and may yet say that their logs were trusted.
+    settled_through: Position,
+    unsettled_rounds: u64,
+}
+
+impl Judge {
+    /// The judge of a log that has these records from its last checkpoint on.
+    pub fn new(doubts: Doubts, recovered: &[Record]) -> Self {
+        let mut judge = Self { doubts, ..Self::default() };
+        for record in recovered {
+            match record {
+                Record::Checkpoint(it) => judge.settled_through = it.position(),
+                Record::Block(block) => judge.pass(block),
+                Record::Note(_) | Record::Gap(_) => {}
+            }
+        }
+        judge
+    }
+
+    /// Takes what the core knows now. Returns whether it has heard of a recovery.
+    pub fn follow(&mut self, peer: &Peer, disk: &DiskHandle) -> bool {
+        self.needs_checksums = peer.may_reuse_positions();
+        let is_news = self.histories != *peer.histories();
+        if is_news {
+            self.histories = peer.histories().clone();
+            self.log_stands_through = peer.given_up().map(|branch| branch.position);
+            self.unheard_of = None;
+            if let Some(branch) = self.histories.first_branch() {
+                let before = self.doubts;
+                self.doubts.note_fork(branch, Position(0));
+                if self.doubts != before {
+                    disk.set_doubts(self.doubts);
+                }
+            }
+        }
+        is_news
+    }
+
+    /// Takes a round that the peer has delivered.
+    pub fn pass(&mut self, block: &Block) {
+        self.pass_round(block.through(), block.has_restarted_votes());
+    }
+
+    fn pass_round(&mut self, through: Position, has_restarted_votes: bool) {
+        self.unsettled_rounds = if has_restarted_votes { self.unsettled_rounds + 1 } else { 0 };
+        if !(1..=MAX_UNSETTLED_ROUNDS).contains(&self.unsettled_rounds) {
+            self.settled_through = through;
+        }
+    }
+
+    /// Whether the peer would know by now if a trusted start had made this position ambiguous.
+    pub fn is_settled(&self, position: Position) -> bool {
+        position <= self.settled_through || self.unsettled_rounds == 0
+    }
+
+    /// The same place with its history, unless a recovery has given up what was read up to there. It is
+    /// `None` while the peer lacks the recoveries to tell.
+    pub fn check(&self, place: Bookmark) -> Result<Option<Bookmark>, Stopped> {
+        let (Bookmark { position, history, checksum }, histories) = (place, &self.histories);
+        if history > Some(histories.latest())
+            || matches!(histories.lineage(HistoryId(0)), Lineage::Unknown(_))
+        {
+            return Ok(None);
+        }
+        let read = match history.map(|history| histories.lineage(history)) {
+            Some(Lineage::Latest) => None,
+            Some(Lineage::Until(branch)) => Some(branch.position),
+            // That history was given up, and nothing here shows where it left the one that stands.
+            Some(Lineage::Unknown(_)) => Some(Position(0)),
+            None if checksum.is_some() => None,
+            // This very folder has handed out other events there.
+            None => self.doubts.forked.filter(|it| position <= it.1).map(|(branch, _)| branch),
+        };
+        let needs_repair = self.log_stands_through.is_some();
+        match read.into_iter().chain(self.log_stands_through).min() {
+            Some(stands) if position > stands => Err(GivenUp { stands, needs_repair }.into()),
+            _ => Ok(Some(Bookmark { history: Some(histories.history_at(position)), ..place })),
+        }
+    }
+
+    /// Whether only a checksum can tell which events a place follows.
+    pub fn is_ambiguous(&self, Bookmark { position, history, .. }: Bookmark) -> bool {
+        let is_past_a_fork = self.doubts.forked.is_some_and(|(branch, _)| position > branch);
+        (self.needs_checksums && position > Position(0)) || (history.is_none() && is_past_a_fork)
+    }
+
+    /// The place of a position in this peer's own log.
+    pub fn own_place(&self, position: Position, checksum: Option<u32>) -> Bookmark {
+        let histories = &self.histories;
+        let is_known = !matches!(histories.lineage(HistoryId(0)), Lineage::Unknown(_))
+            && self.log_stands_through.is_none_or(|stands| position <= stands);
+        Bookmark { position, history: is_known.then(|| histories.history_at(position)), checksum }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn the_doubts_that_an_earlier_release_stored_are_read() {
+    // In doubt since history 0, with positions 2 and 3 dropped, and trusted at 7.
+    let doubts: Doubts = postcard::from_bytes(&[1, 0, 1, 1, 3, 1, 7]).unwrap();
+    let (forked, trusted_at) = (Some((Position(1), Position(3))), Some(Position(7)));
+    assert_eq!((doubts.forked, doubts.trusted_at), (forked, trusted_at));
+}
+
+#[cfg(test)]
+#[test]
+fn what_restarted_seats_sealed_is_settled_by_the_next_ordinary_round_or_in_the_end() {
+    let mut judge = Judge::default();
+    let settled = |judge: &Judge| [1, 2, 3].map(|position| judge.is_settled(Position(position)));
+    judge.pass_round(Position(1), false);
+    judge.pass_round(Position(2), true);
+    assert_eq!(settled(&judge), [true, false, false]);
+    judge.pass_round(Position(2), false);
+    (0..MAX_UNSETTLED_ROUNDS).for_each(|_| judge.pass_round(Position(3), true));
+    assert_eq!(settled(&judge), [true, true, false]);
+    judge.pass_round(Position(3), true);
+    assert_eq!(settled(&judge), [true; 3]);
+}

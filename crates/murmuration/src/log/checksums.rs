@@ -1,0 +1,53 @@
+//! The checksum of a position, even of the last one that retention has dropped.
+
+use murmuration_core::{Position, Record};
+use serde::{Deserialize, Serialize};
+
+use super::frame::{Kind, Label};
+use super::{Log, spans_from};
+use crate::LogError;
+use crate::bookmark::checksum_of_block;
+
+/// The last position that was dropped from the start of a log. A reader there has missed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Edge {
+    /// That of the segment which followed it. A log of another run has none like it.
+    salt: u32,
+    position: Position,
+    checksum: u32,
+}
+
+impl Log {
+    /// The checksum of a position above zero, if the log has its block or has just dropped that.
+    pub fn checksum_at(&mut self, position: Position) -> Result<Option<u32>, LogError> {
+        self.settle()?;
+        self.settled_checksum_at(position)
+    }
+
+    fn settled_checksum_at(&mut self, position: Position) -> Result<Option<u32>, LogError> {
+        let is_own = |edge: &Edge| self.segments.iter().any(|it| it.header.salt == edge.salt);
+        if let Some(edge) = self.edge.filter(|it| it.position == position).filter(is_own) {
+            return Ok(Some(edge.checksum));
+        }
+        let first = spans_from(&self.segments, |head| head.position < position).next();
+        let Some((segment, span)) = first.filter(|(_, span)| span.delivers) else {
+            return Ok(None);
+        };
+        let mut has_it =
+            |it: &Label, _| it.kind == Kind::Block && it.after < position && position <= it.through;
+        Ok(match &segment.read(&mut *self.disk, span.bytes.clone(), &mut has_it)?[..] {
+            [Record::Block(block)] => Some(checksum_of_block(block)),
+            _ => None,
+        })
+    }
+
+    /// Notes the edge that there will be once so many of the oldest segments are gone. Damage in those
+    /// costs only that.
+    pub(super) fn move_edge(&mut self, dropped: usize) {
+        let last = self.segments.range(..dropped).rev().find_map(|it| it.spans.last());
+        let Some(position) = last.map(|span| span.head.position) else { return };
+        let (checksum, salt) =
+            (self.settled_checksum_at(position), self.segments[dropped].header.salt);
+        self.edge = checksum.unwrap_or_default().map(|checksum| Edge { salt, position, checksum });
+    }
+}

@@ -1,0 +1,70 @@
+//! The core's answers about events, with their places.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::node::State;
+use crate::{Bookmark, EventId, Position, lock};
+
+/// The proof that an event was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The event's name.
+    pub id: EventId,
+    /// Its position in the stream.
+    pub position: Position,
+    /// The place to subscribe after, for all that follows the event. If the peer no longer retains the
+    /// event, this has no checksum.
+    #[serde(default)]
+    pub place: Bookmark,
+}
+
+/// What became of the calls with one idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyFate {
+    /// Its event is in the stream.
+    Delivered(Receipt),
+    /// Its event is on its way, or the peer has yet to see the rounds that could hold it. Ask again.
+    Pending,
+    /// It has no event, and will have none unless it is published again.
+    Never,
+    /// Its event could be in history that the peer has forgotten, or has not been able to fetch, or has left.
+    Unknown,
+}
+
+impl State {
+    /// Hands on a receipt with its place: at once for a recent event, and else when the log has been read.
+    pub fn place_receipt(
+        self: &Arc<Self>,
+        murmuration_core::Receipt { id, position }: murmuration_core::Receipt,
+        reply: impl FnOnce(Receipt) + Send + 'static,
+    ) {
+        let recent = self.feed.borrow().checksum_at(position);
+        let place = lock(&self.judge).own_place(position, recent);
+        if recent.is_some() {
+            return reply(Receipt { id, position, place });
+        }
+        let state = self.clone();
+        self.runtime.spawn(async move {
+            // The event was accepted, whatever the disk does now.
+            reply(Receipt { id, position, place: state.place_at(position).await.unwrap_or(place) });
+        });
+    }
+
+    /// The same for the answer to a look-up.
+    pub fn place_fate(
+        self: &Arc<Self>,
+        fate: murmuration_core::KeyFate,
+        reply: impl FnOnce(KeyFate) + Send + 'static,
+    ) {
+        match fate {
+            murmuration_core::KeyFate::Delivered(receipt) => {
+                self.place_receipt(receipt, |receipt| reply(KeyFate::Delivered(receipt)))
+            }
+            murmuration_core::KeyFate::Pending => reply(KeyFate::Pending),
+            murmuration_core::KeyFate::Never => reply(KeyFate::Never),
+            murmuration_core::KeyFate::Unknown => reply(KeyFate::Unknown),
+        }
+    }
+}

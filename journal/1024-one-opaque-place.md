@@ -1,0 +1,38 @@
+# 1024. One opaque place, and one rule for a position without it
+
+**How it showed.** With real daemons and default settings. After a recovery, a reader that moved to the recovered peer with `after=15` went on among other events, and a bare commit there was stored as if it were of the new history.
+Behind that stood six known issues ([802](802-a-snapshot-with-no-checksum.md), [902](902-events-before-the-trusted-hello.md), [981](981-a-snapshots-checksum-that-outlasts-it.md), [982](982-attacks-on-980-and-981.md)).
+
+**Cause.** A safe place was three numbers, and only events had all three. Receipts, the status, gaps and snapshots mostly gave a bare position, so a peer had to take bare positions, and guessed which were its own:
+those of an old folder, any once it had served one, and that of its last snapshot. Each guess was a wrong answer for some other reader.
+
+**Fix.** Everything that names a position now has a `place`, so no guess is needed. A place stands if no recovery gave it up, and either its checksum is the peer's, or it has none and can mean only one thing.
+Streams, commits and snapshots share that check, in [`places.rs`](../crates/murmuration/src/places.rs). The text is the one that Server-Sent Events had, so their saved IDs stay good. Only Rust reads or writes it.
+
+| Special case that went | In its stead |
+|---|---|
+| A new folder doubts bare positions until it has served one | Every peer refuses them past the earliest branch that its folder has heard of |
+| The last snapshot's position needs no history or checksum | A snapshot always has its place |
+| A stream's own places are exempt | A `lost` gap always has a checksum, and a place is judged once, when the stream opens |
+| A snapshot at the log's start gets a checksum of its hash, so a checksum that differs at any checkpoint proves nothing | It gets one of the checkpoint's hash. Every ledger lists those, so any peer can compare it, and one that differs is `given_up` |
+| A log cannot compare the position just before its start | The file `log-edge` keeps that checksum, tied to the next segment's salt |
+| A trusted seat holds events back until its hello is sealed, which failed in 3 of 80 contested runs | Each vote signs whether its seat has restarted. A place with no checksum among events that such votes sealed waits for the next ordinary round |
+
+[982](982-attacks-on-980-and-981.md) had turned the checkpoint's hash down, because retention drops the checkpoints of quiet stretches. But the ledger's list keeps the first of each such stretch, which is the one that is handed out.
+[902](902-events-before-the-trusted-hello.md) had turned the wait down, because it would stop readers after every restart. It now falls only on readers with no checksum, and only at positions sealed in those seconds. A liar can sign so for ever, so it ends after 256 rounds.
+
+| Other design | Why not |
+|---|---|
+| Refuse every bare position once there has been any recovery | `given_up` tells a reader to go on from `stands`, which is bare, and no known history differs up to the first branch |
+| Answer an ambiguous position with `given_up` | It is false for the reader of the history that stands, who might publish its events again. A repaired folder still says so of the positions that it has itself dropped |
+| Let `--trust-folder` begin a new history | It needs no owner's key, so it cannot be a recovery, and a bare position names no history anyway |
+| An encoding that hides the parts | It would be a second format beside the IDs of Server-Sent Events, and harder to read in a log |
+| Compare the place of a snapshot by the snapshot's hash | A ledger remembers 16 snapshots, and 1,024 checkpoints. Places that were saved so are still taken |
+
+**What is left.** A peer cannot allow for a recovery of which it has never heard: one that it has yet to be told of, or one that a later recovery overruled before it joined. A bare position from that history is served.
+A new folder used to refuse the second kind, but only until its first bare reader.
+
+**Cost.** About 25 bytes more in each event's line. A receipt for a retry reads the log once if its event has left memory.
+
+**Tests.** [`daemon/places.rs`](../crates/cli/tests/daemon/places.rs), [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and `assert_warned_until_it_knows` in the stories' `old_copies.rs`.
+One expected failure could never pass: it asked a trusted folder to serve a bare position, where another test demands that the same request is refused. It now asks that of every place that the folder has handed out.
