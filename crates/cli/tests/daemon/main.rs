@@ -21,6 +21,7 @@ mod load;
 mod openapi;
 mod operating;
 mod owner;
+mod places;
 mod refusals;
 mod reopening;
 mod roots;
