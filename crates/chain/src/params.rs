@@ -17,6 +17,9 @@ pub const PROOFS_ASKED: u64 = u16::BITS as u64;
 /// While it is also replaying, it fetches the sets of this many rounds at a time.
 pub const FOLLOW_ROUNDS: u64 = 12;
 
+/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
+pub const PACKET_OVERHEAD_BYTES: usize = 66;
+
 /// How many members a peer keeps links to, drawn from the whole world.
 pub const NEIGHBOURS: usize = 32;
 /// Up to this many members, each is everyone's neighbour.

@@ -102,7 +102,7 @@
 //!
 //! | Modules | Have |
 //! |---|---|
-//! | `peer`, [`forecast`] | [`Peer`], which routes each input to the parts below; the figures to expect of a world |
+//! | `peer` | [`Peer`], which routes each input to the parts below |
 //! | `publish`, `voting` | This peer's own events; its work as a seat and as a hub |
 //! | `spread`, `restart`, `recoveries`, `snapshots` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots |
 //! | `members`, `sync` | Its links and its place on the roster; catching up, and serving those who do |
@@ -124,7 +124,6 @@
 
 mod context;
 mod council;
-pub mod forecast;
 mod gossip;
 mod io;
 mod members;

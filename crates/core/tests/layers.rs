@@ -26,7 +26,7 @@ const CORE: Levels = &[
     &["sync", "members"],
     &["spread", "restart", "recoveries", "snapshots"],
     &["publish", "voting"],
-    &["peer", "forecast"],
+    &["peer"],
 ];
 
 const CHAIN: Levels = &[

@@ -8,8 +8,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use murmuration_core::CouncilSettings;
-use murmuration_core::forecast::{Conditions, STRAGGLERS};
 use murmuration_core::params::{DEADLINE_ROUNDS, wave_rounds};
+use murmuration_forecast::{Conditions, STRAGGLERS};
 use rayon::prelude::*;
 use serde::Serialize;
 

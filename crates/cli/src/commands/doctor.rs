@@ -9,7 +9,7 @@ use anyhow::ensure;
 use indicatif::HumanBytes;
 use murmuration::{Phase, StartError, WorldFile};
 use murmuration_cli::{Client, ClientError};
-use murmuration_core::forecast::check_council;
+use murmuration_forecast::check_council;
 use serde::Serialize;
 
 use super::{Output, log, symptoms};

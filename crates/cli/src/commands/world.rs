@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::value_parser;
 use murmuration::{CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile};
-use murmuration_core::forecast::check_council;
+use murmuration_forecast::check_council;
 use serde_json::json;
 
 use super::{Output, owner};

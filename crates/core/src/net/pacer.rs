@@ -6,11 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(crate) use crate::params::PACKET_OVERHEAD_BYTES;
 use crate::types::{Contact, PeerId, Time};
 use crate::wire::{Frame, Message};
 
-/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
-pub(crate) const PACKET_OVERHEAD_BYTES: usize = 66;
 /// Backlogs of the uplink at which a peer stops pushing, and stops answering requests. A home
 /// modem queues about 100 ms.
 pub(crate) const RELAY_BACKLOG: Duration = Duration::from_millis(40);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use murmuration_core::forecast::{Conditions, Draw, PLANNED_OUTAGE};
+use murmuration_forecast::{Conditions, Draw, PLANNED_OUTAGE};
 use serde::Serialize;
 
 #[derive(Serialize)]

@@ -6,8 +6,8 @@ use std::fmt;
 use std::time::Duration;
 
 use murmuration::CouncilSettings;
-use murmuration_core::forecast::{Conditions, SURVIVAL, check_council};
 use murmuration_core::params::{self, DEADLINE_ROUNDS, MISS_TARGET};
+use murmuration_forecast::{Conditions, SURVIVAL, check_council};
 use serde::Serialize;
 
 use self::council::Cost;

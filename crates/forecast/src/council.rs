@@ -1,9 +1,9 @@
 //! What to expect of the council: the risk of its draw, and the outage that it survives.
 
-use crate::chain::draw::{WARM_UP_ROUNDS, WORN_AT_ONE_IN};
-use crate::params::{draw_chances, liars_borne, most_liars};
-use crate::types::CouncilSettings;
-use crate::vote::Thresholds;
+use murmuration_chain::draw::{WARM_UP_ROUNDS, WORN_AT_ONE_IN};
+use murmuration_chain::params::{draw_chances, liars_borne, most_liars};
+use murmuration_chain::types::CouncilSettings;
+use murmuration_chain::vote::Thresholds;
 
 /// An outage counts as survived if a quorum is left with this chance.
 pub const SURVIVAL: f64 = 0.999;
@@ -117,7 +117,7 @@ pub fn check_council(settings: CouncilSettings) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::params::{DRAW_RISK, SEEDS_TRIED};
+    use murmuration_chain::params::{DRAW_RISK, SEEDS_TRIED};
 
     fn draw(members: usize, liars_percent: u8) -> Draw {
         Draw { members, evicted: 0, settings: CouncilSettings::bearing(liars_percent) }

@@ -2,16 +2,18 @@
 //!
 //! No peer runs this. `docs/math.md` derives it, and says which parts are bounds and which are fits.
 
+#![forbid(unsafe_code)]
+
 mod council;
 
 use std::time::Duration;
 
 pub use self::council::{Draw, PLANNED_OUTAGE, SURVIVAL, check_council};
-use crate::chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
-use crate::net::pacer::PACKET_OVERHEAD_BYTES;
-use crate::params;
-use crate::params::{FOLLOW_ROUNDS, FULL_MESH, NEIGHBOURS};
-use crate::types::CouncilSettings;
+use murmuration_chain::params;
+use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
+use murmuration_chain::params::{FOLLOW_ROUNDS, FULL_MESH, NEIGHBOURS};
+use murmuration_chain::parcel::{ITEM_ROOM, PARCEL_OVERHEAD_BYTES};
+use murmuration_chain::types::CouncilSettings;
 
 /// The share of the members that have yet to deliver a round when its wave is said to be over.
 pub const STRAGGLERS: f64 = 0.1;
