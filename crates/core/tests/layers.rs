@@ -1,5 +1,5 @@
 //! The core is layered: a file names only its own folder and lower levels, and no files form a cycle.
-//! The chain's crate, which is below it, is held to the same.
+//! The chain's crate, which is below it, and the lab are held to the same.
 //!
 //! Comments and unit tests are not read, since neither makes one part of the protocol depend on
 //! another.
@@ -42,6 +42,19 @@ const CHAIN: Levels = &[
     &["ledger"],
     &["marks", "memo", "lab"],
     &["verifier"],
+];
+
+const LAB: Levels = &[
+    &["units", "link"],
+    &["figures", "council"],
+    &["scenario"],
+    &["schedule"],
+    &["history", "progress"],
+    &["report", "sim"],
+    &["check", "cheat", "textbook"],
+    &["args"],
+    &["run", "fuzz", "misses", "recording", "swarm"],
+    &["suite", "main"],
 ];
 
 /// The code of each module, by its path below `src`, such as `net/link`. The root's path is empty.
@@ -201,7 +214,7 @@ fn faults(levels: Levels, sources: &Sources) -> Vec<String> {
 
 #[test]
 fn imports_go_downward_and_form_no_cycle() {
-    for (name, levels) in [("chain", CHAIN), ("core", CORE)] {
+    for (name, levels) in [("chain", CHAIN), ("core", CORE), ("lab", LAB)] {
         let mut sources =
             Sources::from_iter(levels[0].iter().map(|&it| (it.into(), String::new())));
         let src = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{name}/src"));

@@ -7,7 +7,7 @@ use murmuration_core::vote::Thresholds;
 use murmuration_core::{CouncilSettings, Peer, PeerId};
 use serde::{Deserialize, Serialize};
 
-use crate::schedule::PeerIx;
+use crate::units::PeerIx;
 
 /// How many rounds can be under a vote at once.
 pub const OPEN_ROUNDS: u64 = 32;

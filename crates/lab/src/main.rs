@@ -7,8 +7,8 @@ use clap::Parser;
 use murmuration_lab::args::ReportArgs;
 use murmuration_lab::fuzz::FuzzArgs;
 use murmuration_lab::history::{History, Outage};
+use murmuration_lab::run::SimArgs;
 use murmuration_lab::scenario::Pass;
-use murmuration_lab::sim::SimArgs;
 
 /// A simulation allocates millions of small buffers a second, on every core.
 #[global_allocator]

@@ -10,8 +10,9 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 
 use crate::report::{Report, shown};
+use crate::run::simulate;
 use crate::scenario::{Cheaters, Scenario, Scope};
-use crate::sim::{Options, simulate};
+use crate::sim::Options;
 
 /// A run gets a thread for every so many peers at least, which bounds the memory in use.
 const PEERS_PER_THREAD: u32 = 500;

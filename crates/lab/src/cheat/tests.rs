@@ -1,8 +1,9 @@
 use rayon::prelude::*;
 
 use super::*;
+use crate::run::Run;
 use crate::scenario::{Scenario, Scope};
-use crate::sim::{Run, Simulation};
+use crate::sim::Simulation;
 
 /// The shipped scenario with its own pass conditions, in a world too large for a full mesh.
 fn scenario(ways: &[Cheat]) -> Scenario {

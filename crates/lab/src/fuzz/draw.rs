@@ -15,28 +15,6 @@ use crate::scenario::{
 const SIZES: [((f64, f64), u32); 4] =
     [((1.0, 9.0), 58), ((9.0, 25.0), 28), ((25.0, 80.0), 12), ((80.0, 301.0), 2)];
 
-/// Seeds from here on give ambushes.
-pub const FIRST_AMBUSH: u64 = 1_000_000;
-/// Seeds from here on have an adversary.
-pub const FIRST_HOSTILE: u64 = 2_000_000;
-/// Seeds from here on have an owner who recovers the world.
-pub const FIRST_RECOVERY: u64 = 4_000_000;
-/// Seeds from here on are set in homes.
-pub const FIRST_HOME: u64 = 5_000_000;
-
-/// The scenario of a seed.
-pub fn scenario(seed: u64) -> Scenario {
-    let mut dice = Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
-    let scenario = medley(seed, &mut dice);
-    match seed {
-        ..FIRST_AMBUSH => scenario,
-        FIRST_AMBUSH..FIRST_HOSTILE => ambush(scenario, &mut dice),
-        FIRST_HOME.. => super::homes::redraw(scenario, &mut dice),
-        FIRST_HOSTILE..FIRST_RECOVERY => super::hostile::redraw(scenario, &mut dice),
-        FIRST_RECOVERY..FIRST_HOME => super::recoveries::redraw(scenario, &mut dice),
-    }
-}
-
 /// Whether votes are signed with BLS, which shows faults that its stand-in cannot. It is slow, so only
 /// small worlds use it, for one seed in a hundred.
 pub fn has_real_signatures(scenario: &Scenario) -> bool {
@@ -115,7 +93,7 @@ pub fn old_disks(seed: u64) -> Scenario {
 }
 
 /// Any size of world, and any faults at any times.
-fn medley(seed: u64, dice: &mut Dice) -> Scenario {
+pub fn medley(seed: u64, dice: &mut Dice) -> Scenario {
     let peers = dice.size(&SIZES);
     let seconds = dice.scale(5.0, 40.0).round();
     let network = dice.network();

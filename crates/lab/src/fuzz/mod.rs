@@ -2,8 +2,10 @@
 
 mod cover;
 mod draw;
+mod families;
 mod homes;
 mod hostile;
+mod outcome;
 mod recoveries;
 mod terms;
 mod trial;
@@ -14,10 +16,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-pub use draw::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, old_disks, scenario};
+pub use draw::old_disks;
+pub use families::{FIRST_AMBUSH, FIRST_HOME, FIRST_HOSTILE, FIRST_RECOVERY, scenario};
+pub use outcome::Outcome;
 use rayon::prelude::*;
 pub use terms::Excuse;
-pub use trial::{Lateness, Outcome, timed_trial, trial};
+pub use trial::{Lateness, timed_trial, trial};
 
 use crate::scenario::Scenario;
 use crate::sim::{Digest, Options, Trace};

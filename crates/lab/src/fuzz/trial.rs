@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use murmuration_core::{Cause, Peer, Phase};
 
 use super::cover::{Cover, breaches};
+use super::outcome::Outcome;
 use super::terms::{Excuse, Terms};
 use crate::cheat::Gang;
-use crate::check::{Breach, judge};
+use crate::check::judge;
 use crate::history::{Answer, Recorder, What};
 use crate::scenario::{Scenario, Scope};
 use crate::schedule::{Action, Call, Disk, Micros, PeerIx, SECOND, Schedule};
@@ -21,25 +22,6 @@ const LOOK_EVERY_US: Micros = 2 * SECOND;
 const PROBES: u32 = 5;
 /// The numbers of the calls made in the calm start here, above any in a schedule.
 const FIRST_PROBE: u32 = 1 << 31;
-
-/// How a trial ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// No promise was broken, and afterwards every running peer published steadily and delivered.
-    Recovered,
-    /// Something went wrong, but the faults had gone beyond the terms of the promises.
-    Excused(Excuse),
-    /// The world recovered without a newcomer of whose contacts at most half run and have joined. That is a known issue.
-    /// In a second run the newcomer was restarted with only the contacts that run, and the world recovered.
-    LeftOut {
-        /// Whether it also went on without a peer that knew no live address.
-        and_stranded: bool,
-    },
-    /// The world did not recover although it could have.
-    Stuck(String),
-    /// These promises were broken, for example so.
-    Failed(Vec<Breach>, String),
-}
 
 /// What healthy peers did not get within 40 rounds, while the faults lasted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

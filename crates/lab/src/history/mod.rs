@@ -19,18 +19,14 @@ use murmuration_core::{EventId, Gap, PeerId, Receipt};
 use serde::{Deserialize, Serialize};
 
 pub use outage::Outage;
-pub use recorder::{Answer, Batch, Observation, Recorder, What};
+pub use recorder::{Batch, Observation, Recorder, What};
 pub use usage::{Offset, Usage};
 
 use crate::link::OtherTally;
 use crate::scenario::Scenario;
+pub use crate::schedule::Answer;
 use crate::schedule::{Life, Mark, Micros, PeerIx, Schedule};
-
-/// Milliseconds on the harness's clock. Histories are kept at this resolution.
-pub type Millis = u32;
-
-/// The promise: a call is answered, and an accepted event delivered, within this many rounds.
-pub const DEADLINE_ROUNDS: u32 = 40;
+pub use crate::units::{DEADLINE_ROUNDS, Millis};
 
 /// What one machine recorded, or several, merged.
 #[derive(Clone, Debug, PartialEq)]

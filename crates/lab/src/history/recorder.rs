@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position, Receipt};
+use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     fingerprint, hash, millis,
 };
 use crate::council::Council;
-use crate::schedule::{Call, Micros, PeerIx, SECOND, Schedule, call_of};
+use crate::schedule::{Answer, Call, Micros, PeerIx, SECOND, Schedule, call_of};
 
 /// Something that happened at one peer. Each peer's observations must be recorded in order.
 #[derive(Serialize, Deserialize)]
@@ -78,19 +78,6 @@ pub enum What {
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
-}
-
-/// The answer to a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
-    /// The event will be delivered everywhere.
-    Accepted(Receipt),
-    /// It will be delivered nowhere.
-    Refused,
-    /// The same, because the peer is not live.
-    NotLive,
-    /// It may or may not be delivered.
-    Unknown,
 }
 
 /// Events that are delivered together.

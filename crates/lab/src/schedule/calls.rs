@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use murmuration_core::Receipt;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -10,7 +11,19 @@ use serde::{Deserialize, Serialize};
 
 use super::expand::pick;
 use super::{Action, Exit, Micros, PeerIx, SECOND, Schedule, Surge, micros, mix};
-use crate::history::Answer;
+
+/// The answer to a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The event will be delivered everywhere.
+    Accepted(Receipt),
+    /// It will be delivered nowhere.
+    Refused,
+    /// The same, because the peer is not live.
+    NotLive,
+    /// It may or may not be delivered.
+    Unknown,
+}
 
 /// A retry waits for its peer to return, as long as peers promise to remember its key: ten minutes,
 /// less the time that it may then spend backing off.

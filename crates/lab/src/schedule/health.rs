@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Action, Effect, Exit, InForce, Micros, PeerIx, SECOND, Schedule, Surge};
 use crate::council::{CARRYING_SHARE, Council, carrying};
+use crate::units::GRACE;
 
-/// The time in which a newcomer must be able to publish. Every peer that was away gets the same.
-pub const GRACE: Micros = 10 * SECOND;
 /// The time in which a skewed clock must have corrected itself.
 const CLOCK_GRACE: Micros = 5 * SECOND;
 /// A world that carries on must have dropped an absent member within this time.

@@ -21,23 +21,16 @@ use bytes::Bytes;
 use murmuration_core::wire::Line;
 use serde::{Deserialize, Serialize};
 
-pub use calls::Call;
+pub use calls::{Answer, Call};
 pub use conditions::{Condition, Effect, InForce};
-pub use health::{GRACE, Life};
-pub use homes::Reach;
-pub use payload::{MIN_PAYLOAD_BYTES, call_of};
+pub use health::Life;
+pub use payload::call_of;
 
 use crate::council::Council;
 use crate::link;
+pub use crate::scenario::Reach;
 use crate::scenario::{Jump, Scenario};
-
-/// Microseconds on the harness's clock, from when the initial peers have formed their world.
-pub type Micros = u64;
-/// A peer's number in a run: an index into [`Schedule::peers`].
-pub type PeerIx = u32;
-
-/// One second on the harness's clock.
-pub const SECOND: Micros = 1_000_000;
+pub use crate::units::{GRACE, MIN_PAYLOAD_BYTES, Micros, PeerIx, SECOND};
 
 /// Everything that the harness will do.
 #[derive(Clone, Debug, PartialEq)]

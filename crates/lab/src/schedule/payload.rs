@@ -6,9 +6,7 @@
 use bytes::Bytes;
 
 use super::mix;
-
-/// Four bytes of number and four of noise.
-pub const MIN_PAYLOAD_BYTES: u32 = 8;
+use crate::units::MIN_PAYLOAD_BYTES;
 
 pub(super) fn payload(seed: u64, number: u32, bytes: usize) -> Bytes {
     number.to_le_bytes().into_iter().chain(noise(seed, number, bytes)).take(bytes).collect()

@@ -1,15 +1,10 @@
 //! The people at a simulated machine: an owner who recovers the world, and a player who repairs a peer.
 
-use murmuration_core::{Date, Identity, OwnerCommand, Peer, Phase, Recovery, Time};
+use murmuration_core::{Date, OwnerCommand, Peer, Phase, Recovery, Time};
 
-use super::stage::{Stage, entropy};
+use super::stage::{Stage, owner_key};
 use crate::history::What;
 use crate::schedule::Micros;
-
-/// The owner's key.
-pub fn key(schedule: &crate::schedule::Schedule) -> Identity {
-    Identity::from_secret(entropy(schedule, "owner", 0))
-}
 
 /// An owner who sits at one machine, and recovers the world whenever its peer cannot go on.
 #[derive(Default)]
@@ -35,7 +30,7 @@ impl Owner {
         // The owner is one person, who cannot sign at two machines in the same instant.
         let machine = stage.ids.iter().position(|id| *id == roll.caller)? as u64;
         let date = Date(now * stage.ids.len() as u64 + machine);
-        let recovery = Recovery::sign(&stage.world, &key(stage.schedule), &roll, date);
+        let recovery = Recovery::sign(&stage.world, &owner_key(stage.schedule), &roll, date);
         peer.enact(local, &OwnerCommand::Recovery(recovery)).ok()?;
         let history = peer.histories().latest();
         Some(What::Recovered { history, previous: roll.history, position: roll.position })

@@ -3,6 +3,7 @@ use murmuration_core::Identity;
 use super::*;
 use crate::check::judge;
 use crate::history::{History, What};
+use crate::run::Run;
 use crate::scenario::{Scenario, Scope};
 
 /// Enough peers for several shards, with churn and most kinds of fault.
@@ -29,7 +30,7 @@ pub(super) fn simulate(scenario: &Scenario, threads: usize) -> (History, Totals)
 }
 
 fn simulate_with(scenario: &Scenario, options: &Options) -> (History, Totals) {
-    let Run { history, totals, .. } = super::simulate(scenario, options).unwrap();
+    let Run { history, totals, .. } = crate::run::simulate(scenario, options).unwrap();
     (history, totals)
 }
 
@@ -157,7 +158,7 @@ fn aimed(rest: &str) -> Run {
         cheaters.behaviours = ['relay_nothing']\nworld.council.seats = 12\n\
         [[fault]]\nname = 'x'\nat_s = 3.5\n";
     let scenario = Scenario::parse(&format!("{head}{rest}")).unwrap();
-    super::simulate(&scenario, &Options { threads: 1, ..Options::default() }).unwrap()
+    crate::run::simulate(&scenario, &Options { threads: 1, ..Options::default() }).unwrap()
 }
 
 #[test]

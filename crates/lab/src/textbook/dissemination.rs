@@ -1,26 +1,15 @@
 //! The paper's dissemination component (Algorithm 1) and logical clock (Algorithm 4).
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
+use super::ball::{Aged, Ball};
 use super::wire::{BODY_BYTES, Message, Relayed};
-use murmuration_core::{Config, Counters, EventId, MAX_PAYLOAD_BYTES, Signature, Timestamp};
+use murmuration_core::{Config, Counters, EventId, MAX_PAYLOAD_BYTES, Timestamp};
 
 /// The paper has no bound. This one is about four balls of 2,000 events/s among 10,000 peers.
 const MAX_BALL_BYTES: usize = 8 << 20;
 /// The most that an event takes on the wire besides its payload.
 const HEADER_BYTES: usize = 120;
-
-/// A signed event, and how far it has aged.
-pub struct Aged {
-    pub ttl: u8,
-    pub signature: Signature,
-    pub payload: Bytes,
-}
-
-/// The events that a peer relays in one round.
-pub type Ball = BTreeMap<EventId, Aged>;
 
 /// Gathers the next ball.
 pub struct Dissemination {

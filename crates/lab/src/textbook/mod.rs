@@ -12,6 +12,7 @@
 //! This is the core of the tag `v0.1-epto`, less what only a real peer needs. As in the paper it is
 //! told the population. Events carry their signatures, but nobody here forges, so none is checked.
 
+mod ball;
 mod calls;
 mod dissemination;
 mod lemmas;

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::dissemination::Ball;
+use super::ball::Ball;
 use murmuration_core::{Event, EventId, Gap, Position, Record};
 
 /// How long a delivered or late event is recognised. No copy is relayed for nearly as long.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use murmuration_core::{EventId, PeerId, Signature, Timestamp};
 
-use super::dissemination::{Aged, Ball};
+use super::ball::{Aged, Ball};
 use super::ordering::{Frontier, Ordering};
 use super::{Textbook, lemmas};
 use crate::check::judge;

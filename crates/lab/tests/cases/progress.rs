@@ -1,8 +1,9 @@
 //! Worlds in which every running peer must get its events in.
 
 use murmuration_lab::fuzz::{Outcome, scenario, trial};
+use murmuration_lab::run::simulate;
 use murmuration_lab::scenario::{Scenario, Scope};
-use murmuration_lab::sim::{Options, Trace, simulate};
+use murmuration_lab::sim::{Options, Trace};
 use rayon::prelude::*;
 
 use super::file;

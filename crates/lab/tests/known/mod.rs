@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 
 use murmuration_lab::fuzz::{Outcome, scenario, trial};
+use murmuration_lab::run::simulate;
 use murmuration_lab::scenario::{Scenario, Scope};
-use murmuration_lab::sim::{Options, Trace, simulate};
+use murmuration_lab::sim::{Options, Trace};
 use rayon::prelude::*;
 
 use self::Case::*;

@@ -1,12 +1,18 @@
 //! A whole simulation, from its warm-up to its report.
 
-use super::{Options, Simulation, Totals, recorder, rehearse};
+mod command;
+mod rehearsal;
+
+pub use command::SimArgs;
+use rehearsal::rehearse;
+
 use crate::cheat::{Gang, demand_deeds};
 use crate::check::judge;
 use crate::history::{History, Observation};
 use crate::report::{Contention, Report};
 use crate::scenario::{Scenario, Scope};
 use crate::schedule::Schedule;
+use crate::sim::{Options, Simulation, Totals, recorder};
 
 /// What a finished simulation leaves.
 #[derive(Debug, PartialEq)]

@@ -8,11 +8,11 @@ use std::cmp::Reverse;
 
 use anyhow::ensure;
 
-use super::{Options, Simulation};
 use crate::cheat::Gang;
 use crate::history::What;
 use crate::scenario::{Scenario, Target};
 use crate::schedule::{Micros, SECOND, Schedule, micros};
+use crate::sim::{Options, Simulation};
 
 /// Upload is measured over this much time before the fault.
 const UPLOAD_SPAN: Micros = 3 * SECOND;
