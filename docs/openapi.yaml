@@ -962,8 +962,8 @@ components:
 
     Desync:
       description: |
-        The game's snapshot at `position` differs from the one that the world has sealed. Get a snapshot
-        from there on, load it, and open a new stream after it. A stream says this once, wherever it is.
+        The game's snapshot at `position` differs from the one that the world has sealed, or from that of as many
+        other games. Ask for a snapshot from there on until there is one, load it, and open a new stream after it. A stream says this once, wherever it is.
       type: object
       required: [type, position, message]
       properties:
@@ -1086,14 +1086,17 @@ components:
           description: The newest whose hash the world has sealed.
           oneOf: [$ref: "#/components/schemas/Snapshot", type: "null"]
         desync:
-          description: Set while the game's last snapshot that could be compared differs from the sealed one.
+          description: Set while the game's last snapshot that could be compared differs from the sealed one, or from that of as many other games.
           oneOf:
             - type: "null"
             - type: object
-              required: [own, sealed, message]
+              required: [own, sealed, is_settled, message]
               properties:
                 own: { $ref: "#/components/schemas/Snapshot" }
                 sealed: { $ref: "#/components/schemas/Snapshot" }
+                is_settled:
+                  description: False while the games are split. `sealed` is then only what other games reported, and there is none to load.
+                  type: boolean
                 message: { type: string }
         totals:
           description: Counts since the start. `/metrics` explains each.

@@ -50,7 +50,7 @@ export interface Time {
   time_ms: number;
 }
 
-/** This game's snapshot at `position` is not the world's. Load a snapshot before going on. */
+/** This game's snapshot at `position` differs from other games'. Load a snapshot before going on. */
 export interface Desync {
   type: "desync";
   position: number;

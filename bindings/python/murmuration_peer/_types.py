@@ -42,7 +42,7 @@ class Time:
 
 @dataclass(frozen=True)
 class Desync:
-    """This game's snapshot at `position` is not the world's. Load a snapshot before going on."""
+    """This game's snapshot at `position` differs from others'. Load a snapshot before going on."""
 
     position: int
 

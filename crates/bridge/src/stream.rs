@@ -74,7 +74,7 @@ pub enum Item {
         /// That time.
         time_ms: u64,
     },
-    /// The game's snapshot differs from the world's. Load a snapshot, and go on from there.
+    /// The game's snapshot differs from other games'. Load a snapshot, and go on from there.
     Desync {
         /// Where they differ.
         position: u64,

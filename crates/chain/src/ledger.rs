@@ -373,6 +373,11 @@ impl Ledger {
         self.council_since.min(Round(self.head.0 / WINDOW * WINDOW))
     }
 
+    /// Whether the owner has named the only peers that may vote.
+    pub fn has_named_voters(&self) -> bool {
+        !self.voters.is_empty()
+    }
+
     /// How many members there will be once every sealed change has taken effect.
     pub fn members(&self) -> usize {
         self.roster.staying()

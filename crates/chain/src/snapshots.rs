@@ -19,7 +19,7 @@ use crate::types::{MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 /// How many sealed hashes are remembered, so that a game that lags can still compare its own.
 const MAX_SEALED: usize = 16;
 /// How many seats report in a round, on average at most (journal 103).
-const REPORTS_PER_ROUND: usize = 8;
+pub const REPORTS_PER_ROUND: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshots {

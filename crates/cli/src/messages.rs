@@ -214,19 +214,22 @@ impl From<Offer> for SnapshotReport {
     }
 }
 
-/// A snapshot of the game that differs from the sealed one at its position.
+/// A snapshot of the game that differs from other games' at its position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DesyncReport {
     /// The game's own.
     pub own: SnapshotReport,
-    /// The world's.
+    /// The world's, or in a split that of the other games.
     pub sealed: SnapshotReport,
+    /// Whether there is a sealed snapshot to load. Until then the games are split.
+    pub is_settled: bool,
     /// What to do, for people.
     pub message: String,
 }
 
 impl From<murmuration::Desync> for DesyncReport {
     fn from(desync: murmuration::Desync) -> Self {
-        Self { own: desync.own.into(), sealed: desync.sealed.into(), message: desync.to_string() }
+        let murmuration::Desync { own, sealed, is_settled } = desync;
+        Self { own: own.into(), sealed: sealed.into(), is_settled, message: desync.to_string() }
     }
 }

@@ -47,18 +47,27 @@ pub struct Offer {
     pub hash: Hash,
 }
 
-/// A game's state differs from the world's. Load the sealed snapshot, and go on from there.
+/// A game's state differs from other games'. Load the sealed snapshot once there is one, and go on from there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "this game's state at position {} differs from the world's; load a snapshot and go on from there, \
-     and check that every copy of the game computes and encodes the same state",
-    own.position
+    "this game's state at position {} differs from {}, and check that every copy of the game \
+     computes and encodes the same state",
+    own.position,
+    if *is_settled {
+        "the world's; load a snapshot and go on from there"
+    } else {
+        "that of as many other games or more, and no state is sealed; there is a snapshot to load \
+         once most games agree, so have the wrong ones leave"
+    }
 )]
 pub struct Desync {
     /// The snapshot that this game handed over.
     pub own: Offer,
-    /// The one that the world has sealed at the same position.
+    /// The one that the world has sealed at the same position, or else the one that other games reported.
     pub sealed: Offer,
+    /// Whether the world has sealed a snapshot there or later. Until then the games are split, nobody
+    /// knows which is right, and there is none to load.
+    pub is_settled: bool,
 }
 
 /// A snapshot's name and the hashes of its pieces. Cheap to clone.

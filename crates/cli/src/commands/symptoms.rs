@@ -26,6 +26,7 @@ pub(super) fn diagnose(before: &Report, now: &Report, span: Duration) -> Vec<Fin
         watch.syncs(),
         watch.clock(),
         watch.input(),
+        watch.snapshots(),
     ];
     [watch.state()].into_iter().chain(others.into_iter().flatten()).collect()
 }
@@ -178,6 +179,22 @@ impl Watch<'_> {
         );
         (bad > 0).then(|| Verdict::Warning.on("input", message))
     }
+
+    fn snapshots(&self) -> Option<Finding> {
+        if let Some(desync) = &self.now.desync {
+            return Some(
+                Verdict::Problem.on("snapshots", format!("A desync: {}.", desync.message)),
+            );
+        }
+        let sealed = self.now.sealed_snapshot.as_ref().map(|it| it.position);
+        let unsealed = self.now.snapshots.iter().filter(|it| Some(it.position) > sealed).count();
+        let message = format!(
+            "The game's last {unsealed} are not sealed. If that lasts, newcomers get none: run the \
+             game at more members, and have all take their snapshots at the same positions."
+        );
+        // One or two may be on their way.
+        (unsealed > 2).then(|| Verdict::Warning.on("snapshots", message))
+    }
 }
 
 #[cfg(test)]
@@ -228,6 +245,8 @@ mod tests {
     #[test]
     fn each_symptom_is_named() {
         let quiet = json!({ "peer": "", "round_trip_ms": null, "alive": false });
+        let at = |position| json!({ "position": position, "bytes": 1, "hash": "" });
+        let split = json!({ "own": at(1), "sealed": at(1), "is_settled": false, "message": "why" });
         for (now, expected) in [
             (json!({ "state": "holding" }), "hears nobody"),
             (json!({ "state": "holding", "totals": { "received_datagrams": 9 } }), "too few"),
@@ -237,6 +256,8 @@ mod tests {
             (json!({ "totals": { "log_syncs": 10, "log_sync_us": 1_900_000 } }), "takes 190.0 ms"),
             (json!({ "clock_error_us": -400_000 }), "clock: -400 ms"),
             (json!({ "totals": { "dropped_forged": 3 } }), "input: Dropped 3"),
+            (json!({ "desync": split }), "Problem snapshots: A desync: why"),
+            (json!({ "snapshots": [at(1), at(2), at(3)] }), "last 3 are not sealed"),
             (
                 json!({ "council": council(json!({ "equivocators": ["ab", "cd"] })) }),
                 "owner: ab cd",

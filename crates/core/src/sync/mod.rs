@@ -6,12 +6,13 @@
 //! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
 //!   [`witnesses`] asks them, [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
 //! - [`vetting`] has a newcomer's witnesses confirm what small councils of the past have proved.
-//! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed.
+//! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed. [`comparison`] acts where it seals none.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
 pub(crate) mod bootstrap;
 pub(crate) mod catchup;
 mod checkpoint;
+pub(crate) mod comparison;
 mod download;
 pub(crate) mod fetch;
 mod quiet;

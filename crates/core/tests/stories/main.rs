@@ -51,6 +51,7 @@ mod seating;
 mod signatures;
 mod snapshots;
 mod sources;
+mod splits;
 mod steps;
 mod surrounded;
 mod trailing;

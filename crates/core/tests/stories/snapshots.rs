@@ -158,7 +158,7 @@ fn in_a_world_of_three_the_one_wrong_game_is_told_though_it_reports_first() {
     let desyncs = |village: &mut Village| {
         [0, 1, 2].map(|index| village.with(index, |peer, now| peer.status(now).desync))
     };
-    assert_eq!(desyncs(&mut village), [Some(Desync { own, sealed }), None, None]);
+    assert_eq!(desyncs(&mut village), [Some(Desync { own, sealed, is_settled: true }), None, None]);
     assert_eq!(village.fetch(0, 5), Some(truth.clone()));
     village.offer([0], &truth);
     assert_eq!(desyncs(&mut village), [None; 3]);

@@ -137,3 +137,17 @@ fn a_snapshot_that_stands_is_kept_although_four_later_ones_were_given_up() {
     answer(bob.put_snapshot(Position(1), "before")).unwrap();
     assert_eq!(answer(bob.snapshot(Position(0))).unwrap().unwrap().bytes, "before");
 }
+
+#[test]
+fn two_games_that_differ_are_both_told_and_the_one_that_stays_goes_on() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    answer(ann.put_snapshot(Position(1), "Ann's world")).unwrap();
+    answer(bob.put_snapshot(Position(1), "Bob's world")).unwrap();
+    let [anns, bobs] = [&ann, &bob].map(|node| answer(node.desynced()).unwrap());
+    assert_eq!(anns, Desync { own: bobs.sealed, sealed: bobs.own, is_settled: false });
+    assert_eq!(answer(ann.snapshot(Position(1))).unwrap(), None);
+    bob.leave().wait().unwrap();
+    until(|| ann.status().desync.is_none());
+    assert_eq!(answer(ann.snapshot(Position(1))).unwrap().unwrap().bytes, "Ann's world");
+}

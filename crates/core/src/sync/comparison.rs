@@ -1,0 +1,294 @@
+//! Comparing the games' snapshots where the ledger's count of the seats' reports seals none.
+//!
+//! The *jury* is the seats, or the members without one if no seat runs a game. Two things follow from
+//! its reports:
+//!
+//! - A game whose hash is not ahead of every rival is told of a *split*, so no two games differ unawares.
+//! - A seat with no state of its own gives way to most of the jury, so that the ledger can seal their hash.
+//!
+//! None of this is in the ledger, which drops the reports of members without a seat. Those are outside
+//! the bound on liars, so they have no say beside a seat's game, and the silent among them count against.
+//! `docs/snapshots.md` has the whole rule, and journal 1100 the alternatives.
+
+use std::collections::BTreeMap;
+
+use crate::chain::block::Block;
+use crate::chain::change::Change;
+use crate::chain::council::Council;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Item;
+use crate::chain::snapshots::{REPORTS_PER_ROUND, report_rounds};
+use crate::params::WINDOW;
+use crate::types::{Desync, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
+
+/// A game that has owed a snapshot for this long is closed.
+pub(crate) const IDLE_GAME_ROUNDS: u64 = 600;
+
+/// A member's word: its game's hash, or `None` if it has no state.
+type Report = Option<Offer>;
+
+/// What a peer knows of its own game.
+pub(crate) struct Game {
+    pub me: PeerId,
+    pub held: Vec<Offer>,
+    /// The position that it last asked for a snapshot from, if it has asked in this run.
+    pub wanted: Option<Position>,
+    pub desync: Option<Desync>,
+}
+
+impl Game {
+    fn newest(&self) -> Position {
+        self.held.iter().map(|it| it.position).max().unwrap_or_default()
+    }
+
+    fn is_split(&self) -> bool {
+        self.desync.is_some_and(|it| !it.is_settled)
+    }
+
+    /// Whether it waits for a state that it cannot compute.
+    pub fn lacks_events(&self) -> bool {
+        self.wanted > Some(self.newest()) && !self.is_split()
+    }
+
+    /// Whether the order has passed its next snapshot. Games take those at even steps, and the one
+    /// before its newest is a step or more back.
+    fn owes_snapshot(&self, ledger: &Ledger) -> bool {
+        let (newest, known) = (self.newest(), self.held.iter().chain(&ledger.snapshots.sealed));
+        let before = known.map(|it| it.position).filter(|&it| it < newest).max();
+        let step = newest.0 - before.unwrap_or_default().0;
+        step > 0 && ledger.position >= newest + step && !self.is_split()
+    }
+}
+
+/// The reports of a jury.
+struct Jury<'a> {
+    reports: &'a BTreeMap<PeerId, Report>,
+    /// How many report each hash that is past the sealed ones.
+    votes: BTreeMap<Offer, usize>,
+    size: usize,
+    liars: usize,
+}
+
+impl<'a> Jury<'a> {
+    fn new(
+        ledger: &Ledger,
+        reports: &'a BTreeMap<PeerId, Report>,
+        size: usize,
+        liars: usize,
+    ) -> Self {
+        let mut votes = BTreeMap::new();
+        for offer in reports.values().flatten().filter(|it| may_be_sealed(ledger, it)) {
+            *votes.entry(*offer).or_default() += 1;
+        }
+        Self { reports, votes, size, liars }
+    }
+
+    fn of_seats(ledger: &'a Ledger) -> Self {
+        let council = council(ledger);
+        Self::new(ledger, &ledger.snapshots.reports, council.len(), council.thresholds().liars)
+    }
+
+    fn count(&self, report: Report) -> usize {
+        self.reports.values().filter(|&&it| it == report).count()
+    }
+
+    /// Whether an honest one has a snapshot to be counted.
+    fn is_counting(&self) -> bool {
+        self.votes.values().sum::<usize>() > self.liars
+    }
+
+    /// Whether all but those that may lie have no state, or else stand by `offer`.
+    fn gives_way_to(&self, offer: Report) -> bool {
+        self.count(None) + offer.map_or(0, |_| self.count(offer)) + self.liars >= self.size
+    }
+
+    /// The hash of most of those that have not said that they have no state.
+    fn majority(&self) -> Option<Offer> {
+        let needed = (self.size.saturating_sub(self.count(None)) / 2).max(self.liars);
+        self.votes.iter().find(|(_, votes)| **votes > needed).map(|(offer, _)| *offer)
+    }
+
+    /// The strongest other hash at the same position, unless `own` is ahead of it or only liars may report it.
+    fn rival(&self, own: &Offer) -> Option<Offer> {
+        let least = self.votes.get(own).copied().unwrap_or(0).max(self.liars + 1);
+        let rivals = self.votes.iter().filter(|(it, _)| it.position == own.position && *it != own);
+        rivals
+            .filter(|(_, votes)| **votes >= least)
+            .max_by_key(|(_, votes)| **votes)
+            .map(|it| *it.0)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Comparison {
+    /// The last report of each member without a seat, since the last seal.
+    heard: BTreeMap<PeerId, Report>,
+    sealed: Option<Offer>,
+    /// Where the order stood when the present count of those members began.
+    start: (Round, Position),
+    /// Whether anything but reports has been published in this count, as by a peer that started.
+    has_news: bool,
+    /// Whether such a peer may lack this one's report.
+    must_repeat: bool,
+    /// The head since which a snapshot has waited for a seal.
+    unsealed_since: Option<Round>,
+    /// The game's newest snapshot, and the head since which it has owed the next.
+    owed: Option<(Position, Round)>,
+    /// Rises in each round in which the game has a rival, and else falls, so that it takes no notice of
+    /// who reports first. `None` before the first round of this run.
+    doubt: Option<u64>,
+    /// Those who last reported that rival.
+    rivals: Vec<PeerId>,
+}
+
+impl Comparison {
+    /// Takes the reports of a round that `ledger` has just applied.
+    pub fn on_round(&mut self, ledger: &Ledger, block: &Block, me: PeerId) {
+        for (parcel, &counts) in block.set.parcels().iter().zip(block.counted.iter()) {
+            let report =
+                counts.then(|| parcel.items()).into_iter().flatten().find_map(|item| match item {
+                    Item::Change(Change::Snapshot(report)) => Some(report),
+                    _ => None,
+                });
+            self.has_news |= report.is_none();
+            self.must_repeat &= report.is_none() || parcel.author != me;
+            self.heard.extend(report.map(|report| (parcel.author, report)));
+        }
+        self.heard.retain(|&member, _| is_unseated(ledger, member));
+        let sealed = ledger.snapshots.sealed.last().copied();
+        if sealed != self.sealed {
+            let (start, owed) = ((ledger.head, ledger.position), self.owed);
+            *self = Self { sealed, start, owed, ..Self::default() };
+        }
+        // Peers that count a few members more or less still begin in the same rounds.
+        if ledger.head.0.is_multiple_of(patience(unseated_rounds(ledger)).next_power_of_two()) {
+            self.start = (ledger.head, ledger.position);
+            self.must_repeat |= std::mem::take(&mut self.has_news);
+        }
+    }
+
+    /// Call this once a round. If a split begins or ends, returns the hash that the game is to be held
+    /// against from now on: the rival, or its own.
+    pub fn review(&mut self, ledger: &Ledger, game: &Game) -> Option<Offer> {
+        let (head, newest) = (ledger.head, game.newest());
+        let owed = self.owed.filter(|it| it.0 == newest).unwrap_or((newest, head));
+        self.owed = game.owes_snapshot(ledger).then_some(owed);
+        let has_new = game.held.iter().any(|it| ledger.snapshots.is_new(it));
+        let is_unsealed =
+            has_new || self.heard.values().flatten().any(|it| may_be_sealed(ledger, it));
+        self.unsealed_since = is_unsealed.then(|| self.unsealed_since.unwrap_or(head));
+        if !has_new || game.desync.is_some_and(|it| it.is_settled) {
+            self.doubt = None;
+            return None;
+        }
+
+        let seats = Jury::of_seats(ledger);
+        let (jury, rounds) = match seats.gives_way_to(None) {
+            true => (self.unseated(ledger), unseated_rounds(ledger)),
+            false => (seats, report_rounds(council(ledger))),
+        };
+        let rival = game.held.iter().find_map(|own| jury.rival(own));
+        if rival.is_some() {
+            let rivals = jury.reports.iter().filter(|(_, report)| **report == rival);
+            self.rivals = rivals.map(|(member, _)| *member).collect();
+        }
+        // A game that is told stops, while its rivals' reports may move on.
+        let stays = |&member: &PeerId| ledger.roster.find(member).is_some();
+        let has_rival = rival.is_some() || (game.is_split() && self.rivals.iter().any(stays));
+        let most = 2 * patience(rounds);
+        let doubt = self.doubt.get_or_insert(if game.is_split() { most } else { 0 });
+        *doubt = if has_rival { most.min(*doubt + 1) } else { doubt.saturating_sub(1) };
+        match game.desync {
+            None => rival.filter(|_| *doubt >= patience(rounds)),
+            Some(split) => (*doubt == 0).then_some(split.own),
+        }
+    }
+
+    fn unseated<'a>(&'a self, ledger: &Ledger) -> Jury<'a> {
+        let size = ledger.roster.members().filter(|(_, it)| !is_seated(ledger, it.contact.id));
+        Jury::new(ledger, &self.heard, size.count(), 0)
+    }
+
+    /// Whether a snapshot has waited for longer than seats that run games take to report it.
+    fn is_overdue(&self, ledger: &Ledger) -> bool {
+        let wait = WINDOW + report_rounds(council(ledger));
+        self.unsealed_since.is_some_and(|since| ledger.head.since(since) >= wait)
+    }
+
+    fn has_no_state(&self, ledger: &Ledger, game: &Game) -> bool {
+        game.lacks_events()
+            || game.desync.is_some_and(|it| it.is_settled)
+            || self.owed.is_some_and(|(_, since)| ledger.head.since(since) >= IDLE_GAME_ROUNDS)
+    }
+
+    /// The snapshot that a member without a seat is to report, if the seats are not counting any.
+    pub fn candidate(&self, ledger: &Ledger, game: &Game) -> Option<Offer> {
+        let is_its_turn = self.is_overdue(ledger)
+            && !is_seated(ledger, game.me)
+            && !Jury::of_seats(ledger).is_counting();
+        let new = game.held.iter().copied().filter(|it| is_its_turn && ledger.snapshots.is_new(it));
+        new.clone().filter(|it| it.position >= self.start.1).min().or(new.max())
+    }
+
+    /// What a member without a seat should report, if that is not known already.
+    pub fn unseated_report(&self, ledger: &Ledger, game: &Game) -> Option<Report> {
+        let report = match self.has_no_state(ledger, game) {
+            true => self.heard.values().any(Option::is_some).then_some(None)?,
+            false => Some(self.candidate(ledger, game)?),
+        };
+        (self.must_repeat || self.heard.get(&game.me) != Some(&report)).then_some(report)
+    }
+
+    /// What a seat should report in place of its own game's hash, if anything.
+    pub fn giving_way(&self, ledger: &Ledger, game: &Game) -> Option<Report> {
+        if game.is_split() {
+            let majority = Jury::of_seats(ledger).majority();
+            return majority.filter(|it| !game.held.contains(it)).map(|_| None);
+        }
+        // Liars could make up a position at which no game takes a snapshot, so silence alone shows nothing.
+        let has_no_game = game.held.is_empty() && game.wanted.is_none();
+        let last = ledger.snapshots.reports.get(&game.me).copied().flatten();
+        let vouched = last.filter(|it| ledger.snapshots.is_new(it) && !game.held.contains(it));
+        let is_asked = self.is_overdue(ledger) && self.heard.values().any(Option::is_some);
+        if !(has_no_game || self.has_no_state(ledger, game)) || !(is_asked || vouched.is_some()) {
+            return None;
+        }
+        let leads = |it: &Offer| ledger.snapshots.leader.is_some_and(|(leader, _)| leader == *it);
+        let unseated = self.unseated(ledger);
+        // Where anyone may vote, seats are players, whose games may only have yet to take a snapshot.
+        let least = if ledger.has_named_voters() { 0 } else { council(ledger).len() };
+        let majority = unseated.majority().filter(|it| unseated.votes[it] >= least);
+        let is_unopposed = |it: &Offer| Jury::of_seats(ledger).gives_way_to(Some(*it));
+        Some(vouched.filter(leads).or(majority.filter(is_unopposed)))
+    }
+}
+
+fn council(ledger: &Ledger) -> &Council {
+    &ledger.term(ledger.head + 1).council
+}
+
+pub(crate) fn is_seated(ledger: &Ledger, member: PeerId) -> bool {
+    council(ledger).seat_of(member).is_some()
+}
+
+fn is_unseated(ledger: &Ledger, member: PeerId) -> bool {
+    !is_seated(ledger, member) && ledger.roster.find(member).is_some()
+}
+
+fn may_be_sealed(ledger: &Ledger, offer: &Offer) -> bool {
+    ledger.snapshots.is_new(offer)
+        && offer.position <= ledger.position
+        && offer.bytes as usize <= MAX_SNAPSHOT_BYTES
+}
+
+/// The mean number of rounds that a member without a seat waits before it reports.
+pub(crate) fn unseated_rounds(ledger: &Ledger) -> u64 {
+    let unseated = ledger.members().saturating_sub(council(ledger).len());
+    unseated.div_ceil(REPORTS_PER_ROUND).max(1) as u64
+}
+
+/// How long a jury takes whose members each wait about `rounds`. By then 95% have reported, and so have
+/// games that are some seconds behind.
+fn patience(rounds: u64) -> u64 {
+    3 * (WINDOW + rounds)
+}

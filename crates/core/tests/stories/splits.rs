@@ -1,0 +1,312 @@
+//! Games that disagree with no hash to seal, and worlds whose seats run no game.
+
+use std::ops::Range;
+
+use murmuration_core::wire::Change;
+use murmuration_core::{Manifest, Peer, Position, Snapshot};
+
+use crate::steps::status;
+use crate::village::{Village, identity};
+
+/// A world in which only the first peers vote.
+fn with_voters(voters: usize, guests: usize) -> Village {
+    Village::with_settings(voters + guests, |it| {
+        it.world.voters = (0..voters).map(|index| identity(index).id()).collect();
+        it.followers.extend(voters..255);
+    })
+}
+
+fn snapshot(position: u64, letter: char) -> Snapshot {
+    Snapshot { position: Position(position), bytes: vec![letter as u8].into() }
+}
+
+/// The world goes on to `position`. There each peer's game stores the state that its letter names, unless that is `-`.
+fn play(village: &mut Village, position: u64, games: &str) {
+    while (village.houses[0].events.len() as u64) < position {
+        assert!(village.accepts(0, "a move"));
+    }
+    for (index, letter) in games.chars().enumerate().filter(|(_, letter)| *letter != '-') {
+        let snapshot = snapshot(position, letter);
+        village.houses[index].snapshot = snapshot.bytes.clone();
+        village.with(index, |peer, _| peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]));
+    }
+}
+
+/// For each peer, `!` if it is told of a split, `x` if a sealed hash shows its game to be wrong, and else `.`.
+fn told(village: &mut Village, peers: Range<usize>) -> String {
+    let letter = |index| match status(village, index).desync {
+        Some(desync) if desync.is_settled => 'x',
+        Some(_) => '!',
+        None => '.',
+    };
+    peers.map(letter).collect()
+}
+
+fn sealed(village: &mut Village) -> Option<(u64, char)> {
+    let offer = status(village, 0).sealed_snapshot?;
+    let is_it =
+        |&it: &char| Manifest::of(&snapshot(offer.position.0, it)).unwrap().offer() == offer;
+    Some((offer.position.0, ('a'..='z').find(is_it).unwrap()))
+}
+
+fn fetch(village: &mut Village, index: usize, at_least: u64) -> Option<Snapshot> {
+    village.with(index, |peer, now| peer.fetch_snapshot(now, Position(at_least)));
+    village.run(3.0);
+    village.houses[index].fetched.pop().expect("it is answered")
+}
+
+#[test]
+fn every_game_that_is_not_ahead_is_told_of_a_split_and_none_is_given_the_others_state() {
+    for (voters, games, expected) in [
+        (2, "ab", "!!"),
+        (3, "abc", "!!!"),
+        (4, "aabb", "!!!!"),
+        (4, "aabc", "..!!"),
+        (5, "-aabb", ".!!!!"),
+        (2, "abab", "!!!!"),
+        (1, "-ab", ".!!"),
+        (1, "-aabb", ".!!!!"),
+        (3, "---aabb", "...!!!!"),
+    ] {
+        let mut village = with_voters(voters, games.len() - voters);
+        play(&mut village, 1, games);
+        for seconds in [25.0, 90.0] {
+            village.run(seconds);
+            assert_eq!(told(&mut village, 0..games.len()), expected, "{games}, {voters} voters");
+            assert_eq!(fetch(&mut village, 1, 1), None, "{games}, {voters} voters");
+        }
+    }
+}
+
+#[test]
+fn a_split_is_told_although_games_snapshot_faster_than_they_are_compared() {
+    for (voters, games) in [(5, "-aabb"), (1, "-aabb")] {
+        let (mut village, mut held) = (with_voters(voters, 5 - voters), vec![Vec::new(); 5]);
+        for position in 1..=60 {
+            assert!(village.accepts(0, "a move"));
+            for (index, letter) in games.chars().enumerate().skip(1) {
+                let held: &mut Vec<Manifest> = &mut held[index];
+                let needed = village.with(index, |peer, _| peer.needed_snapshots());
+                if held.len() == 4 {
+                    held.remove(held.iter().position(|it| !needed.contains(&it.offer())).unwrap());
+                }
+                held.push(Manifest::of(&snapshot(position, letter)).unwrap());
+                village.with(index, |peer, _| peer.offer_snapshots(held.clone()));
+            }
+            village.run(0.3);
+        }
+        assert_eq!(told(&mut village, 0..5), ".!!!!", "{voters} voters");
+    }
+}
+
+#[test]
+fn a_split_ends_when_one_side_leaves_or_all_agree_again() {
+    for (voters, side_leaves) in [(5, true), (5, false), (1, true), (1, false)] {
+        let mut village = with_voters(voters, 5 - voters);
+        play(&mut village, 1, "-aabb");
+        village.run(25.0);
+        assert_eq!(told(&mut village, 0..5), ".!!!!");
+        if side_leaves {
+            for index in 3..5 {
+                village.with(index, Peer::leave);
+                village.run(15.0);
+            }
+        } else {
+            play(&mut village, 2, "-aaaa");
+        }
+        village.run(15.0);
+        assert_eq!(told(&mut village, 0..if side_leaves { 3 } else { 5 }).trim_matches('.'), "");
+        assert_eq!(sealed(&mut village), Some((if side_leaves { 1 } else { 2 }, 'a')));
+    }
+}
+
+#[test]
+fn a_split_ends_with_its_rival_even_where_nothing_can_be_sealed() {
+    let mut village = with_voters(1, 4);
+    play(&mut village, 1, "-a--b");
+    village.run(25.0);
+    assert_eq!(told(&mut village, 0..5), ".!..!");
+    village.with(4, Peer::leave);
+    village.run(40.0);
+    assert_eq!((told(&mut village, 0..4), sealed(&mut village)), ("....".into(), None));
+}
+
+#[test]
+fn a_split_outlasts_a_restart() {
+    for voters in [5, 1] {
+        let mut village = with_voters(voters, 5 - voters);
+        play(&mut village, 1, "-aabb");
+        village.run(25.0);
+        village.cut_power(1);
+        village.start(1, 0);
+        play(&mut village, 1, "-a");
+        for _ in 0..60 {
+            assert_eq!(told(&mut village, 1..2), "!", "{voters} voters");
+            village.run(1.0);
+        }
+    }
+}
+
+#[test]
+fn one_game_against_two_gives_way_although_the_seats_are_too_many_for_two_to_seal() {
+    let mut village = Village::of(4);
+    play(&mut village, 1, "aab-");
+    village.run(25.0);
+    assert_eq!(told(&mut village, 0..4), "..!.");
+    // The others play on, and the seat with no game says so after a minute.
+    play(&mut village, 2, "aa--");
+    village.run(80.0);
+    assert_eq!(told(&mut village, 0..4), "..x.");
+    assert_eq!(fetch(&mut village, 2, 1), Some(snapshot(2, 'a')));
+}
+
+#[test]
+fn a_game_that_is_some_seconds_late_makes_no_split() {
+    for voters in [4, 1] {
+        let mut village = with_voters(voters, 4 - voters);
+        play(&mut village, 1, "-ab-");
+        village.run(8.0);
+        assert_eq!(told(&mut village, 0..4), "....");
+        play(&mut village, 1, if voters == 1 { "---a" } else { "a--a" });
+        village.run(10.0);
+        assert_eq!(told(&mut village, 0..4), "..x.");
+    }
+}
+
+#[test]
+fn as_many_seats_as_may_lie_make_no_split() {
+    let mut village = Village::of(20);
+    play(&mut village, 1, "abb");
+    village.run(40.0);
+    assert_eq!(told(&mut village, 0..1), ".");
+    play(&mut village, 1, "---b");
+    village.run(15.0);
+    assert_eq!(told(&mut village, 0..4), "!...");
+}
+
+#[test]
+fn where_no_seat_runs_a_game_the_hash_of_most_other_members_is_sealed() {
+    for (voters, guests) in [(1, "a"), (1, "aab"), (1, "aa-"), (3, "aab"), (10, "aab")] {
+        let mut village = with_voters(voters, guests.len());
+        let games = "-".repeat(voters) + guests;
+        for position in 1..=2 {
+            play(&mut village, position, &games);
+            village.run(15.0);
+            assert_eq!(sealed(&mut village), Some((position, 'a')), "{games}");
+            let expected = games.replace(['-', 'a'], ".").replace('b', "x");
+            assert_eq!(told(&mut village, 0..games.len()), expected);
+        }
+        let newcomer = village.add(0);
+        village.settle();
+        assert_eq!(fetch(&mut village, newcomer, 1), Some(snapshot(2, 'a')), "{games}");
+    }
+}
+
+#[test]
+fn members_that_wait_for_a_snapshot_do_not_count_against_it() {
+    let mut village = with_voters(1, 3);
+    play(&mut village, 1, "-a--");
+    village.run(15.0);
+    assert_eq!(sealed(&mut village), None);
+    (2..4).for_each(|index| _ = fetch(&mut village, index, 1));
+    village.run(5.0);
+    assert_eq!(fetch(&mut village, 2, 1), Some(snapshot(1, 'a')));
+}
+
+#[test]
+fn a_seat_that_restarts_hears_the_other_members_again() {
+    let mut village = with_voters(1, 3);
+    play(&mut village, 1, "-a--");
+    // A checkpoint passes, so that nothing is left to replay.
+    village.run(450.0);
+    village.cut_power(0);
+    village.start(0, 1);
+    village.settle();
+    play(&mut village, 1, "--a-");
+    village.run(25.0);
+    assert_eq!(sealed(&mut village), Some((1, 'a')));
+}
+
+#[test]
+fn half_of_the_members_without_a_seat_seal_nothing_even_if_the_rest_are_silent() {
+    let mut village = with_voters(1, 4);
+    play(&mut village, 1, "-bb--");
+    village.run(150.0);
+    assert_eq!(sealed(&mut village), None);
+}
+
+/// The seat cannot tell the two that run no game from honest games that liars try to get ahead of.
+#[test]
+#[should_panic(expected = "nothing is sealed")]
+fn known_issue_no_snapshot_is_sealed_if_no_seat_and_only_half_of_the_rest_run_the_game() {
+    let mut village = with_voters(1, 4);
+    play(&mut village, 1, "-aa--");
+    village.run(150.0);
+    assert!(sealed(&mut village).is_some(), "nothing is sealed");
+}
+
+#[test]
+fn members_without_a_seat_have_no_say_beside_a_seats_game() {
+    // The host's game has only asked for a snapshot, as at its start, or else it takes one at every tenth event.
+    for (voters, has_snapshot) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut village = with_voters(voters, 4);
+        assert_eq!(fetch(&mut village, 0, 0), None);
+        let honest = "a".to_owned() + &"-".repeat(voters - 1) + "a";
+        play(&mut village, 10, if has_snapshot { &honest } else { "" });
+        play(&mut village, 11, "");
+        village.run(70.0);
+        let lie = Change::Snapshot(Some(Manifest::of(&snapshot(11, 'b')).unwrap().offer()));
+        for _ in 0..15 {
+            for liar in voters + 1..voters + 4 {
+                village.with(liar, |peer, now| peer.publish_change(now, lie.clone()));
+            }
+            village.run(10.0);
+        }
+        assert_eq!(sealed(&mut village), has_snapshot.then_some((10, 'a')));
+        // They do not stop an honest guest whose game is ahead of the host's.
+        play(&mut village, 20, &("-".repeat(voters) + "abbb"));
+        village.run(30.0);
+        assert_eq!(told(&mut village, 0..voters + 1).trim_matches('.'), "");
+    }
+}
+
+#[test]
+fn a_seat_whose_game_has_closed_gives_way_after_a_minute() {
+    let mut village = with_voters(1, 2);
+    play(&mut village, 1, "aaa");
+    village.run(5.0);
+    play(&mut village, 2, "-aa");
+    village.run(50.0);
+    assert_eq!(sealed(&mut village), Some((1, 'a')));
+    village.run(20.0);
+    assert_eq!(sealed(&mut village), Some((2, 'a')));
+    play(&mut village, 3, "-aa");
+    village.run(15.0);
+    assert_eq!(sealed(&mut village), Some((3, 'a')));
+}
+
+#[test]
+fn where_anyone_may_vote_those_who_do_not_must_be_as_many_as_the_seats() {
+    for (seats, games, expected) in [(3, "---bb", None), (1, "-a", Some((1, 'a')))] {
+        let mut village = Village::with_settings(games.len(), |it| it.followers.extend(seats..255));
+        play(&mut village, 1, games);
+        village.run(90.0);
+        assert_eq!(sealed(&mut village), expected);
+    }
+}
+
+#[test]
+fn members_without_a_seat_report_nothing_where_seats_do_and_fall_silent_in_a_split() {
+    let reports = |village: &mut Village| status(village, 2).counters.snapshot_reports;
+    let mut village = with_voters(1, 2);
+    play(&mut village, 1, "aaa");
+    village.run(60.0);
+    assert_eq!(reports(&mut village), 0);
+
+    let mut village = with_voters(1, 2);
+    play(&mut village, 1, "-ab");
+    village.run(60.0);
+    let before = reports(&mut village);
+    village.run(120.0);
+    assert_eq!((before > 0, reports(&mut village)), (true, before));
+}
