@@ -17,7 +17,7 @@ and refused much of `auction`, which its lines can carry.
 | A jury that is drawn afresh, or a larger one | A jury must have seen the flood at first hand, so it is the flooder's links, and a gang can become those. Not built |
 | Let the accused answer, as with evictions | A flooder can answer too. Not built |
 | Void each publisher's excess in the ledger | A void parcel has already crossed every line. Not built |
-| **Fair queueing in the ledger, and a suspension for whoever provably breaks its rule** | Built: [`shares.rs`](../crates/core/src/chain/shares.rs) |
+| **Fair queueing in the ledger, and a suspension for whoever provably breaks its rule** | Built: [`shares.rs`](../crates/chain/src/shares.rs) |
 
 Each sealed byte is a debt, and each round repays one round's capacity, evenly among the debtors. A debtor may go on for a window, and must then wait. An honest
 publisher learns of every debt before it is due, so a suspension rests on the cheater's own signatures. Complaints are gone from the wire.

@@ -15,7 +15,7 @@ To spare young links was rejected on paper: more keys than places would then win
 
 **How it showed.** In simulation, one guest added 16 made-up followers a round, where a voter evicts about two a second. Nothing bounded that but the roster's 2²⁰ places.
 
-**The fix** ([`sponsors.rs`](../crates/core/src/chain/roster/sponsors.rs)). Without certificates, each follower is charged to its sponsor. All followers together may sponsor 512, and the voters divide 65,536 places evenly, with 16 to 16,384 each.
+**The fix** ([`sponsors.rs`](../crates/chain/src/roster/sponsors.rs)). Without certificates, each follower is charged to its sponsor. All followers together may sponsor 512, and the voters divide 65,536 places evenly, with 16 to 16,384 each.
 A newcomer applies where there is room. So no liar can use up an honest voter's share by what it publishes.
 
 Anyone can also apply to an honest voter, and a plain limit would then keep players out. So once a share is three quarters full, each application makes four of its followers suspects, by lot. Those that run answer, and the silent are evicted as fast as others come.

@@ -9,7 +9,7 @@
 **A cure that failed.** Changing the rule for every world would have made a replay of older rounds seal at other times, reach another checkpoint, and stop as `diverged`.
 So the ledger says which rule it has, in a byte that was always zero in format 7. An older world keeps the old rule.
 
-**Tests.** `liars_who_repeat_the_hash_of_one_faulty_game_do_not_seal_it` and `a_world_from_before_that_rule_seals_what_it_sealed_then` in [`snapshots/tests.rs`](../crates/core/src/chain/snapshots/tests.rs).
+**Tests.** `liars_who_repeat_the_hash_of_one_faulty_game_do_not_seal_it` and `a_world_from_before_that_rule_seals_what_it_sealed_then` in [`snapshots/tests.rs`](../crates/chain/src/snapshots/tests.rs).
 Two older tests there ended by sealing a hash with f + 1 honest reports, and now give it f + 2.
 
 **Cost.** From 20 seats on, one more game must report.
