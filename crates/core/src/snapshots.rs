@@ -1,7 +1,8 @@
-//! The game's snapshots: a seat's reports of their hashes, noticing a desync, and fetching a sealed one.
+//! The game's snapshots: a member's reports of their hashes, noticing a desync, and fetching a sealed one.
 
 use bytes::Bytes;
 
+use crate::chain::block::Block;
 use crate::chain::change::Change;
 use crate::chain::ledger::Ledger;
 use crate::chain::snapshots::report_rounds;
@@ -12,12 +13,10 @@ use crate::params::WINDOW;
 use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::catchup::Catchup;
+use crate::sync::comparison::{Comparison, Game, IDLE_GAME_ROUNDS, is_seated, unseated_rounds};
 use crate::sync::snapshot::{Partial, Search};
 use crate::types::{Desync, Manifest, Offer, PeerId, Position, Round, Time};
 use crate::wire::Message;
-
-/// A seat whose game has not matched another's report for this long has no game, or a closed one.
-const IDLE_GAME_ROUNDS: u64 = 600;
 
 #[derive(Default)]
 pub(crate) struct Snapshots {
@@ -26,13 +25,14 @@ pub(crate) struct Snapshots {
     search: Option<Search>,
     partial: Partial,
     /// The position that the game last asked for a snapshot from.
-    wanted: Position,
+    wanted: Option<Position>,
     /// The last report that this peer published, and when.
     reported: Option<(Option<Offer>, Time)>,
     /// The head since which another seat has reported a snapshot past all of this peer's.
     outdone_since: Option<Round>,
-    /// The sealed hash that last began or ended a desync. The ledger forgets it after a while.
+    /// The hash that last began or ended a desync. The ledger forgets a sealed one after a while.
     verdict: Option<Offer>,
+    comparison: Comparison,
 }
 
 impl Snapshots {
@@ -68,28 +68,48 @@ impl Snapshots {
         sealed.or(self.held().max()).map(|offer| offer.position)
     }
 
-    /// The newest sealed snapshot at whose position the driver holds one, and that one.
-    fn last_compared(&self, ledger: &Ledger) -> Option<Desync> {
-        self.verdict.iter().chain(&ledger.snapshots.sealed).rev().find_map(|&sealed| {
+    /// The snapshots that the driver holds at the position of the verdict and of each sealed one, with those.
+    fn compared<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = Desync> {
+        let newest = ledger.snapshots.sealed.last().map(|it| it.position);
+        self.verdict.iter().chain(&ledger.snapshots.sealed).filter_map(move |&sealed| {
             let own = self.held().find(|own| own.position == sealed.position)?;
-            Some(Desync { own, sealed })
+            Some(Desync { own, sealed, is_settled: Some(sealed.position) <= newest })
         })
     }
 
-    /// Whether the game's state differed from the world's when they were last compared.
+    /// The newest of those. At one position, a sealed hash overrules the verdict.
+    fn last_compared(&self, ledger: &Ledger) -> Option<Desync> {
+        self.compared(ledger).max_by_key(|it| it.own.position)
+    }
+
+    fn game(&self, me: PeerId, ledger: &Ledger) -> Game {
+        let (held, wanted) = (self.held().collect(), self.wanted);
+        Game { me, held, wanted, desync: self.desync(ledger) }
+    }
+
+    fn note_verdict(&mut self, cx: &mut Context, verdict: Offer) {
+        self.verdict = Some(verdict);
+        cx.append(NoteKind::Verdict(verdict).into());
+    }
+
+    /// Whether the game's state differed from other games' when they were last compared.
     pub fn desync(&self, ledger: &Ledger) -> Option<Desync> {
         self.last_compared(ledger).filter(|it| it.own != it.sealed)
+    }
+
+    /// Takes the reports in a block that the ledger has just applied.
+    pub fn on_block(&mut self, me: PeerId, ledger: &Ledger, block: &Block) {
+        self.comparison.on_round(ledger, block, me);
     }
 
     /// Logs the start and the end of a desync, so that they outlast the ledger's list. Call this after
     /// each round.
     pub fn note_desync(&mut self, cx: &mut Context, ledger: &Ledger) {
-        let Some(Desync { own, sealed }) = self.last_compared(ledger) else { return };
+        let Some(Desync { own, sealed, .. }) = self.last_compared(ledger) else { return };
         let noted = self.verdict;
         let refutes = |it: Offer| self.held().any(|own| own.position == it.position && own != it);
         if noted != Some(sealed) && (own != sealed || noted.is_some_and(refutes)) {
-            self.verdict = Some(sealed);
-            cx.append(NoteKind::Verdict(sealed).into());
+            self.note_verdict(cx, sealed);
         }
     }
 
@@ -99,30 +119,31 @@ impl Snapshots {
         let reports = ledger.snapshots.reports.values().flatten();
         let new = reports.filter(|it| ledger.snapshots.is_new(it)).map(|it| it.position);
         let past = new.filter(|&it| Some(it) > newest && it <= ledger.position).min();
+        // A game that has been told of a desync has stopped for that.
+        let past = past.filter(|_| self.desync(ledger).is_none());
         self.outdone_since = past.map(|_| self.outdone_since.unwrap_or(ledger.head));
         if self.outdone_since.is_some_and(|it| ledger.head.since(it) >= IDLE_GAME_ROUNDS) {
-            self.wanted = self.wanted.max(past.unwrap_or_default());
+            self.wanted = self.wanted.max(past);
         }
     }
 
-    fn candidate(&self, ledger: &Ledger) -> Option<Offer> {
-        ledger.snapshots.candidate(self.held(), ledger.head)
+    fn candidate(&self, me: PeerId, ledger: &Ledger) -> Option<Offer> {
+        let unseated = self.comparison.candidate(ledger, &self.game(me, ledger));
+        unseated.or_else(|| ledger.snapshots.candidate(self.held(), ledger.head))
     }
 
     /// The snapshots that a driver must not drop to make room: the last that was compared with a
-    /// sealed hash, and the one that may be sealed next.
-    pub fn needed(&self, ledger: &Ledger) -> Vec<Offer> {
-        self.last_compared(ledger)
-            .map(|it| it.own)
-            .into_iter()
-            .chain(self.candidate(ledger))
-            .collect()
+    /// sealed hash, one that games are split over, and the one that may be sealed next.
+    pub fn needed(&self, me: PeerId, ledger: &Ledger) -> Vec<Offer> {
+        let settled = self.compared(ledger).filter(|it| it.is_settled).map(|it| it.own).max();
+        let last = self.desync(ledger).map(|it| it.own);
+        [settled, last, self.candidate(me, ledger)].into_iter().flatten().collect()
     }
 
     /// Begins to look for a sealed snapshot at or after this position, in place of any other.
     pub fn fetch(&mut self, net: &mut Net, at_least: Position) {
         self.search = Some(Search::new(at_least, net.rng.u64(..)));
-        self.wanted = at_least;
+        self.wanted = Some(at_least);
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
@@ -158,18 +179,23 @@ impl Snapshots {
         cx.tick_soon();
     }
 
-    /// What this seat should report, if that is not what the ledger has from it.
-    fn due_report(&self, me: PeerId, ledger: &Ledger) -> Option<Option<Offer>> {
+    /// What this member should report, if that is not what the others have from it.
+    fn due_report(&self, ledger: &Ledger, game: &Game) -> Option<Option<Offer>> {
+        let (me, comparison) = (game.me, &self.comparison);
         let (council, last) =
             (&ledger.term(ledger.head + 1).council, ledger.snapshots.reports.get(&me));
-        council.seat_of(me)?;
-        if self.desync(ledger).is_some() {
+        if !is_seated(ledger, me) {
+            return comparison.unseated_report(ledger, game);
+        }
+        if let Some(report) = comparison.giving_way(ledger, game) {
+            return (last != Some(&report)).then_some(report);
+        }
+        if game.desync.is_some_and(|it| it.is_settled) {
             // Its game is known to be wrong, so it only withdraws what it has reported.
             return last.copied().flatten().filter(|it| ledger.snapshots.is_new(it)).map(|_| None);
         }
-        let newest = self.held().max();
-        let lacks_events = self.wanted > newest.map_or(Position(0), |it| it.position);
-        let report = match self.candidate(ledger) {
+        let (newest, lacks_events) = (self.held().max(), game.lacks_events());
+        let report = match self.candidate(me, ledger) {
             Some(own) => Some(own),
             // Waiting lowers only the floor, which is no higher than what any other council needs.
             None if lacks_events && council.thresholds().liars == 0 => None,
@@ -179,13 +205,19 @@ impl Snapshots {
         (!leads && last != Some(&report)).then_some(report)
     }
 
-    /// The report that is due, if this seat's turn has come. Call this once a round.
+    /// The report that is due, if this member's turn has come. Call this once a round.
     pub fn report(&mut self, cx: &mut Context, ledger: &Ledger) -> Option<Change> {
         self.notice_idle_game(ledger);
-        let (report, net) = (self.due_report(cx.me, ledger)?, &mut cx.net);
+        let game = self.game(cx.me, ledger);
+        if let Some(verdict) = self.comparison.review(ledger, &game) {
+            self.note_verdict(cx, verdict);
+            return None;
+        }
+        let (report, net) = (self.due_report(ledger, &game)?, &mut cx.net);
         // The seats that disagree with a leader have only a window in which to outnumber it.
         let most = if ledger.snapshots.leader.is_some() { WINDOW / 4 } else { u64::MAX };
         let wait = report_rounds(&ledger.term(ledger.head + 1).council).min(most);
+        let wait = if is_seated(ledger, cx.me) { wait } else { unseated_rounds(ledger) };
         let is_on_its_way =
             |(last, then)| last == report && net.now.since(then) < net.time_to_seal();
         if !self.reported.is_some_and(is_on_its_way) && net.rng.u64(..wait) == 0 {
