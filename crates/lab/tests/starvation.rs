@@ -19,11 +19,10 @@ use murmuration_core::{
 use murmuration_lab::check::judge;
 use murmuration_lab::history::History;
 use murmuration_lab::report::Figures;
+use murmuration_lab::run::rehearse;
 use murmuration_lab::scenario::{Scenario, Scope, Target};
 use murmuration_lab::schedule::Schedule;
-use murmuration_lab::sim::{
-    Boot, Node, Options, Protocol, Shipped, Simulation, recorder, rehearse,
-};
+use murmuration_lab::sim::{Boot, Node, Options, Protocol, Shipped, Simulation, recorder};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 

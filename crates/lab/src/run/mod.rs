@@ -4,7 +4,7 @@ mod command;
 mod rehearsal;
 
 pub use command::SimArgs;
-use rehearsal::rehearse;
+pub use rehearsal::rehearse;
 
 use crate::cheat::{Gang, demand_deeds};
 use crate::check::judge;
