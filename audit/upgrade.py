@@ -102,6 +102,7 @@ class Peer:
                 if self.may_skip and not items and item.get("reason") == "lost":
                     items = self.world.story[: item["through"]]
                     continue
+                item.pop("place", None)  # An old daemon gives only its parts.
                 assert item["type"] != "gap" or item["reason"] == "late", item
                 items += [item] if item["type"] in ("event", "presence") else []
         return items

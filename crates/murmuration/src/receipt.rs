@@ -21,17 +21,7 @@ pub struct Receipt {
 }
 
 /// What became of the calls with one idempotency key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyFate {
-    /// Its event is in the stream.
-    Delivered(Receipt),
-    /// Its event is on its way, or the peer has yet to see the rounds that could hold it. Ask again.
-    Pending,
-    /// It has no event, and will have none unless it is published again.
-    Never,
-    /// Its event could be in history that the peer has forgotten, or has not been able to fetch, or has left.
-    Unknown,
-}
+pub type KeyFate = murmuration_core::KeyFate<Receipt>;
 
 impl State {
     /// Hands on a receipt with its place: at once for a recent event, and else when the log has been read.

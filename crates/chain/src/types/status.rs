@@ -31,9 +31,9 @@ pub struct Receipt {
 
 /// What became of the calls with one idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyFate {
+pub enum KeyFate<R = Receipt> {
     /// Its event is in the stream.
-    Delivered(Receipt),
+    Delivered(R),
     /// Its event is on its way, or the peer has yet to see the rounds that could hold it. Ask again.
     Pending,
     /// It has no event, and will have none unless it is published again.
