@@ -46,13 +46,14 @@ class Daemon:
             assert self.process.poll() is None, "the daemon has failed to start"
             time.sleep(0.05)
         self.addresses = json.loads(file.read_text())
+        self.token = (self.data / "api-token").read_text().strip()
 
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()
 
     def get(self, path: str) -> Any:
-        token = {"Authorization": f"Bearer {(self.data / 'api-token').read_text().strip()}"}
+        token = {"Authorization": f"Bearer {self.token}"}
         request = urllib.request.Request(f"http://{self.addresses['api']}{path}", headers=token)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 
@@ -122,9 +123,7 @@ def measure(publisher: str, rate: int, seconds: int) -> dict[str, Any]:
         counts = json.loads(game.stdout.readline())
         position = json.load(host.get("/v1/status"))["position"]
         give_up_at = time.monotonic() + 60
-        while (
-            len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at
-        ):
+        while len(witness.numbers) < max(position, counts["sent"]) and time.monotonic() < give_up_at:
             time.sleep(0.1)
         minutes = [witness.by_minute[it] / 60 for it in range(seconds // 60)]
         return {
