@@ -255,6 +255,7 @@ paths:
         Each text message holds one JSON object. The peer sends the same items as `GET /v1/events`,
         if `after` or `cursor` is given. The client may send a `SocketPublication`, and gets a
         `SocketResult` with the same `ref`. Events are published in the order sent.
+        A peer that stops answers the open calls, and then closes the socket with the code 1001.
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/History"

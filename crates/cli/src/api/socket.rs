@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::http::Uri;
 use axum::response::Response;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
+use murmuration::Phase;
 use serde::{Deserialize, Serialize};
 
 use super::fanout::Format;
@@ -77,10 +78,13 @@ async fn converse(
 ) -> Result<(), axum::Error> {
     caller.iter().for_each(|caller| caller.begin_socket());
     let (mut replies, mut open_bytes) = (FuturesOrdered::new(), 0);
+    // A reader ends by itself once the peer has stopped, after its last items.
+    let (mut stopped, follows) = (api.node.stopped(), reader.is_some());
     loop {
         tokio::select! {
+            _ = &mut stopped, if !follows => break,
             Some(lines) = OptionFuture::from(reader.as_mut().map(Reader::next_lines)) => {
-                let Some(lines) = lines else { return socket.close().await };
+                let Some(lines) = lines else { break };
                 for line in lines {
                     let text = line.slice(..line.len() - 1).try_into().expect("JSON is UTF-8");
                     socket.feed(Message::Text(text)).await?;
@@ -107,6 +111,24 @@ async fn converse(
                 }
             }
         }
+    }
+    if api.node.status().phase != Phase::Stopped {
+        return socket.close().await;
+    }
+    while let Some((reply, _)) = replies.next().await {
+        socket.feed(text(&reply)).await?;
+    }
+    let frame = CloseFrame { code: close_code::AWAY, reason: "the peer has stopped".into() };
+    socket.send(Message::Close(Some(frame))).await?;
+    // Closing a connection with unread bytes would reset it, and the client might lose that frame.
+    while socket.recv().await.transpose()?.is_some() {}
+    Ok(())
+}
+
+impl Api {
+    /// Waits for every WebSocket to end, as each does once the peer has stopped.
+    pub async fn sockets_closed(&self) {
+        _ = self.socket_slots.acquire_many(MAX_SOCKETS as u32).await;
     }
 }
 

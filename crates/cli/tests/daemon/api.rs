@@ -113,6 +113,25 @@ fn a_websocket_publishes_and_follows() {
 }
 
 #[test]
+fn a_peer_that_stops_says_so_on_each_websocket_whether_or_not_that_follows() {
+    let world = World::new();
+    let mut peer = world.found("a");
+    let sockets = ["after=0&", ""].map(|start| {
+        let url = format!("ws://{}/v1/socket?{start}access_token={}", peer.api, peer.token);
+        tungstenite::client(url, TcpStream::connect(&peer.api).unwrap()).unwrap().0
+    });
+    peer.process.signal("TERM");
+    assert!(peer.process.wait().success());
+    for mut socket in sockets {
+        let mut messages = std::iter::repeat_with(|| socket.read().unwrap());
+        let Some(Message::Close(Some(frame))) = messages.find(Message::is_close) else {
+            panic!("no code")
+        };
+        assert_eq!(u16::from(frame.code), 1001);
+    }
+}
+
+#[test]
 fn a_reader_that_stops_reading_holds_up_nothing_and_misses_nothing() {
     let world = World::with(
         "--round-ms 20 --publisher-bytes-per-s 16000000 --capacity-bytes-per-s 16000000",
