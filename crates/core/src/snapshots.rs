@@ -30,6 +30,8 @@ pub(crate) struct Snapshots {
     reported: Option<(Option<Offer>, Time)>,
     /// The head since which another seat has reported a snapshot past all of this peer's.
     outdone_since: Option<Round>,
+    /// Where that one was, if its game did not follow. One liar can bring that about, so it is not `wanted`.
+    missed: Option<Position>,
     /// The hash that last began or ended a desync. The ledger forgets a sealed one after a while.
     verdict: Option<Offer>,
     comparison: Comparison,
@@ -123,7 +125,7 @@ impl Snapshots {
         let past = past.filter(|_| self.desync(ledger).is_none());
         self.outdone_since = past.map(|_| self.outdone_since.unwrap_or(ledger.head));
         if self.outdone_since.is_some_and(|it| ledger.head.since(it) >= IDLE_GAME_ROUNDS) {
-            self.wanted = self.wanted.max(past);
+            self.missed = self.missed.max(past);
         }
     }
 
@@ -143,7 +145,7 @@ impl Snapshots {
     /// Begins to look for a sealed snapshot at or after this position, in place of any other.
     pub fn fetch(&mut self, net: &mut Net, at_least: Position) {
         self.search = Some(Search::new(at_least, net.rng.u64(..)));
-        self.wanted = Some(at_least);
+        (self.wanted, self.missed) = (Some(at_least), None);
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
@@ -194,7 +196,9 @@ impl Snapshots {
             // Its game is known to be wrong, so it only withdraws what it has reported.
             return last.copied().flatten().filter(|it| ledger.snapshots.is_new(it)).map(|_| None);
         }
-        let (newest, lacks_events) = (self.held().max(), game.lacks_events());
+        let newest = self.held().max();
+        let is_idle = self.missed > Some(game.newest()) && !game.is_split();
+        let lacks_events = game.lacks_events() || is_idle;
         let report = match self.candidate(me, ledger) {
             Some(own) => Some(own),
             // Waiting lowers only the floor, which is no higher than what any other council needs.

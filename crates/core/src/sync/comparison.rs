@@ -37,11 +37,11 @@ pub(crate) struct Game {
 }
 
 impl Game {
-    fn newest(&self) -> Position {
+    pub fn newest(&self) -> Position {
         self.held.iter().map(|it| it.position).max().unwrap_or_default()
     }
 
-    fn is_split(&self) -> bool {
+    pub fn is_split(&self) -> bool {
         self.desync.is_some_and(|it| !it.is_settled)
     }
 

@@ -270,6 +270,54 @@ fn members_without_a_seat_have_no_say_beside_a_seats_game() {
     }
 }
 
+/// Has some members report a state that no game has computed, again and again for 100 s.
+fn insist(village: &mut Village, liars: Range<usize>, position: u64) {
+    let lie = Change::Snapshot(Some(Manifest::of(&snapshot(position, 'b')).unwrap().offer()));
+    for _ in 0..50 {
+        for liar in liars.clone() {
+            village.with(liar, |peer, now| peer.publish_change(now, lie.clone()));
+        }
+        village.run(2.0);
+    }
+}
+
+#[test]
+fn one_lying_seat_and_a_guest_do_not_pass_running_games_off_as_waiting() {
+    let mut village = with_voters(10, 1);
+    play(&mut village, 10, "aaaaaaaaa");
+    village.run(10.0);
+    // The games' next snapshot is not due, so none has one where the last seat says that it has.
+    play(&mut village, 11, "---------bb");
+    village.run(100.0);
+    assert_eq!(sealed(&mut village), Some((10, 'a')));
+}
+
+/// The seat takes a game for closed if its next snapshot is further off than the last was.
+#[test]
+#[should_panic(expected = "the guest's state is sealed")]
+fn known_issue_a_guest_overrules_a_running_game_that_snapshots_at_uneven_steps() {
+    let mut village = with_voters(1, 1);
+    play(&mut village, 1, "a");
+    village.run(5.0);
+    play(&mut village, 2, "");
+    insist(&mut village, 1..2, 2);
+    assert_eq!(sealed(&mut village), Some((1, 'a')), "the guest's state is sealed");
+}
+
+/// The peer has restarted, and its game, which has stored nothing yet, only opens its stream again.
+#[test]
+#[should_panic(expected = "the guest's state is sealed")]
+fn known_issue_a_guest_overrules_a_game_that_has_not_asked_this_run_for_a_snapshot() {
+    let mut village = with_voters(1, 1);
+    assert_eq!(fetch(&mut village, 0, 0), None);
+    play(&mut village, 1, "");
+    village.kill(0);
+    village.start(0, 1);
+    village.settle();
+    insist(&mut village, 1..2, 1);
+    assert_eq!(sealed(&mut village), None, "the guest's state is sealed");
+}
+
 #[test]
 fn a_seat_whose_game_has_closed_gives_way_after_a_minute() {
     let mut village = with_voters(1, 2);
