@@ -21,18 +21,57 @@ pub struct Anchor {
     pub recovered: Option<Date>,
 }
 
-/// What a vote says.
+/// How many rounds a vote speaks of, from one to a whole [batch](QUIET_BATCH).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Span(u8);
+
+impl Span {
+    /// A single round.
+    pub const ONE: Self = Self(1);
+    /// A whole batch.
+    pub const BATCH: Self = Self(QUIET_BATCH as u8);
+
+    /// So many rounds, if one vote can speak of them.
+    pub fn of(rounds: usize) -> Option<Self> {
+        (1..=QUIET_BATCH as usize).contains(&rounds).then_some(Self(rounds as u8))
+    }
+}
+
+/// Signatures in stored logs cover this byte, where 0 is one round and 1 is a whole batch.
+impl From<Span> for u8 {
+    fn from(span: Span) -> u8 {
+        match span {
+            Span::ONE => 0,
+            Span::BATCH => 1,
+            Span(rounds) => rounds,
+        }
+    }
+}
+
+impl TryFrom<u8> for Span {
+    type Error = Malformed;
+    fn try_from(byte: u8) -> Result<Self, Malformed> {
+        match byte {
+            0 => Ok(Self::ONE),
+            1 => Ok(Self::BATCH),
+            _ => (byte < Self::BATCH.0).then_some(Self(byte)).ok_or(Malformed),
+        }
+    }
+}
+
+/// What a vote says. One for several rounds stands for a vote in each, and has no other meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Statement {
-    /// The round.
+    /// The first round.
     pub round: Round,
-    /// It says the same of every round in the quiet batch that `round` begins.
-    pub whole_batch: bool,
+    /// How many rounds. All but the last are empty.
+    pub span: Span,
     /// The attempt.
     pub attempt: Attempt,
     /// The kind of vote.
     pub step: Step,
-    /// The set. A timeout names the empty one.
+    /// The set of the last round; see [`Statement::digest_in`]. A timeout names the empty one.
     pub digest: Digest,
     /// That of the round's council, so that a vote counts in no other history.
     pub anchor: Anchor,
@@ -42,16 +81,30 @@ impl Statement {
     /// The rounds that it speaks of.
     pub fn rounds(&self) -> impl Iterator<Item = Round> + Clone + use<> {
         let first = self.round;
-        (0..if self.whole_batch { QUIET_BATCH } else { 1 }).map(move |ahead| first + ahead)
+        (0..u64::from(self.span.0)).map(move |ahead| first + ahead)
     }
 
-    /// Whether an honest seat could sign it.
-    #[doc(hidden)]
+    /// The last of them.
+    pub fn last_round(&self) -> Round {
+        self.round + u64::from(self.span.0 - 1)
+    }
+
+    /// The set that it names for one of them.
+    pub fn digest_in(&self, round: Round) -> Digest {
+        if round == self.last_round() { self.digest } else { ParcelSet::EMPTY }
+    }
+
+    /// Whether it says that nothing happened in a whole batch. No event waits for such a vote.
+    pub fn is_quiet(&self) -> bool {
+        self.span == Span::BATCH && self.digest == ParcelSet::EMPTY
+    }
+
+    /// Whether an honest seat could sign it. A batch has one council, so several rounds must be of one.
     pub fn is_sound(&self) -> bool {
-        let is_empty = self.digest == ParcelSet::EMPTY;
-        let begins_batch = self.round.0 % QUIET_BATCH == 1 && self.attempt == 0;
-        (is_empty || self.step != Step::Timeout)
-            && (!self.whole_batch || (is_empty && begins_batch))
+        let before = self.round.0.wrapping_sub(1) % QUIET_BATCH;
+        let fits_batch = before + u64::from(self.span.0) <= QUIET_BATCH && self.attempt == 0;
+        (self.digest == ParcelSet::EMPTY || self.step != Step::Timeout)
+            && (self.span == Span::ONE || fits_batch)
     }
 
     /// The bytes that a seat with this memory signs.
@@ -61,8 +114,9 @@ impl Statement {
     }
 
     #[doc(hidden)]
-    pub fn certified(&self) -> Certified {
-        Certified { attempt: self.attempt, digest: self.digest }
+    /// What a certificate of it shows about one of its rounds.
+    pub fn certified(&self, round: Round) -> Certified {
+        Certified { attempt: self.attempt, digest: self.digest_in(round) }
     }
 }
 
@@ -205,6 +259,23 @@ mod tests {
         assert_eq!(with(Signer { times: 2, ..sure(3) }), Err(Malformed));
         assert!(with(Signer { times: 2, ..sure(4) }).is_ok());
         assert!(with(Signer { memory: Memory::Blank, ..sure(3) }).is_ok());
+    }
+
+    #[test]
+    fn a_vote_spans_rounds_of_one_batch_and_names_a_set_for_the_last_alone() {
+        let (step, digest, anchor) = (Step::Precommit, Digest([7; 32]), Anchor::default());
+        let vote = |first, rounds| {
+            let span = Span::of(rounds).unwrap();
+            Statement { round: Round(first), span, attempt: 0, step, digest, anchor }
+        };
+        let sets = Vec::from_iter(vote(19, 3).rounds().map(|it| vote(19, 3).digest_in(it)));
+        assert_eq!(sets, [ParcelSet::EMPTY, ParcelSet::EMPTY, digest]);
+        assert!(vote(17, 16).is_sound() && vote(31, 2).is_sound() && vote(32, 1).is_sound());
+        assert!(!vote(18, 16).is_sound() && !vote(32, 2).is_sound() && !vote(0, 2).is_sound());
+        assert!(!Statement { attempt: 1, ..vote(17, 2) }.is_sound());
+        for byte in 0..=u8::MAX {
+            assert_eq!(Span::try_from(byte).ok().map(u8::from), (byte < 16).then_some(byte));
+        }
     }
 
     #[test]

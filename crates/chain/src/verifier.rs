@@ -19,7 +19,7 @@ const SIGNATURE_US: u64 = 27;
 /// Checks the rounds of one world, one after another.
 #[derive(Default)]
 pub struct Verifier {
-    /// The last proof that held. A quiet batch has one for all its rounds.
+    /// The last proof that held. Several rounds may share one.
     last: Option<Proof>,
 }
 
@@ -39,7 +39,9 @@ impl Verifier {
             return Ok(Sealed { set, proof: None });
         }
         let round = ledger.head + 1;
-        let fits = |it: &&Arc<Sum>| it.statement.digest == set.digest() && !ledger.is_recovering();
+        let fits = |it: &&Arc<Sum>| {
+            it.statement.digest_in(round) == set.digest() && !ledger.is_recovering()
+        };
         let sum = proof.filter(fits).ok_or(Unproved::False)?;
         let proof = match &self.last {
             Some(last) if last.sum() == sum && last.would_seal(round) => last.clone(),
@@ -59,7 +61,7 @@ mod tests {
     use super::*;
     use crate::change::Slot;
     use crate::parcel::{Header, Item, Parcel, ParcelId};
-    use crate::sum::{Signer, Statement};
+    use crate::sum::{Signer, Span, Statement};
     use crate::types::{Contact, Identity, Round, Scheme, World};
     use crate::vote::{Memory, Step};
 
@@ -84,8 +86,7 @@ mod tests {
     fn vote(ledger: &Ledger, signer: u8, parcel: &Bytes, edit: fn(&mut Statement)) -> Arc<Sum> {
         let digest = ParcelSet::from(vec![ledger.parse(parcel.clone()).unwrap()]).digest();
         let (round, step, anchor) = (Round(1), Step::Precommit, ledger.term(Round(1)).anchor);
-        let mut statement =
-            Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+        let mut statement = Statement { round, span: Span::ONE, attempt: 0, step, digest, anchor };
         edit(&mut statement);
         let (signer, seat) = (identity(signer), Signer { memory: Memory::Sure, times: 1, seat: 0 });
         let mut notary = Notary::new(ledger.world, Scheme::Bls);

@@ -15,10 +15,6 @@ use crate::types::{Identity, PeerId, Ticket, Time, World};
 /// How often one peer may have a small message answered. Honest peers stay far below it.
 pub(crate) const REPLY_COST: Duration = Duration::from_millis(10);
 
-pub(crate) fn tick_length(net: &Net) -> Duration {
-    World::tick_of(net.round)
-}
-
 /// The peer lends this to one part at a time. All draw from `net.rng`, so the order of calls decides a run.
 pub(crate) struct Context {
     pub world: World,
@@ -74,7 +70,7 @@ impl Context {
 
     /// Has the next tick come as soon after the last as ticks may.
     pub fn tick_soon(&mut self) {
-        self.ticks.by((self.ticks.last + tick_length(&self.net)).max(self.net.now));
+        self.ticks.by((self.ticks.last + self.net.tick()).max(self.net.now));
     }
 
     /// Brings the upkeep forward.

@@ -213,6 +213,7 @@ impl Neighbourhood {
         if probed.is_empty() {
             probed.extend(net.links().filter(|(_, link)| link.alive).map(|(id, _)| id));
         }
+        net.review_slack(|id| neighbours::votes(replica.ledger(), id));
         net.review_uplink(&probed, busy, replica.ledger().members() > params::FULL_MESH);
     }
 }

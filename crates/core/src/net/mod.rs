@@ -10,6 +10,8 @@ pub(crate) mod poll;
 pub(crate) mod probe;
 pub(crate) mod rate_limit;
 mod score;
+pub(crate) mod slack;
+pub(crate) mod stride;
 pub(crate) mod uplink;
 
 pub(crate) use self::links::Net;

@@ -51,6 +51,7 @@ impl Class {
                 | Message::Sum(_)
                 | Message::Certificate(_)
                 | Message::Admitted(..)
+                | Message::Tardy(..)
                 | Message::Draft(_),
             ) => Self::Vote,
             _ => Self::Control,

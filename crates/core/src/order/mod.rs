@@ -5,6 +5,7 @@
 //! - [`suggestion`] picks the set for a later attempt, when seats differed in the first.
 //! - [`window`] holds the rounds that are open, which are voted on side by side.
 
+pub(crate) mod ballot;
 pub(crate) mod draft;
 pub(crate) mod round;
 pub(crate) mod suggestion;

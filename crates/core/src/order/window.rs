@@ -1,6 +1,7 @@
 //! The rounds that are open, and the last few that were sealed.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +58,8 @@ impl Window {
 
     fn open_round(&mut self, net: &mut Net, ledger: &Ledger, round: Round) {
         let council = &ledger.term(round).council;
-        let (seat, has_drafts) = (council.seat_of(self.me), council.has_ingress());
-        self.open.push_back(OpenRound::new(net, (round, has_drafts), seat, self.pool_bytes));
+        let seat = council.seat_of(self.me);
+        self.open.push_back(OpenRound::new(net, (round, council), seat, self.pool_bytes));
     }
 
     /// The round after the head.
@@ -71,7 +72,7 @@ impl Window {
         self.head + WINDOW
     }
 
-    pub fn rounds(&self) -> impl Iterator<Item = &OpenRound> {
+    pub fn rounds(&self) -> impl DoubleEndedIterator<Item = &OpenRound> {
         self.open.iter()
     }
 
@@ -164,29 +165,51 @@ impl Window {
         self.open.iter().rfind(voted).map_or(self.head, |open| open.round)
     }
 
-    /// The rounds of the batch that `round` is in, unless some of them have been delivered.
-    pub fn batch(&self, round: Round) -> Option<impl Iterator<Item = &OpenRound> + Clone> {
-        let first = distance(self.head, Round((round.0 - 1) / QUIET_BATCH * QUIET_BATCH))?;
-        Some(self.open.iter().skip(first).take(QUIET_BATCH as usize))
+    /// The open rounds of a round's batch, from `first` on.
+    fn batch_from(&self, first: Round) -> impl Iterator<Item = &OpenRound> + Clone {
+        let rest = batch_of(first).end().since(first) as usize + 1;
+        self.open.iter().skip(distance(self.head + 1, first).unwrap_or(usize::MAX)).take(rest)
     }
 
-    /// Whether nothing has happened in any round of a round's batch.
+    /// Whether a round is in a lull: nothing has happened in its batch or, if its council
+    /// [joins votes](OpenRound::joins_votes), in the rest of that.
     pub fn is_quiet(&self, round: Round) -> bool {
-        self.batch(round).is_some_and(|mut batch| !batch.any(OpenRound::has_substance))
+        let joins_votes = self.open(round).is_some_and(|it| it.joins_votes);
+        let first = if joins_votes { round } else { *batch_of(round).start() };
+        first > self.head && !self.batch_from(first).any(OpenRound::has_substance)
     }
 
-    /// Whether the vote on a round waits for the end of its quiet batch, when one vote will do for all.
+    /// The round with whose vote an empty one rides, if there is one yet.
+    pub fn carrier(&self, round: Round) -> Option<&OpenRound> {
+        let rest = self.open(round).filter(|it| it.joins_votes).map(|_| self.batch_from(round));
+        rest?.find(|it| it.has_substance()).filter(|it| it.round > round)
+    }
+
+    /// The first round that events wait for, unless the world is in a lull.
+    pub fn next_awaited(&self) -> Option<&OpenRound> {
+        let next = self.head + 1;
+        (!self.is_quiet(next)).then(|| self.carrier(next).unwrap_or(self.next()))
+    }
+
+    /// Whether the vote on a round waits for the end of its lull, when one vote will do for all.
     pub fn is_postponed(&self, round: Round, now: Time, stable_age: Duration) -> bool {
-        let last = Round(round.0.next_multiple_of(QUIET_BATCH));
+        let (first, last) = batch_of(round).into_inner();
         let is_stable = |open: &OpenRound| open.is_stable(now, stable_age);
         // After the clock has jumped, the last round may be stable before the one ahead of it. The batch
         // would then be voted on in parts, which do not add up with the other seats' votes for the whole.
         let is_due = || {
+            let lull = self.batch_from(first.max(self.head + 1));
             self.open(last).is_some_and(is_stable)
-                && self.batch(round).into_iter().flatten().all(is_stable)
+                && lull.filter(|it| self.is_quiet(it.round)).all(is_stable)
         };
         self.is_quiet(round) && !is_due()
     }
+}
+
+/// The rounds of the [batch](QUIET_BATCH) that a round is in.
+pub(crate) fn batch_of(round: Round) -> RangeInclusive<Round> {
+    let last = round.0.next_multiple_of(QUIET_BATCH).max(QUIET_BATCH);
+    Round(last - QUIET_BATCH + 1)..=Round(last)
 }
 
 /// How many rounds `to` is after `from`. A plain cast would wrap on 32 bits, and let a peer name a

@@ -9,7 +9,7 @@ use crate::chain::ledger::Ledger;
 use crate::chain::memo::Shared;
 use crate::chain::parcel::{Item, Parcel, ParcelId, ParcelSet};
 use crate::chain::proof::{Proof, Sealed};
-use crate::chain::sum::{Signer, Statement, Sum};
+use crate::chain::sum::{Signer, Span, Statement, Sum};
 use crate::net::clock::ClockJump;
 use crate::order::suggestion;
 use crate::order::suggestion::{Choice, attempt_of};
@@ -135,7 +135,7 @@ impl Peer {
         let set = Arc::new(ParcelSet::from(parcels));
         let (round, step, digest) = (ledger.head + 1, Step::Precommit, set.digest());
         let anchor = ledger.term(round).anchor;
-        let statement = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+        let statement = Statement { round, span: Span::ONE, attempt: 0, step, digest, anchor };
         let proof = self.sign_vote(statement, Memory::Sure).and_then(|it| Proof::of(&Arc::new(it)));
         self.deliver(Sealed { set, proof });
     }
@@ -154,7 +154,7 @@ impl Peer {
             open.attempt(),
             Vec::from_iter(votes.map(|(attempt, step, digest)| (attempt, step, short(digest)))),
             open.pool.count(),
-            open.proof.as_ref().map(|proof| short(proof.statement.digest)),
+            open.sealed().map(short),
             open.outcome().is_some(),
         )
     }

@@ -13,6 +13,8 @@ use crate::council::fence::Fence;
 use crate::gossip::push::Stream;
 use crate::members::neighbourhood::{Fortunes, Neighbourhood};
 use crate::net::Net;
+use crate::net::stride::Pace;
+use crate::order::timing::Timing;
 use crate::params;
 use crate::publish::admission::Admission;
 use crate::publish::publisher::{Outcome, Publisher};
@@ -116,6 +118,7 @@ impl Publishing {
             (payload.len(), self.publisher.queue_bytes()),
         );
         self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes)?;
+        let clock = cx.net.stride.stretch(clock);
         self.publisher.call((cx.net.now, clock), ticket, payload, key);
         cx.ticks.by(cx.net.now);
         Ok(())
@@ -206,6 +209,24 @@ impl Publishing {
         }
     }
 
+    /// Publishes in fewer rounds while a large world is slow. Call this once a round.
+    pub fn review_stride(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
+        let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
+        let net = &mut cx.net;
+        let Timing { stable_age, patience, .. } = cx.timing;
+        let ended = window.next_awaited().and_then(|it| it.ended);
+        let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
+        // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
+        let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
+        let pace = Pace {
+            slack_rounds: net.slack().div_duration_f64(net.round),
+            is_overdue,
+            bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
+            most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
+        };
+        net.stride.review(clock.read(net.now).0, pace);
+    }
+
     /// A machine that is resumed with an old copy of its memory finds that its timer has jumped, or else that
     /// the world's clock has, or it hears nobody. A pause or a cut looks the same.
     fn look_for_resume(&mut self, cx: &Context, replica: &Replica) {
@@ -258,13 +279,14 @@ impl Publishing {
             && replica.clock().read(net.now + far_lead).0 <= links.open_elsewhere();
         let lead = if is_far { far_lead } else { lead };
         let grace = if ingress.is_in_use() { params::cutoff(net.round) / 2 } else { net.round / 4 };
-        let grace = (256.0 * grace.div_duration_f64(net.round)) as u8;
-        let mut clock = replica.clock().read(net.now + lead);
+        let stride = net.stride.rounds();
+        let grace = (256.0 * grace.div_duration_f64(net.round * stride as u32)) as u8;
+        let mut clock = net.stride.stretch(replica.clock().read(net.now + lead));
         // Seats wait a stable age after they have opened a round, even if it has ended by then.
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
-        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace)
+        if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
             && net.now >= self.publisher.resume_at

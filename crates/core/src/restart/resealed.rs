@@ -90,7 +90,8 @@ impl Restart {
     pub fn resealed_message(&self, ledger: &Ledger) -> Option<Message> {
         let rounds = self.resealed_rounds(ledger);
         let first = rounds.first()?.0;
-        let tags = rounds.iter().map(|it| (it.0.since(first) as u8, tag(it.2.statement.digest)));
+        let tags =
+            rounds.iter().map(|it| (it.0.since(first) as u8, tag(it.2.statement.digest_in(it.0))));
         Some(Message::Resealed(first, tags.collect()))
     }
 
@@ -115,7 +116,7 @@ impl Restart {
         let rival = records.iter().find_map(|record| {
             let Record::Block(block) = record else { return None };
             let theirs = tags.iter().find(|it| first + u64::from(it.0) == block.round())?;
-            block.proof.clone().filter(|it| tag(it.statement.digest) != theirs.1)
+            block.proof.clone().filter(|it| tag(it.statement.digest_in(block.round())) != theirs.1)
         });
         if let Some(proof) = rival {
             cx.net.send_message(peer, None, Message::Rival(proof.sum().clone()));
@@ -135,7 +136,7 @@ impl Restart {
         let conflict = self.resealed_rounds(ledger).iter().find(|(round, term, own)| {
             rival.would_seal(*round)
                 && theirs.anchor == term.anchor
-                && theirs.digest != own.statement.digest
+                && theirs.digest_in(*round) != own.statement.digest_in(*round)
         });
         let (round, term, own) = conflict?;
         let council = &term.council;

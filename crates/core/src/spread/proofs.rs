@@ -22,14 +22,14 @@ impl Spread {
     /// Pushes the proofs whose sets are now here: to near listeners, and to a few links anywhere.
     pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
         let net = &mut cx.net;
-        let (mut last, is_leaf) = (None, net.is_leaf);
+        let is_leaf = net.is_leaf;
         for open in
             replica.split().2.rounds_mut().filter(|it| !it.gossiped && it.outcome().is_some())
         {
             open.gossiped = true;
-            // A quiet batch has one proof for all its rounds.
+            // The set of a proof of several rounds is that of the last.
             let Some(proof) =
-                open.proof.as_ref().filter(|it| last.replace(it.statement) != Some(it.statement))
+                open.proof.as_ref().filter(|it| it.statement.last_round() == open.round)
             else {
                 continue;
             };

@@ -2,17 +2,18 @@
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Header, ParcelId};
+use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft;
+use crate::order::draft::Report;
 use crate::params;
 use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
-use crate::types::{Hash, PeerId, Round, Time};
+use crate::types::{PeerId, Time};
 use crate::wire::{Frame, ListPart, Message, Ping, Pong};
 
 impl Voting {
@@ -99,9 +100,9 @@ impl Voting {
         cx: &mut Context,
         replica: &mut Replica,
         from: PeerId,
-        round: Round,
-        mut parcels: Vec<(ParcelId, Hash)>,
+        mut report: Report,
     ) {
+        let round = report.round;
         if replica.is_hub(cx.me, round)
             && replica.is_hub(from, round)
             && let (ledger, clock, window) = replica.split()
@@ -109,16 +110,13 @@ impl Voting {
             && let Some(open) = window.open_mut(round)
         {
             // Only the names of members are short enough for the parts of a draft.
-            parcels.retain(|(name, _)| ledger.roster.active(name.slot, round).is_some());
-            if let Some(late) = open.admissions.missed_by(cx.net.now, &parcels) {
+            report.parcels.retain(|(name, _)| ledger.roster.active(name.slot, round).is_some());
+            if let Some(late) = open.admissions.missed_by(cx.net.now, &report) {
                 self.exchange.hubs.on_late_report(&cx.net, late);
             }
-            if let Some(trip) = self.exchange.hubs.distance(from) {
-                let due = clock.end_of(round) + params::cutoff(cx.net.round) + trip / 2;
-                open.admissions.note_delay(from, cx.net.now.since(due));
-            }
+            self.exchange.hubs.on_report(from, round);
             let is_doubted = self.exchange.hubs.is_doubted(cx.net.now, from);
-            open.admissions.on_report(from, is_doubted, parcels);
+            open.admissions.on_report(from, is_doubted, report);
             cx.ticks.note_traffic(&cx.net);
         }
     }
@@ -136,14 +134,20 @@ impl Voting {
                 cx.ticks.by(cutoff);
                 continue;
             }
-            open.admissions.report(net, (ledger, hubs), open.round, cx.me);
-            let waits = draft::waits(net, (hubs, council), &open.admissions);
+            open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
+            let waits = draft::waits(net, hubs, council);
             if let Some((echo, draft)) = waits.filter(|&(_, draft)| net.now < cutoff + draft) {
                 let is_time = net.now >= cutoff + echo;
                 if is_time {
                     open.admissions.echo(net, (ledger, hubs), open.round);
                 }
                 cx.ticks.by(cutoff + if is_time { draft } else { echo });
+                continue;
+            }
+            let last_chance = |(_, draft)| cutoff + draft + net.duration(timeouts::LATE_REPORTS);
+            if waits.is_some_and(|it| net.now < last_chance(it))
+                && open.admissions.awaits_reports(hubs, (open.round, council))
+            {
                 continue;
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
@@ -173,17 +177,15 @@ impl Voting {
 
     /// Judges this peer's hub by the next round, which is about to be delivered.
     pub fn judge_hub(&mut self, cx: &Context, replica: &Replica) {
-        let (ledger, window) = (replica.ledger(), replica.window());
+        let window = replica.window();
         let open = window.next();
         let Some(sealed) = open.proof.as_ref().map(|proof| proof.statement) else { return };
         // If the first attempt failed, another hub may have caused that.
-        let was_wrong = sealed.attempt == 0 && open.draft().is_some_and(|it| it != sealed.digest);
+        let was_wrong =
+            sealed.attempt == 0 && open.draft().is_some_and(|it| Some(it) != open.sealed());
         let hubs = &mut self.exchange.hubs;
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
-        }
-        if sealed.round == open.round {
-            hubs.strike(&ledger.term(open.round).council);
         }
         open.admissions.false_reporters(&open.pool).for_each(|hub| hubs.doubt(cx.net.now, hub));
     }

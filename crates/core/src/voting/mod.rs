@@ -6,19 +6,17 @@ use std::sync::Arc;
 
 use crate::chain::council::{Verdict, equivocators};
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::ParcelSet;
 use crate::chain::proof::Proof;
-use crate::chain::sum::{Signer, Statement, Sum};
+use crate::chain::sum::{Signer, Span, Statement, Sum};
 use crate::context::Context;
 use crate::council::exchange::Exchange;
 use crate::council::fence::Fence;
-use crate::council::seat::Cast;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::net::pacer::ANSWER_BACKLOG;
+use crate::order::ballot::{self, Ballot};
 use crate::order::round::OpenRound;
-use crate::order::window::Window;
-use crate::params::{FOLLOW_ROUNDS, QUIET_BATCH, WINDOW};
+use crate::params::{FOLLOW_ROUNDS, WINDOW};
 use crate::replica::Replica;
 use crate::restart::Restart;
 use crate::spread::Spread;
@@ -33,46 +31,9 @@ const ROUNDS_BEGUN_PER_TICK: usize = 2;
 /// Seats vote only on rounds that have ended, but a collector's clock may be this far behind theirs.
 const CLOCK_SLACK_ROUNDS: u64 = 1;
 
-/// A seat waits up to this many stable ages for a draft that no later one has overtaken.
-/// Here and below, the second number is for a sluggish world.
-const DRAFT_PATIENCE: [u32; 2] = [2, 3];
-/// It is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
+/// A seat is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
+/// The second number is for a sluggish world.
 const QUEUED_PATIENCE: [u32; 2] = [2, 4];
-
-/// A vote to sign and send.
-#[derive(Clone, Copy)]
-struct Due {
-    round: Round,
-    whole_batch: bool,
-    seat: u16,
-    cast: Cast,
-    resends: u32,
-}
-
-/// Whether a round's votes should wait for the others of its quiet batch to be synced.
-fn awaits_its_batch(window: &Window, round: Round) -> bool {
-    let Some(batch) = window.batch(round) else { return false };
-    // A round that has its proof is no longer noted, so it would never be synced.
-    let mut votes = batch.filter(|it| it.proof.is_none()).map(|it| it.seat.as_ref()?.quiet_votes());
-    let first = votes.clone().next().flatten().map(|(voter, _)| voter);
-    votes.clone().all(|it| it.is_some_and(|(voter, _)| Some(voter) == first))
-        && votes.any(|it| it.is_some_and(|(_, is_synced)| !is_synced))
-}
-
-/// Makes one vote of those that say of every round in a batch that it is empty.
-fn join_batches(mut votes: Vec<Due>) -> Vec<Due> {
-    let kind = |due: &Due| ((due.round.0 - 1) / QUIET_BATCH, due.cast, due.resends);
-    votes.sort_by_key(kind);
-    let runs = votes.chunk_by(|a, b| kind(a) == kind(b)).map(|run| match run[0] {
-        first @ Due { cast: (0, _, ParcelSet::EMPTY), resends: 0, .. }
-            if run.len() as u64 == QUIET_BATCH =>
-        {
-            vec![Due { whole_batch: true, ..first }]
-        }
-        _ => run.to_vec(),
-    });
-    runs.flatten().collect()
-}
 
 pub(crate) struct Voting {
     exchange: Exchange,
@@ -127,7 +88,7 @@ impl Voting {
             return;
         }
         let unsealed = |round| window.open(round).filter(|open| open.proof.is_none());
-        if let Some(ended) = window.next().ended.filter(|_| !window.is_quiet(ledger.head + 1)) {
+        if let Some(ended) = window.next_awaited().and_then(|it| it.ended) {
             self.exchange.on_backlog(&cx.net, cx.net.now.since(ended));
         }
         // With a quarter of the world out of reach a quorum has few votes to spare.
@@ -166,44 +127,67 @@ impl Voting {
             let earliest = Time(net.now.0.saturating_sub(net.round.as_micros() as u64));
             open.ended = Some(clock.end_of(open.round).max(earliest));
         }
-        if window.is_postponed(ledger.head + 1, net.now, timing.stable_age) {
+        let is_young = |it: &OpenRound| !it.is_stable(net.now, timing.stable_age);
+        if window.is_postponed(ledger.head + 1, net.now, timing.stable_age)
+            || window.carrier(ledger.head + 1).is_some_and(is_young)
+        {
             cx.progress.excuse(net.now);
         }
         let is_moving = !cx.progress.is_stalled(net);
 
         // Drafts come in order, so one is lost, or its round was empty, if a later one has come.
         let last = |is_it: fn(&OpenRound) -> bool| {
-            window.rounds().filter(|it| is_it(it)).last().map_or(ledger.head, |it| it.round)
+            window.rounds().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
         };
         let undrafted = last(|it| it.draft().is_some()) + 1..=last(OpenRound::has_substance);
-        let draft_wait = timing.stable_age * DRAFT_PATIENCE[usize::from(net.is_sluggish())];
+        // Nothing is due in the rounds to come, unless something is known of them.
+        let is_known = |it: &OpenRound| {
+            it.has_substance() || it.ended.is_some() || it.certificates().next().is_some()
+        };
+        let last_active = last(is_known).max(current + net.stride.rounds() + 1).min(window.last());
+        // A hub that answers may be waiting for reports, and a vote for this seat's own pool would split the seats.
+        let for_reports = net.duration(timeouts::LATE_REPORTS) + net.round + 2 * net.slack();
+        let draft_wait =
+            timing.stable_age + for_reports * u32::from(!self.exchange.hubs.are_falling_silent());
         let trusts_hubs = !self.exchange.hubs.are_failing();
 
         // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
         // does so, the window fills, and the world's clock waits.
         let mut room = if net.backlog() < ANSWER_BACKLOG { ROUNDS_BEGUN_PER_TICK } else { 0 };
-        for round in (ledger.head.0 + 1..=window.last().0).map(Round) {
+        let first = window.next_awaited().map_or(ledger.head + 1, |it| it.round);
+        let mut riders = Vec::new();
+        for round in (ledger.head.0 + 1..=last_active.0).map(Round) {
             let is_wanted =
                 window.open(round).is_some_and(|it| it.ended.is_some() && it.seat.is_some())
                     && restart.fence().may_vote(round, ledger.votes_through())
                     && !(is_moving && round <= head_elsewhere)
                     && !window.is_postponed(round, net.now, timing.stable_age);
             let is_quiet = is_wanted && window.is_quiet(round);
+            // This seat may never vote on the carrier, and the round would then hold up the world.
+            let is_fresh = |it: &&OpenRound| {
+                it.ended.is_none_or(|end| net.now.since(end) < net.time_to_seal())
+            };
+            let carrier = is_wanted
+                .then(|| window.carrier(round))
+                .flatten()
+                .filter(is_fresh)
+                .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
             // Rounds wait for seats, so those ask elsewhere sooner.
             let slack = if open.seat.is_some() { net.round / 4 } else { net.round };
             // What a parent has pushed may still be in the modem.
-            let slack = slack + net.inbound_queue();
+            let slack = slack + net.inbound_queue() + net.slack() * 2;
             let pushed_by = spread
                 .gossip()
                 .tree
                 .lag_if_fed(net)
                 .map(|lag| clock.end_of(round) + timing.farthest + lag + slack);
-            open.pool.awaits_parent =
-                round <= current + 1 && pushed_by.is_some_and(|then| net.now < then);
+            open.pool.awaits_parent = round <= current + net.stride.rounds()
+                && pushed_by.is_some_and(|then| net.now < then);
             open.pool.awaits_replay = relies_on_replay;
             open.awaits_draft = trusts_hubs
+                && !is_quiet
                 && ledger.term(round).council.has_ingress()
                 && undrafted.contains(&round)
                 && open.ended.is_some_and(|end| net.now < end + draft_wait);
@@ -215,7 +199,9 @@ impl Voting {
                     open.obtain(net, ledger.members());
                 }
             } else if is_wanted {
-                if open.attempt() > 0 || room > 0 || round == ledger.head + 1 || is_quiet {
+                if let Some(carrier) = carrier.filter(|_| open.attempt() == 0) {
+                    riders.push((round, carrier));
+                } else if open.attempt() > 0 || room > 0 || round <= first || is_quiet {
                     let has_begun = open.prevote(net, ledger, timing, unsettled);
                     room -= usize::from(has_begun).min(room);
                 }
@@ -223,13 +209,14 @@ impl Voting {
                     spread.push(net, &parcel, ledger);
                 }
             }
-            let unsealed = open.seat.as_mut().filter(|_| open.proof.is_none());
-            if let Some(note) = unsealed.and_then(|seat| seat.note(round)) {
-                restart.log_votes(&mut cx.log, net, note);
-            }
             if open.has_substance() {
                 cx.ticks.note_traffic(net);
             }
+        }
+        riders.into_iter().for_each(|(round, carrier)| ballot::ride(window, round, carrier));
+        let unsealed = window.rounds_mut().filter(|it| it.proof.is_none());
+        for note in unsealed.filter_map(|it| it.seat.as_mut()?.note()) {
+            restart.log_votes(&mut cx.log, net, note);
         }
     }
 
@@ -256,9 +243,9 @@ impl Voting {
         let is_silent =
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
-            let is_held =
-                !fence.may_vote(round, ledger.votes_through()) || awaits_its_batch(window, round);
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
+            let is_held = !fence.may_vote(round, ledger.votes_through())
+                || ballot::awaits_company(window, round, net.now, patience);
             let open = window.open_mut(round).expect("the round is in the window");
             let is_sealed = open.proof.is_some();
             let Some(seat) = open.seat.as_mut().filter(|_| !is_held) else { continue };
@@ -270,7 +257,7 @@ impl Voting {
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
             let patience = if is_queued { patience * times } else { patience };
-            let due = |cast, resends, seat| Due { round, whole_batch: false, seat, cast, resends };
+            let due = |cast, resends, seat| Ballot { round, span: Span::ONE, seat, cast, resends };
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));
             votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
             // A full window of repeats would only make the queue longer that holds up the votes.
@@ -303,15 +290,15 @@ impl Voting {
                 );
             }
         }
-        for Due { round, whole_batch, seat, cast: (attempt, step, digest), resends } in
-            join_batches(votes)
+        for Ballot { round, span, seat, cast: (attempt, step, digest), resends } in
+            ballot::join(window, votes)
         {
             let Some(secret) = secret.filter(|_| may_sign(ledger)) else {
                 break;
             };
             let anchor = ledger.term(round).anchor;
-            let statement = Statement { round, whole_batch, attempt, step, digest, anchor };
-            // Memory only improves from one round to the next, so a batch's first round speaks for all.
+            let statement = Statement { round, span, attempt, step, digest, anchor };
+            // Memory only improves from one round to the next, so the first round speaks for all.
             let memory = fence.memory_in(round, cx.world.council);
             let signer = Signer { memory, times: 1, seat };
             let vote = cx.notary.sign(secret, statement, signer);
@@ -351,7 +338,7 @@ impl Voting {
         let net = &mut cx.net;
         let (statement, window) = (vote.statement, replica.window());
         // Each vote is passed on to every collector, so a liar must not have the whole window to fill.
-        if statement.round > replica.clock().read(net.now).0 + CLOCK_SLACK_ROUNDS {
+        if statement.last_round() > replica.clock().read(net.now).0 + CLOCK_SLACK_ROUNDS {
             net.counters.dropped_over_limit += 1;
             return;
         }
@@ -380,8 +367,10 @@ impl Voting {
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let latest = clock.read(cx.net.now).0 + CLOCK_SLACK_ROUNDS;
         // A large council's sums take much room. In a small one, a seat whose clock is behind needs them.
-        let may_hold = |round| round <= latest || !ledger.term(round).council.is_large();
-        let open = window.open(sum.statement.round).filter(|open| may_hold(open.round));
+        let may_hold = |open: &&OpenRound| {
+            sum.statement.last_round() <= latest || !ledger.term(open.round).council.is_large()
+        };
+        let open = window.open(sum.statement.round).filter(may_hold);
         if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
             self.exchange.on_sum(ledger, (from, open.attempt()), sum);
         }
@@ -407,7 +396,8 @@ impl Voting {
         }
         let conflict = statement.rounds().find_map(|round| {
             let differs = |own: &&Proof| {
-                (own.statement.digest, own.statement.anchor) != (statement.digest, statement.anchor)
+                let says = |it: Statement| (it.digest_in(round), it.anchor);
+                says(own.statement) != says(statement)
             };
             Some((round, window.proof(round).filter(differs).filter(|_| statement.seals())?))
         });
@@ -454,7 +444,7 @@ impl Voting {
     ) {
         let (ledger, _, window) = replica.split();
         let (statement, mut news) = (certificate.statement, None);
-        let is_timed = statement.seals() && !statement.whole_batch;
+        let is_timed = statement.seals() && !statement.is_quiet();
         for round in statement.rounds() {
             if let Some(open) = window.open_mut(round).filter(|open| open.lacks(certificate)) {
                 let sent = open.seat.as_ref().and_then(|it| it.precommitted_at(statement.attempt));
@@ -473,6 +463,10 @@ impl Voting {
                 *latest = round.max(*latest);
             }
             let council = &ledger.term(round).council;
+            // Rounds are delivered in a burst after a stall, and strikes that waited for that would shun a good hub.
+            if statement.seals() {
+                self.exchange.hubs.strike(council);
+            }
             self.exchange.on_answer(&cx.net, is_direct && !council.is_hub(from));
             self.exchange.send_down(&cx.net, council, certificate);
             cx.ticks.by(cx.net.now);

@@ -62,6 +62,9 @@ impl Forge {
     pub fn edit<T: Deserialize<'static>>(&mut self, mut packed: Vec<u8>) -> Vec<u8> {
         for _ in 0..self.pick(&[1, 1, 1, 2, 4]) {
             let (bytes, mut fields) = self.walk::<T>(packed, None);
+            if fields.is_empty() {
+                return bytes;
+            }
             fields.sort_by_key(|&(name, _)| name);
             let types = Vec::from_iter(fields.chunk_by(|a, b| a.0 == b.0));
             let like = self.pick(&types);
@@ -113,8 +116,11 @@ impl Forge {
     ) -> (Vec<u8>, Vec<Field>) {
         let (is_wild, fields, old) = (self.one_in(8), Vec::new(), None);
         let mut walk = Walk { forge: self, bytes, at: 0, fields, target, old, is_wild };
-        // A type may refuse what was made up for it. The bytes then fail to decode for the caller too.
-        let _ = T::deserialize(&mut walk);
+        // A type may refuse what was made up for it. The bytes then fail to decode for the caller too,
+        // and the fields that it cut short cannot be replaced.
+        if T::deserialize(&mut walk).is_err() {
+            walk.fields.clear();
+        }
         (walk.bytes, walk.fields)
     }
 }

@@ -25,8 +25,7 @@ fn contact() -> Contact {
 fn sum() -> Arc<Sum> {
     let anchor = Anchor { chain: [5; 16], recovered: Some(Date(1000)) };
     let (step, digest) = (Step::Precommit, Digest([6; 32]));
-    let statement =
-        Statement { round: ROUND, whole_batch: false, attempt: 2, step, digest, anchor };
+    let statement = Statement { round: ROUND, span: Span::ONE, attempt: 2, step, digest, anchor };
     let signer = |seat| Signer { memory: Memory::Restarted, times: 1, seat };
     let signers = Signers::pack([1, 4, 90].map(signer).into_iter()).unwrap();
     Arc::new(Sum { statement, signers, signature: VoteSignature([[7; 16]; 3]) })
@@ -47,6 +46,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::List(list.clone()),
         Message::Submit((1, 5), Bytes::from_static(b"parcel")),
         Message::Admitted(ROUND, vec![(NAME, [8; 32])]),
+        Message::Tardy(ROUND, vec![(NAME, [8; 32])]),
         Message::Draft(list),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),

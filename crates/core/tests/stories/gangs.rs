@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Statement,
+    Application, Change, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Span, Statement,
 };
 use murmuration_core::{Contact, MAX_PAYLOAD_BYTES, Scheme, Status};
 
@@ -155,7 +155,7 @@ fn sums_sent(heckles: bool) -> usize {
         for (round, attempt) in (1..=32).flat_map(|ahead| [(head + ahead, 0), (head + ahead, 1)]) {
             for step in [Step::Prevote, Step::Precommit, Step::Timeout] {
                 let digest = Digest([u8::from(step != Step::Timeout); 32]);
-                let it = Statement { round, whole_batch: false, attempt, step, digest, ..last };
+                let it = Statement { round, span: Span::ONE, attempt, step, digest, ..last };
                 let vote = village.with(LIAR, |peer, _| peer.sign_vote(it, Memory::Sure));
                 let Some(vote) = vote.map(Into::into) else { continue };
                 tell(&mut village, LIAR, &Frame::Message(Message::Vote { vote, again: true }));

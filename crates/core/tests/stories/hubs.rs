@@ -7,7 +7,7 @@ use std::rc::Rc;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
     Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
-    SUGGESTION_INDEX, Signer, Signers, Slot, Statement, Sum,
+    SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
 
@@ -250,7 +250,8 @@ fn a_seat_holds_no_sums_from_other_crews_or_for_rounds_to_come() {
         let allocated = allocation_counter::measure(|| {
             for (&liar, set) in hubs[1..].iter().flat_map(|it| (1..8).map(move |set| (it, set))) {
                 let (step, digest) = (Step::Prevote, Digest([liar as u8 ^ set << 5; 32]));
-                let statement = Statement { round, step, digest, ..vote.statement };
+                let statement =
+                    Statement { round, span: Span::ONE, step, digest, ..vote.statement };
                 let sum = Sum { statement, signers: signers.clone(), ..Sum::clone(&vote) };
                 tell(&mut village, liar, to, &Frame::Message(Message::Sum(sum.into())));
             }

@@ -51,6 +51,7 @@ mod seating;
 mod signatures;
 mod snapshots;
 mod sources;
+mod spans;
 mod splits;
 mod steps;
 mod surrounded;

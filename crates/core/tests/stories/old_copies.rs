@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use murmuration_core::vote::{Digest, Memory, Step};
-use murmuration_core::wire::{Abdication, Frame, MarkAnswer, Message, Statement};
+use murmuration_core::wire::{Abdication, Frame, MarkAnswer, Message, Span, Statement};
 use murmuration_core::{
     Cause, Date, KeyFate, OwnerCommand, Peer, Phase, Position, Record, Recovery, Refused, Round,
     Status, Ticket, Time,
@@ -1415,8 +1415,7 @@ fn a_liar_cannot_stop_rebooted_seats_with_what_it_signs_or_has_seen() {
         _ => None,
     });
     for proof in Vec::from_iter(proofs.take(32)) {
-        let statement =
-            Statement { digest: Digest([7; 32]), whole_batch: false, ..proof.statement };
+        let statement = Statement { digest: Digest([7; 32]), span: Span::ONE, ..proof.statement };
         let own = village.with(1, |peer, _| peer.sign_vote(statement, Memory::Sure)).unwrap();
         let mut altered = (*proof).clone();
         altered.statement = statement;
@@ -1438,7 +1437,7 @@ fn a_founder_that_turns_liar_does_not_stop_a_newcomer_that_replays_its_time_alon
         village.run(2.0);
         let (step, digest, anchor) = (Step::Precommit, Digest([7; 32]), Default::default());
         let round = status(&mut village, 0).round + 10;
-        let lie = Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+        let lie = Statement { round, span: Span::ONE, attempt: 0, step, digest, anchor };
         let lie = village.with(0, |peer, _| peer.sign_vote(lie, Memory::Sure)).unwrap();
         Frame::Message(Message::Proof(lie.into()))
     });

@@ -9,7 +9,7 @@ use murmuration_core::Round;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
     Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Message, Parcel, ParcelId, Slot,
-    Statement,
+    Span, Statement,
 };
 
 use crate::forgery::{hand_over, hello, round_under_way, tell};
@@ -190,7 +190,7 @@ fn seal_two_ways(village: &mut Village, seat: usize) {
         for next in (own.head.0 + 1..=round.0).map(Round) {
             let digest = if next == round { blake3::hash(&parcel.hash).into() } else { [0; 32] };
             let (step, digest) = (Step::Precommit, Digest(digest));
-            let statement = Statement { round: next, whole_batch: false, step, digest, ..latest };
+            let statement = Statement { round: next, span: Span::ONE, step, digest, ..latest };
             let proof = village.with(seat, |peer, _| peer.sign_vote(statement, Memory::Sure));
             tell(village, seat, to, &Frame::Message(Message::Proof(proof.unwrap().into())));
         }

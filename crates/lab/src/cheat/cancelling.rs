@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use murmuration_core::vote::{Digest, Memory, Step};
-use murmuration_core::wire::{Frame, Message, Signer, Signers, Statement, Sum};
+use murmuration_core::wire::{Frame, Message, Signer, Signers, Span, Statement, Sum};
 use murmuration_core::{Founder, PeerId, Round, VoteSecret};
 
 use super::{Cheater, Plot};
@@ -51,8 +51,7 @@ impl Cheater {
         for (place, &framed) in honest.iter().enumerate() {
             let (step, anchor) = ([Step::Prevote, Step::Precommit][place % 2], self.anchor);
             let digest = Digest(framed.0);
-            let statement =
-                Statement { round, whole_batch: false, attempt: 0, step, digest, anchor };
+            let statement = Statement { round, span: Span::ONE, attempt: 0, step, digest, anchor };
             let Some(vote) = self.peer.sign_vote(statement, Memory::Sure) else { return };
             if let Some(bait) = self.bait(&vote).filter(|_| turn == 0) {
                 let others = Vec::from_iter(honest.iter().copied().filter(|&it| it != framed));

@@ -47,7 +47,8 @@ impl Cheater {
         }
     }
 
-    pub(super) fn note_sealed(&mut self, Statement { round, digest, .. }: Statement) {
+    pub(super) fn note_sealed(&mut self, sealed: Statement) {
+        let (round, digest) = (sealed.last_round(), sealed.digest);
         if !self.loot.sealed.contains(&(round, digest)) {
             self.loot.sealed.push_front((round, digest));
             self.loot.sealed.truncate(8);

@@ -4,7 +4,7 @@ use super::*;
 use crate::chain::change::Slot;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::roster::Roster;
-use crate::chain::sum::{Anchor, Statement};
+use crate::chain::sum::{Anchor, Span, Statement};
 use crate::types::{Contact, PeerId, Round, Scheme, VoteSecret};
 use crate::vote::{Memory, Step};
 
@@ -24,7 +24,7 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
     let council = Council::new(&roster, [0; 32], slots, liars_borne, 1);
     let statement = Statement {
         round: Round(1),
-        whole_batch: false,
+        span: Span::ONE,
         attempt: 0,
         step: Step::Prevote,
         digest: ParcelSet::EMPTY,

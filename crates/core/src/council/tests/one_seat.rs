@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::parcel;
 use crate::chain::change::{Change, Slot};
 use crate::chain::parcel::ParcelSet;
-use crate::chain::sum::{Signers, Statement, Sum};
+use crate::chain::sum::{Signers, Span, Statement, Sum};
 use crate::council::fence::Fence;
 use crate::council::seat::{Cast, Seat};
 use crate::store::record::{self, NoteKind};
@@ -89,13 +89,13 @@ type Key = (Memory, Option<Voter>, Vec<Cast>, Vec<(Voter, Vec<(Attempt, Step, Di
 
 impl Driven {
     fn founder() -> Self {
-        let (seat, mut fence) = (Seat::new(0, NOW), Fence::new(0));
+        let (seat, mut fence) = (Seat::new(0, ROUND, NOW), Fence::new(0));
         fence.lift();
         Self { seat, fence, unsynced: [].into(), synced: Vec::new(), logged_from: Some(Round(0)) }
     }
 
     fn note(&mut self) {
-        self.unsynced.extend(self.seat.note(ROUND).map(Arc::new));
+        self.unsynced.extend(self.seat.note().map(Arc::new));
     }
 
     fn sync(&mut self) {
@@ -116,7 +116,7 @@ impl Driven {
             Disk::Emptied | Disk::Doubted => None,
             Disk::RolledBack => Some(Round(0)),
         };
-        (self.seat, self.fence) = (Seat::new(0, NOW), Fence::new(0));
+        (self.seat, self.fence) = (Seat::new(0, ROUND, NOW), Fence::new(0));
         self.fence.on_current(whole_from);
         self.synced.iter().for_each(|note| self.seat.recover(note));
         self.logged_from.into_iter().for_each(|round| self.fence.recover(&NoteKind::Memory(round)));
@@ -147,7 +147,7 @@ impl Driven {
         let notes = self.synced.last().into_iter().chain(&self.unsynced);
         let notes = notes.map(|note| (note.voter, note.certificates.iter().map(said).collect()));
         let own = (*self.seat.voter(), self.seat.certificates().map(said).collect());
-        let noted = self.seat.whole_note(ROUND).map(|note| note.voter);
+        let noted = self.seat.whole_note().map(|note| note.voter);
         let all = notes.chain([own]).collect();
         (self.fence.memory(ROUND), noted, self.sends(), all, self.unsynced.len())
     }
@@ -157,7 +157,7 @@ impl Driven {
 fn certificate(attempt: Attempt, step: Step, digest: Digest) -> Arc<Sum> {
     let anchor = Default::default();
     Arc::new(Sum {
-        statement: Statement { round: ROUND, whole_batch: false, attempt, step, digest, anchor },
+        statement: Statement { round: ROUND, span: Span::ONE, attempt, step, digest, anchor },
         signers: Signers::pack([].into_iter()).unwrap(),
         signature: VoteSignature(Default::default()),
     })
@@ -262,7 +262,7 @@ impl Machine {
     /// highest of their attempts, and are suggested the latest certified set, or any if there is none.
     fn check_progress(&self, state: &Driven) {
         let (attempt, known) = (state.seat.voter().attempt(), state.seat.prevotes());
-        let mut shown = Seat::new(0, NOW);
+        let mut shown = Seat::new(0, ROUND, NOW);
         state.seat.certificates().for_each(|certificate| shown.on_certificate(certificate));
         assert_eq!(
             shown.voter().attempt(),

@@ -5,7 +5,7 @@
 
 use super::Neighbourhood;
 use crate::chain::ledger::Ledger;
-use crate::context::{Context, tick_length};
+use crate::context::Context;
 use crate::net::Net;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::{PACKET_OVERHEAD_BYTES, SPARE_BACKLOG};
@@ -47,7 +47,7 @@ impl Neighbourhood {
             let links = links.clamp(NEIGHBOURS, FULL_MESH) as u32;
             net.round * IDLE_HEARTBEAT_ROUNDS * links / NEIGHBOURS as u32
         };
-        net.now.since(sent) + tick_length(net) >= pause
+        net.now.since(sent) + net.tick() >= pause
     }
 
     /// Heartbeats every link if that is due, and else those that are owed a heartbeat.

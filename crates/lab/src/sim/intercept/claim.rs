@@ -31,7 +31,8 @@ pub enum Weight {
 impl Claim {
     pub fn of(frame: &Frame) -> Option<Self> {
         let of_votes = |Sum { statement, .. }: &Sum, weight| Self {
-            round: statement.round,
+            // The set is that of the last round, and those before it are empty.
+            round: if statement.is_quiet() { statement.round } else { statement.last_round() },
             attempt: statement.attempt,
             step: Some(statement.step),
             value: u32::from_le_bytes(statement.digest.0.as_chunks().0[0]),

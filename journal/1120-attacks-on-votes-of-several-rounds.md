@@ -1,0 +1,19 @@
+# 1120. Attacks on votes of several rounds
+
+A vote in a large council may span 2 to 16 rounds, of which all but the last are empty. A model that had not written that read every use of a statement's round and digest, and ran worlds of 66 and 80 seats against it, all simulated.
+It found no round with two seals, no wrong set, and no round that could not be sealed. It found these:
+
+| Fault | How it showed | Cure |
+|---|---|---|
+| A peer passed a proof on as soon as it had the set of the first round, which is empty. Its links then asked it for a set that it lacked, and it sent the proof again when that came | A story that keeps one parcel from one peer | The proof goes with its last round |
+| A collector took one vote from each seat for each first round *and* span, checked it, and sent it to every other collector. That is 136 for each step of a batch, where it was 17 | One lying seat had 36 sums sent for 8 open rounds | All spans of several rounds count as one, which leaves at most two for each round |
+| A sum whose last round lay past the window made a hub panic | 24 of 80 peers died under a hostile network, in a draft of the change | The council is that of the first round. A story now sends such a sum |
+| The lab's hostile network read a span as a vote for its last set in its first round, so it never steered the round with the events | Reading | It takes the last round |
+
+**What a split costs.** When seats join different rounds, no vote adds up. Their repeats go round by round, but leave together with their timeouts, so the empty rounds are contested too.
+Among 80 peers at one event a second, with a tenth that publish at the last moment and withhold bodies, 153 rounds were contested where `9709835` had 12. The median went from 711 to 956 ms, and the p99 from 1,642 to 1,676.
+With no cheaters the median went from 607 to 548 ms. Each is one run of 25 s, on a draft of the change.
+
+**A wrong guess.** The first story of such a split took 4.4 s. It had kept every parcel of the round from half of the seats for good, suggestions included, which no rule of voting overcomes.
+
+**Tests.** [`stories/spans.rs`](../crates/core/tests/stories/spans.rs) also has a replay, a log that ends inside a span, and a power cut everywhere amid the vote.
