@@ -29,6 +29,9 @@ One batch at a time carries 1,000 events for each answer, which is under 2,000 a
 So each names the events that it `follows`, and the peer skips it unless those are taken. After a failure a client goes back to its first open event.
 At first a batch named one key. A caller's key can have had its event long ago, and then vouches for nothing before it, so a batch names all back to the last made-up key.
 
+**Measured,** on real peers: all five publishers held 4,000 events/s for 15 minutes in flat memory, and a crash at the end doubled nothing ([the figures](../bench/results/sustain.jsonl)).
+With rounds of 500 ms, which stand in for a large world's wait, both clients carried 2,000 events/s for 20 s.
+
 ## The message
 
 A full table was reported as "too many events for the world's uplinks". A new variant of `Refused` would have broken every game that matches `Busy`.
