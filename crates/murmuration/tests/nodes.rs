@@ -230,14 +230,25 @@ fn known_issue_forged_refusals_stop_a_newcomer_whose_contact_never_answers() {
     join_past_forged_refusals(usize::MAX);
 }
 
-/// Answers a knock for `id` as a peer of the world would that has these link versions.
-fn answer_as(versions: &[u32], world: &WorldFile, id: PeerId, packet: &[u8]) -> Option<Vec<u8>> {
+/// The name of the link protocol that is so many versions after this build's.
+fn protocol(later: i32) -> String {
+    let own =
+        version().split("murmuration/").nth(1).unwrap().split(',').next().unwrap().parse::<i32>();
+    format!("murmuration/{}", own.unwrap() + later)
+}
+
+fn speaks(later: i32) -> String {
+    format!("speaks {}", protocol(later))
+}
+
+/// Answers a knock for `id` as a peer of the world would that has these link versions, counted from this build's.
+fn answer_as(versions: &[i32], world: &WorldFile, id: PeerId, packet: &[u8]) -> Option<Vec<u8>> {
     let nonce = knock_nonce(packet)?;
     let file: toml::Table = world.to_text().parse().unwrap();
     let invite = hex::FromHex::from_hex(file["invite"].as_str().unwrap()).unwrap();
     let key = blake3::derive_key("murmuration link", &[invite, world.world.id()].concat());
     let answer = versions.iter().find_map(|version| {
-        let purpose = format!("murmuration/{version}reach");
+        let purpose = protocol(*version) + "reach";
         let codes = blake3::keyed_hash(&key, &[purpose.as_bytes(), nonce, &id.0].concat());
         let (code, rest) = codes.as_bytes().split_at(8);
         (*code == packet[9..17]).then(|| greeting(&[&[1], nonce, &rest[..8]]))
@@ -255,11 +266,11 @@ fn a_member_that_was_upgraded_alone_names_the_version_of_the_others() {
 
     let old = UdpSocket::bind(contact.addr).unwrap();
     let answer = |packet: &[u8], from| {
-        if let Some(reply) = answer_as(&[7], world, contact.id, packet) {
+        if let Some(reply) = answer_as(&[-2], world, contact.id, packet) {
             old.send_to(&reply, from).unwrap();
         }
     };
-    serve_until(&old, answer, || friend.node.status().reason.contains("speaks murmuration/7"));
+    serve_until(&old, answer, || friend.node.status().reason.contains(&speaks(-2)));
 }
 
 /// Counts the warnings that name the version after this one.
@@ -272,7 +283,7 @@ impl tracing::Subscriber for VersionWarnings {
     }
     fn event(&self, event: &tracing::Event) {
         event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
-            let names_it = format!("{value:?}").contains("speaks murmuration/10");
+            let names_it = format!("{value:?}").contains(&speaks(1));
             VERSION_WARNINGS.fetch_add(names_it.into(), Ordering::Relaxed);
         });
     }
@@ -295,7 +306,7 @@ fn a_holder_of_the_invite_that_claims_two_versions_by_turns_does_not_flood_the_l
     options.join = vec![Contact { id, addr: liar.local_addr().unwrap(), relay: None }.into()];
     let (newcomer, mut said) = (Node::start(options).unwrap(), Vec::new());
     let answer = |packet: &[u8], from| {
-        said.extend(answer_as(&[8, 10], &world, id, packet));
+        said.extend(answer_as(&[-1, 1], &world, id, packet));
         said.iter().for_each(|it| _ = liar.send_to(it, from));
     };
     serve_until(&liar, answer, || newcomer.status().phase == Phase::Stopped);
@@ -313,9 +324,9 @@ fn a_peer_stops_naming_the_version_of_one_that_has_since_been_upgraded() {
     waiting.found = false;
     waiting.join = vec![contact.into(), at(PeerId([1; 32]), &off).into()];
     let newcomer = Node::start(waiting).unwrap();
-    let names_it = || newcomer.status().reason.contains("speaks murmuration/7");
+    let names_it = || newcomer.status().reason.contains(&speaks(-2));
     let answer = |packet: &[u8], from| {
-        if let Some(reply) = answer_as(&[7], &world, contact.id, packet) {
+        if let Some(reply) = answer_as(&[-2], &world, contact.id, packet) {
             old.send_to(&reply, from).unwrap();
         }
     };

@@ -226,7 +226,7 @@ mod tests {
         let mut report = json!({
             "cause": "publishing", "reach": "public", "reach_reason": "why",
             "state": "live", "reason": "why", "contact": format!("{}@192.0.2.1:7700", "0".repeat(64)),
-            "members": 9, "position": 5, "retained_after": 0, "retained_bytes": 0, "round": 50,
+            "members": 9, "position": 5, "place": "5", "retained_after": 0, "retained_bytes": 0, "round": 50,
             "rounds_behind": 0, "round_ms": 100, "clock_error_us": 0, "uplink_bytes_per_s": 125_000,
             "links": [], "gaps": [], "snapshots": [], "totals": {}, "uptime_s": 9, "version": "",
             "council": council(json!({})), "is_copy": false, "time_ms": 5000, "rules": "", "history": HistoryId::default(),
