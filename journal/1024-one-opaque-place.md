@@ -32,7 +32,19 @@ Streams, commits and snapshots share that check, in [`places.rs`](../crates/murm
 **What is left.** A peer cannot allow for a recovery of which it has never heard: one that it has yet to be told of, or one that a later recovery overruled before it joined. A bare position from that history is served.
 A new folder used to refuse the second kind, but only until its first bare reader.
 
-**Cost.** About 25 bytes more in each event's line. A receipt for a retry reads the log once if its event has left memory.
+A peer that skipped to a checkpoint cannot compare a true place there: see [1025](1025-three-cures-that-were-not-built.md).
+
+**Cost.** One real daemon over HTTP, with 200,000 events of 100 bytes, on four cores of a busy machine. Release builds of 97098353 and of this change ran alternately, three times each. The new one has other changes too.
+
+| Median of each run, in ms | Before | After |
+|---|---|---|
+| Replay all, at 412 and 441 bytes a line | 357, 337, 320 | 393, 343, 350 |
+| Open a stream at a recent place | 0.6, 0.5, 0.5 | 0.5, 0.6, 0.5 |
+| Open one at a place that has left memory | 4.4, 3.1, 4.1 | 2.2, 1.7, 1.5 |
+| Commit such a place | 2.5, 1.9, 1.7 | 2.2, 2.1, 1.6 |
+| Retry a batch of 1,000 events that have left memory | 8.1, 7.1, 6.9 | 12.4, 11.1, 11.5 |
+
+The last row was at first 138 to 156 ms, as each receipt read its block anew. The log now keeps the last block that was asked for.
 
 **Tests.** [`daemon/places.rs`](../crates/cli/tests/daemon/places.rs), [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and `assert_warned_until_it_knows` in the stories' `old_copies.rs`.
 One expected failure could never pass: it asked a trusted folder to serve a bare position, where another test demands that the same request is refused. It now asks that of every place that the folder has handed out.

@@ -23,3 +23,5 @@ A place that was saved straight after a snapshot holds only at peers that still 
 **What is left.** After the owner's recovery, the position of the last snapshot needs no history, so a stale reader with a bare position passes there. The two requests are the same.
 To refuse both would shut every newcomer's game that resumes there out of a recovered world. And a folder takes all bare positions anyway once it has served one.
 The test is `known_issue_a_bare_position_that_was_given_up_resumes_at_a_snapshot_that_was_just_loaded`.
+
+[1024](1024-one-opaque-place.md) has since replaced this, and says what is left now.

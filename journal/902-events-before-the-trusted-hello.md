@@ -21,3 +21,5 @@
 `known_issue_a_guest_delivers_an_event_before_it_knows_that_one_of_its_hosts_was_trusted` shows that.
 A seat cannot refuse a set that is locked. Nor can the hello be made sure of the first round, since the others may have voted there already.
 A guest could make bare positions wait whenever a proof has the votes of restarted seats. That would stop such readers after every ordinary restart, and for as long as the world then holds, so it was not built.
+
+[1024](1024-one-opaque-place.md) has since replaced this, and says what is left now.

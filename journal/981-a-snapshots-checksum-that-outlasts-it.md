@@ -37,3 +37,5 @@ A stale reader at a checkpoint's position gets `checksum_needed`, which says les
 - A log has no checksum for the position just before its start, since a checkpoint has the chain of its own round and not that of the last event. To serve a reader there would serve stale ones too. A peer that has dropped the event could keep its checksum in a new file, which was not built.
   The test is `known_issue_a_true_checksum_just_before_a_trusted_log_is_served`.
 - [982](982-attacks-on-980-and-981.md) mends four faults of this fix, and says what it costs a quiet world.
+
+[1024](1024-one-opaque-place.md) has since replaced this, and says what is left now.

@@ -23,3 +23,5 @@ A log that stays unreadable is reported after 60 s.
 It is refused all the same, and the remedy is the same. A reader that names a history which a recovery gave up is still told so.
 The test is `known_issue_a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up`.
 A stand-in could be made of the checkpoint's hash, for other peers to check. But retention drops the checkpoints of quiet stretches, so in just these worlds a peer could not rule one out. It was not built.
+
+[1024](1024-one-opaque-place.md) has since replaced this, and says what is left now.

@@ -29,16 +29,18 @@ impl Log {
         if let Some(edge) = self.edge.filter(|it| it.position == position).filter(is_own) {
             return Ok(Some(edge.checksum));
         }
-        let first = spans_from(&self.segments, |head| head.position < position).next();
-        let Some((segment, span)) = first.filter(|(_, span)| span.delivers) else {
-            return Ok(None);
-        };
-        let mut has_it =
-            |it: &Label, _| it.kind == Kind::Block && it.after < position && position <= it.through;
-        Ok(match &segment.read(&mut *self.disk, span.bytes.clone(), &mut has_it)?[..] {
-            [Record::Block(block)] => Some(checksum_of_block(block)),
-            _ => None,
-        })
+        let has_it = |after, through| after < position && position <= through;
+        if !self.last_asked.as_ref().is_some_and(|it| has_it(it.after(), it.through())) {
+            let first = spans_from(&self.segments, |head| head.position < position).next();
+            let Some((segment, span)) = first.filter(|(_, it)| it.delivers) else {
+                return Ok(None);
+            };
+            let mut wanted = |it: &Label, _| it.kind == Kind::Block && has_it(it.after, it.through);
+            let found = segment.read(&mut *self.disk, span.bytes.clone(), &mut wanted)?.pop();
+            let Some(Record::Block(block)) = found else { return Ok(None) };
+            self.last_asked = Some(block);
+        }
+        Ok(self.last_asked.as_deref().map(checksum_of_block))
     }
 
     /// Notes the edge that there will be once so many of the oldest segments are gone. Damage in those

@@ -621,6 +621,23 @@ fn a_bare_position_that_was_given_up_is_refused_at_a_snapshot_that_was_just_load
     assert_eq!(resumed, told, "after Bob's island it reads {resumed:?}");
 }
 
+/// Bob has not heard of Ann's recovery, so his own reader would send the same request.
+#[test]
+#[should_panic(expected = "it reads Ok(\"Bob's ship\")")]
+fn known_issue_a_bare_position_is_refused_by_a_peer_that_has_not_heard_of_its_history() {
+    let game = Game::new(20);
+    let (ann, bob) = game.two();
+    ann.leave().wait().unwrap();
+    publish(&bob, &["Bob's island", "Bob's ship"]);
+    bob.stop().wait();
+    let ann = game.start("ann", None);
+    game.go_on_alone(&ann, &["Ann's island"]);
+    let position = ann.place().position;
+    ann.stop().wait();
+    let resumed = read(&mut game.start("bob", None).subscribe(position));
+    assert!(resumed.is_err(), "after Ann's island it reads {resumed:?}");
+}
+
 /// The longer backup knows nothing of the run that went on from the shorter.
 #[test]
 fn a_place_without_its_checksum_is_refused_when_a_second_restore_brings_back_the_first_run() {
