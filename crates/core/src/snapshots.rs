@@ -13,10 +13,13 @@ use crate::params::WINDOW;
 use crate::replica::Replica;
 use crate::store::record::NoteKind;
 use crate::sync::catchup::Catchup;
-use crate::sync::comparison::{Comparison, Game, IDLE_GAME_ROUNDS, is_seated, unseated_rounds};
+use crate::sync::comparison::{Comparison, Game, is_seated, unseated_rounds};
 use crate::sync::snapshot::{Partial, Search};
 use crate::types::{Desync, Manifest, Offer, PeerId, Position, Round, Time};
 use crate::wire::Message;
+
+/// A game that has not matched another seat's snapshot for this long is taken to be closed.
+const IDLE_GAME_ROUNDS: u64 = 600;
 
 #[derive(Default)]
 pub(crate) struct Snapshots {
@@ -26,6 +29,9 @@ pub(crate) struct Snapshots {
     partial: Partial,
     /// The position that the game last asked for a snapshot from.
     wanted: Option<Position>,
+    /// The last position whose hash this seat has reported on other members' word alone. What is sealed
+    /// up to there does not bind a game that comes to run here.
+    repeated: Option<Position>,
     /// The last report that this peer published, and when.
     reported: Option<(Option<Offer>, Time)>,
     /// The head since which another seat has reported a snapshot past all of this peer's.
@@ -39,7 +45,11 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn hold(&mut self, held: &[Manifest]) {
-        self.held = held.iter().map(Manifest::offer).collect();
+        let before = std::mem::replace(&mut self.held, held.iter().map(Manifest::offer).collect());
+        // A game that stores one has a state, whatever was asked for earlier.
+        if let Some(stored) = self.held().filter(|it| !before.contains(it)).max() {
+            self.wanted = self.wanted.min(Some(stored.position));
+        }
     }
 
     fn held(&self) -> impl Iterator<Item = Offer> + Clone {
@@ -51,15 +61,20 @@ impl Snapshots {
         NoteKind::Snapshots(self.held.clone())
     }
 
-    /// What a checkpoint must carry on of a desync.
-    pub fn verdict(&self) -> Option<NoteKind> {
-        self.verdict.map(NoteKind::Verdict)
+    /// What a checkpoint must carry on, besides that.
+    pub fn notes(&self) -> impl Iterator<Item = NoteKind> {
+        let (wanted, repeated) =
+            (self.wanted.map(NoteKind::Wanted), self.repeated.map(NoteKind::Repeated));
+        [self.verdict.map(NoteKind::Verdict), wanted, repeated].into_iter().flatten()
     }
 
-    /// Takes back a note from the log, if it is that.
+    /// Takes back a note from the log, if it is one of those.
     pub fn recover(&mut self, note: &NoteKind) {
-        if let NoteKind::Verdict(sealed) = note {
-            self.verdict = Some(*sealed);
+        match *note {
+            NoteKind::Verdict(sealed) => self.verdict = Some(sealed),
+            NoteKind::Wanted(position) => self.wanted = Some(position),
+            NoteKind::Repeated(position) => self.repeated = Some(position),
+            _ => {}
         }
     }
 
@@ -73,7 +88,8 @@ impl Snapshots {
     /// The snapshots that the driver holds at the position of the verdict and of each sealed one, with those.
     fn compared<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = Desync> {
         let newest = ledger.snapshots.sealed.last().map(|it| it.position);
-        self.verdict.iter().chain(&ledger.snapshots.sealed).filter_map(move |&sealed| {
+        let binding = ledger.snapshots.sealed.iter().filter(|it| Some(it.position) > self.repeated);
+        self.verdict.iter().chain(binding).filter_map(move |&sealed| {
             let own = self.held().find(|own| own.position == sealed.position)?;
             Some(Desync { own, sealed, is_settled: Some(sealed.position) <= newest })
         })
@@ -142,10 +158,14 @@ impl Snapshots {
         [settled, last, self.candidate(me, ledger)].into_iter().flatten().collect()
     }
 
-    /// Begins to look for a sealed snapshot at or after this position, in place of any other.
-    pub fn fetch(&mut self, net: &mut Net, at_least: Position) {
-        self.search = Some(Search::new(at_least, net.rng.u64(..)));
-        (self.wanted, self.missed) = (Some(at_least), None);
+    /// Begins to look for a sealed snapshot at or after this position, in place of any other. Returns a note
+    /// to append.
+    pub fn fetch(&mut self, net: &mut Net, at_least: Position) -> Option<NoteKind> {
+        // A game that starts can compute the state itself. One that then meets a gap has no better source.
+        let unbound = self.repeated.filter(|_| at_least == Position(0)).map(|it| it + 1);
+        self.search = Some(Search::new(unbound.unwrap_or(at_least), net.rng.u64(..)));
+        self.missed = None;
+        (self.wanted.replace(at_least) != Some(at_least)).then_some(NoteKind::Wanted(at_least))
     }
 
     pub fn on_message(&mut self, net: &mut Net, from: PeerId, message: &Message) {
@@ -227,6 +247,11 @@ impl Snapshots {
         if !self.reported.is_some_and(is_on_its_way) && net.rng.u64(..wait) == 0 {
             net.counters.snapshot_reports += 1;
             self.reported = Some((report, net.now));
+            let hearsay = report.filter(|it| !game.held.contains(it)).map(|it| it.position);
+            if let Some(position) = hearsay.filter(|_| hearsay > self.repeated) {
+                self.repeated = hearsay;
+                cx.append(NoteKind::Repeated(position).into());
+            }
             return Some(Change::Snapshot(report));
         }
         None

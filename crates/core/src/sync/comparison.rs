@@ -21,9 +21,6 @@ use crate::chain::snapshots::{REPORTS_PER_ROUND, report_rounds};
 use crate::params::WINDOW;
 use crate::types::{Desync, MAX_SNAPSHOT_BYTES, Offer, PeerId, Position, Round};
 
-/// A game that has owed a snapshot for this long is closed.
-pub(crate) const IDLE_GAME_ROUNDS: u64 = 600;
-
 /// A member's word: its game's hash, or `None` if it has no state.
 type Report = Option<Offer>;
 
@@ -31,7 +28,7 @@ type Report = Option<Offer>;
 pub(crate) struct Game {
     pub me: PeerId,
     pub held: Vec<Offer>,
-    /// The position that it last asked for a snapshot from, if it has asked in this run.
+    /// The position that it last asked for a snapshot from, if it has ever asked.
     pub wanted: Option<Position>,
     pub desync: Option<Desync>,
 }
@@ -50,13 +47,9 @@ impl Game {
         self.wanted > Some(self.newest()) && !self.is_split()
     }
 
-    /// Whether the order has passed its next snapshot. Games take those at even steps, and the one
-    /// before its newest is a step or more back.
-    fn owes_snapshot(&self, ledger: &Ledger) -> bool {
-        let (newest, known) = (self.newest(), self.held.iter().chain(&ledger.snapshots.sealed));
-        let before = known.map(|it| it.position).filter(|&it| it < newest).max();
-        let step = newest.0 - before.unwrap_or_default().0;
-        step > 0 && ledger.position >= newest + step && !self.is_split()
+    /// Whether it is known to be wrong, or waits. Silence shows neither, since a game may run and have no snapshot due.
+    fn has_no_state(&self) -> bool {
+        self.lacks_events() || self.desync.is_some_and(|it| it.is_settled)
     }
 }
 
@@ -132,8 +125,6 @@ pub(crate) struct Comparison {
     must_repeat: bool,
     /// The head since which a snapshot has waited for a seal.
     unsealed_since: Option<Round>,
-    /// The game's newest snapshot, and the head since which it has owed the next.
-    owed: Option<(Position, Round)>,
     /// Rises in each round in which the game has a rival, and else falls, so that it takes no notice of
     /// who reports first. `None` before the first round of this run.
     doubt: Option<u64>,
@@ -157,8 +148,7 @@ impl Comparison {
         self.heard.retain(|&member, _| is_unseated(ledger, member));
         let sealed = ledger.snapshots.sealed.last().copied();
         if sealed != self.sealed {
-            let (start, owed) = ((ledger.head, ledger.position), self.owed);
-            *self = Self { sealed, start, owed, ..Self::default() };
+            *self = Self { sealed, start: (ledger.head, ledger.position), ..Self::default() };
         }
         // Peers that count a few members more or less still begin in the same rounds.
         if ledger.head.0.is_multiple_of(patience(unseated_rounds(ledger)).next_power_of_two()) {
@@ -170,9 +160,7 @@ impl Comparison {
     /// Call this once a round. If a split begins or ends, returns the hash that the game is to be held
     /// against from now on: the rival, or its own.
     pub fn review(&mut self, ledger: &Ledger, game: &Game) -> Option<Offer> {
-        let (head, newest) = (ledger.head, game.newest());
-        let owed = self.owed.filter(|it| it.0 == newest).unwrap_or((newest, head));
-        self.owed = game.owes_snapshot(ledger).then_some(owed);
+        let head = ledger.head;
         let has_new = game.held.iter().any(|it| ledger.snapshots.is_new(it));
         let is_unsealed =
             has_new || self.heard.values().flatten().any(|it| may_be_sealed(ledger, it));
@@ -215,12 +203,6 @@ impl Comparison {
         self.unsealed_since.is_some_and(|since| ledger.head.since(since) >= wait)
     }
 
-    fn has_no_state(&self, ledger: &Ledger, game: &Game) -> bool {
-        game.lacks_events()
-            || game.desync.is_some_and(|it| it.is_settled)
-            || self.owed.is_some_and(|(_, since)| ledger.head.since(since) >= IDLE_GAME_ROUNDS)
-    }
-
     /// The snapshot that a member without a seat is to report, if the seats are not counting any.
     pub fn candidate(&self, ledger: &Ledger, game: &Game) -> Option<Offer> {
         let is_its_turn = self.is_overdue(ledger)
@@ -232,7 +214,7 @@ impl Comparison {
 
     /// What a member without a seat should report, if that is not known already.
     pub fn unseated_report(&self, ledger: &Ledger, game: &Game) -> Option<Report> {
-        let report = match self.has_no_state(ledger, game) {
+        let report = match game.has_no_state() {
             true => self.heard.values().any(Option::is_some).then_some(None)?,
             false => Some(self.candidate(ledger, game)?),
         };
@@ -250,7 +232,7 @@ impl Comparison {
         let last = ledger.snapshots.reports.get(&game.me).copied().flatten();
         let vouched = last.filter(|it| ledger.snapshots.is_new(it) && !game.held.contains(it));
         let is_asked = self.is_overdue(ledger) && self.heard.values().any(Option::is_some);
-        if !(has_no_game || self.has_no_state(ledger, game)) || !(is_asked || vouched.is_some()) {
+        if !(has_no_game || game.has_no_state()) || !(is_asked || vouched.is_some()) {
             return None;
         }
         let leads = |it: &Offer| ledger.snapshots.leader.is_some_and(|(leader, _)| leader == *it);

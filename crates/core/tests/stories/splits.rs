@@ -292,45 +292,79 @@ fn one_lying_seat_and_a_guest_do_not_pass_running_games_off_as_waiting() {
     assert_eq!(sealed(&mut village), Some((10, 'a')));
 }
 
-/// The seat takes a game for closed if its next snapshot is further off than the last was.
 #[test]
-#[should_panic(expected = "the guest's state is sealed")]
-fn known_issue_a_guest_overrules_a_running_game_that_snapshots_at_uneven_steps() {
+fn no_guest_overrules_a_seats_game_however_long_that_takes_no_snapshot() {
     let mut village = with_voters(1, 1);
     play(&mut village, 1, "a");
     village.run(5.0);
     play(&mut village, 2, "");
     insist(&mut village, 1..2, 2);
-    assert_eq!(sealed(&mut village), Some((1, 'a')), "the guest's state is sealed");
+    assert_eq!(sealed(&mut village), Some((1, 'a')));
 }
 
-/// The peer has restarted, and its game, which has stored nothing yet, only opens its stream again.
 #[test]
-#[should_panic(expected = "the guest's state is sealed")]
-fn known_issue_a_guest_overrules_a_game_that_has_not_asked_this_run_for_a_snapshot() {
-    let mut village = with_voters(1, 1);
-    assert_eq!(fetch(&mut village, 0, 0), None);
-    play(&mut village, 1, "");
+fn nor_does_one_guest_overrule_most_where_the_seat_has_no_game() {
+    let mut village = with_voters(1, 3);
+    play(&mut village, 1, "-aa");
+    village.run(15.0);
+    play(&mut village, 2, "");
+    insist(&mut village, 3..4, 2);
+    assert_eq!(sealed(&mut village), Some((1, 'a')));
+}
+
+/// Ends the first peer's run and starts another, with a checkpoint before that or without.
+fn restart_host(village: &mut Village, after_a_checkpoint: bool) {
+    village.run(if after_a_checkpoint { 450.0 } else { 1.0 });
     village.kill(0);
     village.start(0, 1);
     village.settle();
-    insist(&mut village, 1..2, 1);
-    assert_eq!(sealed(&mut village), None, "the guest's state is sealed");
+}
+
+/// Its game, which has stored nothing yet, only opens its stream again.
+#[test]
+fn a_seat_that_restarts_remembers_that_a_game_has_asked_it_for_a_snapshot() {
+    for after_a_checkpoint in [false, true] {
+        let mut village = with_voters(1, 1);
+        assert_eq!(fetch(&mut village, 0, 0), None);
+        play(&mut village, 1, "-b");
+        restart_host(&mut village, after_a_checkpoint);
+        village.run(100.0);
+        assert_eq!(sealed(&mut village), None);
+
+        // Its operator takes that back, by asking for a snapshot that no game will reach.
+        assert_eq!(fetch(&mut village, 0, u64::MAX), None);
+        restart_host(&mut village, after_a_checkpoint);
+        village.run(30.0);
+        assert_eq!(sealed(&mut village), Some((1, 'b')));
+    }
 }
 
 #[test]
-fn a_seat_whose_game_has_closed_gives_way_after_a_minute() {
-    let mut village = with_voters(1, 2);
-    play(&mut village, 1, "aaa");
-    village.run(5.0);
-    play(&mut village, 2, "-aa");
-    village.run(50.0);
-    assert_eq!(sealed(&mut village), Some((1, 'a')));
-    village.run(20.0);
-    assert_eq!(sealed(&mut village), Some((2, 'a')));
-    play(&mut village, 3, "-aa");
+fn a_game_that_starts_late_at_a_seat_overrules_what_that_has_only_repeated() {
+    for after_a_checkpoint in [false, true] {
+        let mut village = with_voters(1, 1);
+        play(&mut village, 1, "-b");
+        village.run(15.0);
+        assert_eq!(sealed(&mut village), Some((1, 'b')));
+        restart_host(&mut village, after_a_checkpoint);
+
+        assert_eq!(fetch(&mut village, 0, 0), None);
+        play(&mut village, 1, "a");
+        village.run(5.0);
+        assert_eq!(told(&mut village, 0..1), ".");
+        play(&mut village, 2, "ab");
+        village.run(5.0);
+        assert_eq!((sealed(&mut village), told(&mut village, 0..2)), (Some((2, 'a')), ".x".into()));
+    }
+}
+
+#[test]
+fn a_game_that_starts_at_a_seat_past_retention_gets_the_other_members_state() {
+    let mut village = with_voters(1, 1);
+    play(&mut village, 1, "-a");
     village.run(15.0);
-    assert_eq!(sealed(&mut village), Some((3, 'a')));
+    assert_eq!(fetch(&mut village, 0, 0), None);
+    assert_eq!(fetch(&mut village, 0, 1), Some(snapshot(1, 'a')));
 }
 
 #[test]
