@@ -185,6 +185,19 @@ impl Window {
         rest?.find(|it| it.has_substance()).filter(|it| it.round > round)
     }
 
+    /// The last round of this seat's first vote: the next, or the one with whose events that has ridden. It goes by
+    /// the votes, since suggestions give substance to a rider that has stalled.
+    pub fn first_carried(&self) -> Round {
+        let has_events = |it: &&OpenRound| {
+            it.seat
+                .iter()
+                .flat_map(|seat| seat.voter().votes())
+                .any(|vote| vote.2 != ParcelSet::EMPTY)
+        };
+        let mut batch = self.batch_from(self.head + 1).take_while(|it| it.joins_votes);
+        batch.find(has_events).map_or(self.head + 1, |it| it.round)
+    }
+
     /// The first round that events wait for, unless the world is in a lull.
     pub fn next_awaited(&self) -> Option<&OpenRound> {
         let next = self.head + 1;

@@ -242,6 +242,7 @@ impl Voting {
         let mut votes = Vec::new();
         let is_silent =
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
             let is_held = !fence.may_vote(round, ledger.votes_through())
@@ -261,13 +262,13 @@ impl Voting {
             let (number, new) = (seat.number, seat.new_votes(net.now, patience));
             votes.extend(new.into_iter().filter(|_| !is_sealed).map(|cast| due(cast, 0, number)));
             // A full window of repeats would only make the queue longer that holds up the votes.
-            // And while no round gets a certificate, one round's repeats do to find a quorum again.
-            if round > ledger.head + 1 && (net.backlog() > patience / 2 || is_silent) {
+            // And while no round gets a certificate, the first vote's repeats do to find a quorum again.
+            if round > first && (net.backlog() > patience / 2 || is_silent) {
                 continue;
             }
             // A stall that outlasted its cause would turn a peer that is live into one that holds.
             // One that is only behind would fill its downlink with the answers.
-            let is_urgent = round == ledger.head + 1
+            let is_urgent = round <= first
                 && !is_sealed
                 && head_elsewhere < round
                 && !net.is_swamped()
