@@ -60,28 +60,6 @@ impl From<Stored> for Block {
 }
 
 impl Block {
-    /// A block of one made-up publisher's events, for testing logs.
-    #[cfg(feature = "lab")]
-    pub fn of_payloads(round: Round, after: Position, payloads: &[&[u8]]) -> Self {
-        use crate::change::Slot;
-        use crate::parcel::{Header, ParcelId};
-        let identity = crate::types::Identity::from_secret([7; 32]);
-        let mut items = Vec::new();
-        for payload in payloads {
-            let (pieces, last) = payload.as_chunks::<1000>();
-            items.extend(pieces.iter().map(|piece| Item::Piece(piece)));
-            items.push(Item::Event(last, None));
-        }
-        let parcel = |(item, index): (&Item, u32)| {
-            let (name, mut bytes) = (ParcelId { slot: Slot(0), index }, Vec::new());
-            item.write(&mut bytes);
-            let header = Header { round, name, sequence: index as u16, fraction: 0 };
-            Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
-        };
-        let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
-        Self::assemble(round, after, Vec::new(), Arc::new(parcels.into()), vec![true; items.len()])
-    }
-
     /// The same block with all its parcels void, for testing logs.
     #[cfg(feature = "lab")]
     pub fn voided(self) -> Self {

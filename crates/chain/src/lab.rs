@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use crate::block::Block;
-use crate::change::{Abdication, Change};
+use crate::change::{Abdication, Change, Slot};
 use crate::ledger::Ledger;
-use crate::parcel::Item;
+use crate::parcel::{Header, Item, Parcel, ParcelId};
 use crate::sum::Sum;
-use crate::types::{Contact, Identity, Scheme, VoteSecret, World};
+use crate::types::{Contact, Hash, Identity, Position, Round, Scheme, VoteSecret, World};
 
 impl Ledger {
     /// The first checkpoint of a world of so many founders, who share one vote key.
@@ -24,6 +24,25 @@ impl Ledger {
 }
 
 impl Block {
+    /// A block of one made-up publisher's events, for testing logs.
+    pub fn of_payloads(round: Round, after: Position, payloads: &[&[u8]]) -> Self {
+        let identity = Identity::from_secret([7; 32]);
+        let mut items = Vec::new();
+        for payload in payloads {
+            let (pieces, last) = payload.as_chunks::<1000>();
+            items.extend(pieces.iter().map(|piece| Item::Piece(piece)));
+            items.push(Item::Event(last, None));
+        }
+        let parcel = |(item, index): (&Item, u32)| {
+            let (name, mut bytes) = (ParcelId { slot: Slot(0), index }, Vec::new());
+            item.write(&mut bytes);
+            let header = Header { round, name, sequence: index as u16, fraction: 0 };
+            Arc::new(Parcel::sign(&Hash::default(), &identity, header, &bytes))
+        };
+        let parcels: Vec<_> = items.iter().zip(0..).map(parcel).collect();
+        Self::assemble(round, after, Vec::new(), Arc::new(parcels.into()), vec![true; items.len()])
+    }
+
     /// The abdications that it has sealed, which any member can show again.
     pub fn abdications(&self) -> Vec<Abdication> {
         let items = self.set.parcels().iter().flat_map(|parcel| parcel.items());
