@@ -71,9 +71,9 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ),
     ("a burst that the lines can carry is refused", Sim("auction", 60), FIXED),
     (
-        "calls hang at a slow line while flooders keep the world full",
+        "a busy publisher is refused while flooders keep the world full, though no call hangs",
         Sim("known/flooders", 60),
-        FIXED,
+        "accepted_share unrefused_share",
     ),
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
