@@ -7,7 +7,7 @@ Behind that stood six known issues ([802](802-a-snapshot-with-no-checksum.md), [
 those of an old folder, any once it had served one, and that of its last snapshot. Each guess was a wrong answer for some other reader.
 
 **Fix.** Everything that names a position now has a `place`, so no guess is needed. A place stands if no recovery gave it up, and either its checksum is the peer's, or it has none and can mean only one thing.
-Streams, commits and snapshots share that check, in [`places.rs`](../crates/murmuration/src/places.rs). The text is the one that Server-Sent Events had, so their saved IDs stay good. Only Rust reads or writes it.
+Streams, commits and snapshots share that check, in [`places.rs`](../crates/murmuration/src/stream/places.rs). The text is the one that Server-Sent Events had, so their saved IDs stay good. Only Rust reads or writes it.
 
 | Special case that went | In its stead |
 |---|---|

@@ -11,7 +11,7 @@ Two holes in the fix of [822](822-a-restart-before-the-first-answer.md). **Fixed
 
 **Fix.** It ends with the world's name, and with what `way-back` then said. It counts only in that world. With no log, it counts only while `way-back` says the same. A host goes by it too, if its world file names the founding.
 
-**Tests.** `a_first_run_in_the_wrong_world…` in [`founding.rs`](../crates/murmuration/tests/games/founding.rs), and those in [`way_back.rs`](../crates/murmuration/src/way_back.rs).
+**Tests.** `a_first_run_in_the_wrong_world…` in [`founding.rs`](../crates/murmuration/tests/games/founding.rs), and those in [`way_back.rs`](../crates/murmuration/src/disk/way_back.rs).
 One of those pins the second ticket of 822. The test on real peers passed without that half of the fix.
 
 **A wrong guess.** That the other world's checkpoint would keep the peer out of a world with lasting contacts. It got in through those.

@@ -5,15 +5,15 @@ use std::path::Path;
 pub use murmuration_core::ClockJump;
 use murmuration_core::{LogIndex, Record};
 
-use crate::data_dir::{DataDir, VOTE_KEY, create_private_dir, plant_secret};
-use crate::disk_thread::{DiskHandle, Done};
+use crate::disk::data_dir::{DataDir, VOTE_KEY, create_private_dir, plant_secret};
+use crate::disk::disk_thread::{DiskHandle, Done};
+use crate::disk::secret_file::write_key;
+use crate::disk::stamp::{Stamp, Stamps, Usage};
 use crate::driver::Order;
 use crate::net::Socket;
 #[doc(hidden)]
 pub use crate::net::{Backoff, Homes, KNOCK_BYTES, Router, Sighting, Target, Witness};
 use crate::seam::Transport;
-use crate::secret_file::write_key;
-use crate::stamp::{Stamp, Stamps, Usage};
 use crate::{Contact, LogError, LogStats, Node, Options, PeerId, StartError, WorldFile, lock};
 
 impl Node {

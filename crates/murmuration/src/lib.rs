@@ -29,47 +29,26 @@
 
 #![forbid(unsafe_code)]
 
-mod bookmark;
-mod clock;
 mod code;
-mod data_dir;
-mod disk_thread;
+mod disk;
 mod driver;
 mod error;
-mod feed;
-mod founding;
-mod judge;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
 mod net;
 mod node;
 mod options;
-mod owner;
 mod pending;
-mod places;
-mod presence;
 mod publishing;
-mod receipt;
-mod repair;
-mod roots;
 mod runtime;
 pub mod seam;
-mod secret_file;
-mod settings;
 mod showdown;
-mod snapshot_store;
 mod snapshots;
-mod source;
-mod stamp;
-mod start;
 mod states;
-mod subscription;
-mod ticket;
-mod watermark;
-mod way_back;
+mod stream;
 mod whereabouts;
-mod world_file;
+mod world;
 
 pub use bytes::Bytes;
 pub use murmuration_core::{
@@ -80,33 +59,33 @@ pub use murmuration_core::{
     World,
 };
 
-pub use bookmark::{BadPlace, Bookmark};
 pub use code::{Coded, ErrorCode};
-pub use data_dir::{peer_id, verify_log};
+pub use disk::data_dir::{peer_id, verify_log};
+pub use disk::repair::{Repaired, repair};
+pub use disk::secret_file::write_secret;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
-pub use feed::Delivery;
 pub use log::{LogStats, LogSummary};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
-pub use owner::describe_recovery;
 pub use pending::Pending;
-pub use presence::{Players, Presence};
 pub use publishing::Publication;
-pub use receipt::{KeyFate, Receipt};
-pub use repair::{Repaired, repair};
-pub use roots::{NamedContact, NewRoots};
 #[doc(hidden)]
 pub use runtime::runtime;
 pub use seam::WireStats;
-pub use secret_file::write_secret;
-pub use settings::{WorldSettings, parse_voters};
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
 pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
-pub use subscription::Subscription;
-pub use ticket::{Ticket, TicketError, WORLD_FILE};
-pub use world_file::{OwnerKey, WorldFile};
+pub use stream::bookmark::{BadPlace, Bookmark};
+pub use stream::feed::Delivery;
+pub use stream::presence::{Players, Presence};
+pub use stream::receipt::{KeyFate, Receipt};
+pub use stream::subscription::Subscription;
+pub use world::owner::describe_recovery;
+pub use world::roots::{NamedContact, NewRoots};
+pub use world::settings::{WorldSettings, parse_voters};
+pub use world::ticket::{Ticket, TicketError, WORLD_FILE};
+pub use world::world_file::{OwnerKey, WorldFile};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/embedding.md")]

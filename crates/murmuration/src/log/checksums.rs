@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::{Kind, Label};
 use super::{Log, spans_from};
 use crate::LogError;
-use crate::bookmark::checksum_of_block;
+use crate::stream::bookmark::checksum_of_block;
 
 /// The last position that was dropped from the start of a log. A reader there has missed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

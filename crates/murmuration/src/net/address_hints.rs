@@ -9,7 +9,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
-use crate::secret_file::{if_present, write_whole};
+use crate::disk::secret_file::{if_present, write_whole};
 
 /// How a peer behind NAT is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use ring::hmac;
 use super::Path;
 use super::credentials::{Invite, Purpose};
 use super::knock::Pass;
-use crate::owner::SharedFounding;
+use crate::world::owner::SharedFounding;
 
 /// Between peers, the size that every path carries.
 const PEER_PACKET_BYTES: u16 = 1200;

@@ -16,8 +16,8 @@ use super::links::{Lack, Links, News};
 use super::relay::{Budget, Message};
 use super::scope::Scope;
 use super::{Far, Packet, Path, Tag};
-use crate::owner::{SharedFounding, SharedGate};
 use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
+use crate::world::owner::{SharedFounding, SharedGate};
 use crate::{NewRoots, Options, WireStats, random};
 
 /// For this long after its first answer a peer may still be joining. Later, news of a relay must

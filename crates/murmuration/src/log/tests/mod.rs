@@ -10,8 +10,8 @@ mod damage;
 
 use super::frame::{self, FRAME_BYTES, Label};
 use super::{Log, LogStats, LogSummary, Writer, cut_after};
-use crate::feed::{Cursor, Feed};
 use crate::seam::Disk;
+use crate::stream::feed::{Cursor, Feed};
 use crate::{Delivery, LogError, lock};
 
 /// Small enough that a few records fill a segment, and large enough to retain `history()`.

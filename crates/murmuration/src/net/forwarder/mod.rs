@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::reach::Reach;
 use super::scope::Scope;
 use super::upnp::{self, Gateway, Refusal};
-use crate::secret_file::{if_present, write_whole};
+use crate::disk::secret_file::{if_present, write_whole};
 use crate::{FileError, PeerId, lock, random};
 
 /// The port closes this long after the peer has stopped.

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use futures_core::Stream;
 use tokio::sync::watch;
 
-use crate::bookmark::checksum_of_gap;
-use crate::clock::Clock;
-use crate::feed::Cursor;
 use crate::pending::{block_on, poll_freely};
-use crate::source::{Batch, Source};
+use crate::stream::bookmark::checksum_of_gap;
+use crate::stream::clock::Clock;
+use crate::stream::feed::Cursor;
+use crate::stream::source::{Batch, Source};
 use crate::{Bookmark, Delivery, Gap, HistoryId, Position, Stopped, lock};
 
 type Wait<T> = Pin<Box<dyn Future<Output = Result<T, Stopped>> + Send>>;

@@ -8,12 +8,14 @@ use murmuration_core::{Certificate, Identity, PeerId, Position, Record, VoteSecr
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::judge::Doubts;
+use crate::disk::secret_file::{
+    if_present, is_present, read_key, sync_dir, write_key, write_whole,
+};
+use crate::disk::snapshot_store::SnapshotStore;
+use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
 use crate::log::{self, EventMark, Files, Log, Writer};
 use crate::seam::Disk;
-use crate::secret_file::{if_present, is_present, read_key, sync_dir, write_key, write_whole};
-use crate::snapshot_store::SnapshotStore;
-use crate::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
+use crate::stream::judge::Doubts;
 use crate::{FileError, LogError, LogSummary, Options, StartError, random};
 
 /// The file with the secret that signs votes. It lasts from a peer's joining to its leaving.

@@ -2,9 +2,9 @@
 
 use murmuration_core::Offer;
 
-use crate::bookmark::{checksum_of_checkpoint, checksum_of_gap, checksum_of_snapshot};
-use crate::feed::Cursor;
 use crate::node::State;
+use crate::stream::bookmark::{checksum_of_checkpoint, checksum_of_gap, checksum_of_snapshot};
+use crate::stream::feed::Cursor;
 use crate::{Bookmark, Delivery, Gap, GivenUp, HistoryId, Node, Position, Stopped, lock};
 
 /// What a peer says of a place that it does not refuse.

@@ -24,7 +24,7 @@ pub struct Presence {
 
 impl Presence {
     pub(crate) fn of(block: &Block) -> impl Iterator<Item = Self> {
-        let timestamp = crate::clock::start_of(block.round());
+        let timestamp = crate::stream::clock::start_of(block.round());
         let numbered = block.presence().iter().zip(1..);
         numbered.map(move |(&(peer, joined), count)| Self {
             position: block.after() + count,

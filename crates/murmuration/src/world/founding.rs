@@ -19,10 +19,10 @@ use std::time::Duration;
 use murmuration_core::{Contact, Founding, PeerId};
 use tokio::time::timeout;
 
+use crate::disk::secret_file::naming;
 use crate::net::Socket;
-use crate::roots::look_up;
 use crate::seam::{Incoming, Transport};
-use crate::secret_file::naming;
+use crate::world::roots::look_up;
 use crate::{NamedContact, Options, StartError, WorldFile, lock, random};
 
 /// How long a founder listens for the lasting contacts: time for a few knocks and a handshake.

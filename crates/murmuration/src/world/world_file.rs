@@ -7,8 +7,8 @@ use std::{fmt, fs};
 use murmuration_core::{Founding, Identity, World};
 use serde::{Deserialize, Serialize};
 
-use crate::founding::{Home, Place};
-use crate::secret_file::{is_present, read_key, write_key, write_whole};
+use crate::disk::secret_file::{is_present, read_key, write_key, write_whole};
+use crate::world::founding::{Home, Place};
 use crate::{FileError, NamedContact, PeerId, lock, random, write_secret};
 
 const FORMAT: i64 = 2;

@@ -11,8 +11,8 @@ use std::time::Duration;
 use murmuration_core::Record;
 use tokio::time::Instant;
 
+use crate::disk::secret_file::write_whole;
 use crate::node::{State, world_name};
-use crate::secret_file::write_whole;
 use crate::{CheckpointId, NamedContact, Options, Phase};
 
 /// A line for the world and its founding, one for the checkpoint, and one for each member.

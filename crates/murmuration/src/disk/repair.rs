@@ -9,9 +9,10 @@ use std::path::Path;
 use murmuration_core::{Branch, Position, Record, rewind};
 use serde::{Deserialize, Serialize};
 
-use crate::data_dir::DataDir;
-use crate::secret_file::{if_present, is_present};
-use crate::{FileError, StartError, log, way_back};
+use crate::disk::data_dir::DataDir;
+use crate::disk::secret_file::{if_present, is_present};
+use crate::disk::way_back;
+use crate::{FileError, StartError, log};
 
 const PLAN: &str = "repair";
 

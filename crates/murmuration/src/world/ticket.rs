@@ -9,12 +9,12 @@ use data_encoding::BASE32_DNSSEC as BASE32;
 use murmuration_core::{Founding, RecoverError};
 use serde::{Deserialize, Serialize};
 
-use crate::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
+use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
+use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
 use crate::node::State;
-use crate::owner::today;
-use crate::roots::Name;
-use crate::secret_file::{if_present, is_present, set_aside, write_whole};
-use crate::settings::check_same;
+use crate::world::owner::today;
+use crate::world::roots::Name;
+use crate::world::settings::check_same;
 use crate::{
     CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots, Node,
     Options, OwnerKey, PeerId, StartError, World, WorldFile, lock, peer_id,

@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::FileError;
+use crate::disk::secret_file::{if_present, sync_dir};
 use crate::log::{EventMark, Progress, Writer};
-use crate::secret_file::{if_present, sync_dir};
 
 const STAMP: &str = "stamp";
 /// Less than a newcomer needs to get a seat, so no backup of a lone seat passes once it has company.

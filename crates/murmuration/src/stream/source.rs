@@ -6,10 +6,10 @@ use std::time::Duration;
 use murmuration_core::Histories;
 use tokio::sync::watch;
 
-use crate::clock::Clock;
-use crate::feed::{Cursor, Deliveries, Feed};
 use crate::node::State;
-use crate::places::Verdict;
+use crate::stream::clock::Clock;
+use crate::stream::feed::{Cursor, Deliveries, Feed};
+use crate::stream::places::Verdict;
 use crate::{Bookmark, GivenUp, HistoryId, Stopped, lock};
 
 /// How long a live peer has to hear of the history that a reader names, in world time. It is a guess:

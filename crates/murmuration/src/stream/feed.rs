@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use murmuration_core::{Event, Gap, Position, Record};
 
-use crate::bookmark::checksum_of_block;
-use crate::clock::Moment;
+use crate::stream::bookmark::checksum_of_block;
+use crate::stream::clock::Moment;
 use crate::{Presence, Stopped};
 
 /// About three seconds of the reference workload, which is ample for a reader that keeps up.

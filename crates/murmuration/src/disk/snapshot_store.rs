@@ -17,8 +17,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use murmuration_core::{MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Position, Snapshot};
 
-use crate::data_dir::create_private_dir;
-use crate::secret_file::{ASIDE, if_present, set_aside, sync_dir};
+use crate::disk::data_dir::create_private_dir;
+use crate::disk::secret_file::{ASIDE, if_present, set_aside, sync_dir};
 use crate::{FileError, lock};
 
 /// The last byte is the format's version.

@@ -2,11 +2,11 @@
 
 use murmuration_core::{Identity, LogIndex, Output, Peer, Record};
 
-use crate::data_dir::DataDir;
+use crate::disk::data_dir::DataDir;
+use crate::disk::snapshot_store::SnapshotStore;
+use crate::disk::stamp::Usage;
 use crate::log::Log;
 use crate::seam::{Disk, Wrapper};
-use crate::snapshot_store::SnapshotStore;
-use crate::stamp::Usage;
 use crate::{Options, StartError};
 
 /// A locked and checked directory.
@@ -30,7 +30,7 @@ pub(crate) fn open(
     wrapper: Option<Wrapper<dyn Disk>>,
 ) -> Result<Opened, StartError> {
     let (mut dir, file) = (DataDir::open(&options.data_dir)?, &options.world);
-    crate::repair::finish(&dir)?;
+    crate::disk::repair::finish(&dir)?;
     let files: Box<dyn Disk> = Box::new(dir.files());
     let disk = if let Some(wrap) = wrapper { wrap(files) } else { files };
     let (mut log, mut recovered) = dir.open_log(disk, options.retention_bytes)?;

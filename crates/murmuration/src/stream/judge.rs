@@ -4,7 +4,7 @@
 use murmuration_core::{Block, Histories, HistoryId, Lineage, Peer, Position, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::disk_thread::DiskHandle;
+use crate::disk::disk_thread::DiskHandle;
 use crate::{Bookmark, GivenUp, Stopped};
 
 /// A restarted seat votes as one for a window after its hello is sealed, or three if its log is blank. A liar

@@ -10,10 +10,10 @@ use murmuration_core::{LogIndex, Position, Read, Record, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
-use crate::data_dir::DataDir;
-use crate::feed::{Cursor, Deliveries};
-use crate::judge::Doubts;
+use crate::disk::data_dir::DataDir;
 use crate::log::Log;
+use crate::stream::feed::{Cursor, Deliveries};
+use crate::stream::judge::Doubts;
 use crate::{LogError, LogStats, Pending, Stopped, lock};
 
 /// The queue is bounded by its writers: the core waits for its syncs, and a reader asks for one

@@ -1,0 +1,11 @@
+//! The data directory, apart from the [log](crate::log).
+
+pub(crate) mod data_dir;
+pub(crate) mod disk_thread;
+pub(crate) mod repair;
+pub(crate) mod secret_file;
+pub(crate) mod snapshot_store;
+pub(crate) mod stamp;
+pub(crate) mod start;
+pub(crate) mod watermark;
+pub(crate) mod way_back;

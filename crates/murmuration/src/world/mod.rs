@@ -1,0 +1,8 @@
+//! Making a world and getting into one: its file, its settings, its tickets and its owner.
+
+pub(crate) mod founding;
+pub(crate) mod owner;
+pub(crate) mod roots;
+pub(crate) mod settings;
+pub(crate) mod ticket;
+pub(crate) mod world_file;
