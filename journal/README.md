@@ -32,6 +32,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [104](104-counting-the-evicted.md) | Counting the evicted, so that evictions do not lower f | Yes |
 | [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | **In part.** 123 extends the jump to eight seats, and keeps it out of world time |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
+| [1120](1120-attacks-on-votes-of-several-rounds.md) | Attacks on votes of several rounds | Yes |
 
 ## Gossip, load and cheaters
 
@@ -52,6 +53,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [109](109-one-member-against-all.md) | False lists, junk, cancelling keys, and a hostile member in CI | Yes |
 | [47](47-starvation.md) | When the processor is what is full | Yes, in outline |
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
+| [1002](1002-lateness-is-not-failure.md) | Lateness is not failure | Yes |
+| [1003](1003-a-slower-world-does-less-work.md) | A slower world does less work | Yes |
 
 ## Joining, disks and the owner
 
@@ -73,6 +76,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [102](102-histories.md) | Histories: telling every peer and game what a recovery gave up | Yes |
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
 | [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
+| [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
 
 ## Transport, API and code
 
@@ -93,6 +97,16 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [65](65-skyreach.md) | The example game, the demo and the first bindings | Yes. 91 has today's bindings |
 | [90](90-layout.md) | The core's folders and words, and its size | Yes |
 | [91](91-bindings.md) | C#, Python, Node.js and other platforms | Yes |
+| [1023](1023-a-commit-is-a-compare-and-set.md) | A cursor's commit is a compare-and-set | Yes |
+| [1024](1024-one-opaque-place.md) | One opaque place, and one rule for a position without it | Yes |
+| [1025](1025-three-cures-that-were-not-built.md) | Three cures that were not built | Yes |
+| [1040](1040-a-batch-stops-at-its-first-failure.md) | A batch stops at its first failure | Yes |
+| [1041](1041-numbered-keys.md) | Numbered keys | Yes |
+| [1042](1042-readers-and-memory.md) | Readers, threads and one bound on memory | Yes |
+| [1100](1100-splits-and-seats-with-no-game.md) | Splits, and seats with no game | Yes |
+| [1121](1121-guests-that-overrule-a-running-game.md) | Guests that overrule a running game | Yes |
+| [1081](1081-the-chains-crate.md) | The chain's crate, and one definition of sealed | Yes |
+| [1082](1082-owners-for-the-peers-state.md) | Owners for the peer's state | Yes |
 
 ## Testing and measuring
 
@@ -116,10 +130,16 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [83](83-homes.md) | The internet as homes have it | Yes |
 | [84](84-below-quic.md) | The shipped program, with the network below QUIC | Yes |
 | [110](110-checks-that-can-fail.md) | Running every scenario, and regressions that can fail | Yes |
+| [1004](1004-the-simulators-processor.md) | The simulator's processor | Yes |
+| [1083](1083-what-the-processor-model-found.md) | What the default processor model found in the tests | Yes |
+| [1060](1060-a-short-gate.md) | A short gate | Yes |
+| [1080](1080-a-digest-of-every-output.md) | A digest of every output, and pinned bytes | Yes |
+| [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
+| [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
 
 ## Bugs
 
-From entry 200 on, each file is one bug: how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
+From entry 200 on, each file that is not listed above is one bug: how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
 Where these disagree with an earlier entry, they hold. [199](199-features-that-were-left-out.md) names the features that were left out to make room for them.
 
 ### Disks, backups and founding
