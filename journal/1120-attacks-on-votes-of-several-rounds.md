@@ -11,8 +11,17 @@ It found no round with two seals, no wrong set, and no round that could not be s
 | The lab's hostile network read a span as a vote for its last set in its first round, so it never steered the round with the events | Reading | It takes the last round |
 
 **What a split costs.** When seats join different rounds, no vote adds up. Their repeats go round by round, but leave together with their timeouts, so the empty rounds are contested too.
-Among 80 peers at one event a second, with a tenth that publish at the last moment and withhold bodies, 153 rounds were contested where `9709835` had 12. The median went from 711 to 956 ms, and the p99 from 1,642 to 1,676.
-With no cheaters the median went from 607 to 548 ms. Each is one run of 25 s, on a draft of the change.
+This stays a known issue. [`spans-split-by-cheaters`](../scenarios/known/spans-split-by-cheaters.toml) has 80 peers at one event a second, of which a tenth publish at the last moment and withhold bodies.
+Each figure is one run of 25 s, and only the later build charges peers for their work.
+
+| Build | Seed | Contested rounds | Median, ms | p99, ms | Median with no cheaters, ms |
+|---|---|---|---|---|---|
+| `9709835` | 1 | 12 | 711 | 1,642 | 607 |
+| | 2 | 18 | 713 | 1,391 | |
+| With spans | 1 | 141 | 1,116 | 1,556 | 601 |
+| | 2 | 108 | 1,043 | 1,755 | |
+
+Two cures were not tried: repeats that leave before the timeouts, and a name without its parcel that does not end a run of empty rounds.
 
 **A wrong guess.** The first story of such a split took 4.4 s. It had kept every parcel of the round from half of the seats for good, suggestions included, which no rule of voting overcomes.
 
