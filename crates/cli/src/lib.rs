@@ -21,6 +21,7 @@ mod proof;
 mod server;
 mod settings;
 mod signals;
+mod worker;
 
 pub use advice::remedy;
 pub use client::{Client, ClientError, Items};

@@ -4,7 +4,6 @@
 //! vouch for its place, and only if it takes the cursor forward or away from a place that was given up.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
@@ -12,7 +11,8 @@ use murmuration::{BadPlace, Bookmark, HistoryId, Node};
 use serde::{Deserialize, Serialize};
 
 use super::cursor_file::{Cursors, MAX_CURSORS};
-use super::{ApiError, Shared, request};
+use super::request::Upload;
+use super::{ApiError, Shared};
 use crate::{Cursor, Place};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -88,12 +88,12 @@ impl Commit {
 pub(super) async fn put(
     State(api): Shared,
     name: Name,
-    body: Body,
+    mut body: Upload,
 ) -> Result<Json<Cursor>, ApiError> {
     let name = checked(name)?;
     // The body may take a minute to come.
     let on_arrival = api.cursors.read(&api.node).map(|it| it.generation(&name));
-    let commit: Commit = request::json(body, 1024).await?;
+    let commit: Commit = body.json(1024).await?;
     let place @ Bookmark { position, checksum, .. } = verify(&api.node, commit.place()?).await?;
     let generation = commit.generation;
 
