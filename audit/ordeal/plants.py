@@ -199,7 +199,7 @@ def hanging_call(f, rows):
 
 @plant("P16")
 def slow_call_at_a_sound_peer(f, rows):
-    next(it for it in f.receipts if f.is_sound(it["peer"], it["t0"], it["t0"] + 9))["t"] += 8
+    next(it for it in f.receipts if f.is_sound(it["peer"], it["t0"], it["t0"] + 9))["t"] += f.rounds(40) + 4
 
 
 @plant("P17")
@@ -323,7 +323,8 @@ def recovery_drops_what_survivors_had(f, rows):
 
 @plant("P33")
 def slow_leave(f, rows):
-    f["leave"][0]["t"] += 30
+    # Later pauses of its peer would be taken off, so the added time lies past the record's end.
+    f["leave"][0]["t"] = f.end + 30
 
 
 @plant("P34")
