@@ -21,3 +21,19 @@ The rest was waiting: eleven steps and most test programs ran one after another,
 
 **The swarm of over 64 seats.** Hubs had never run on real sockets in the gate. The new test has 72 shipped peers with rounds of 500 ms, and crashes four. It asks a peer for its seats and for a draft that it has prevoted, so it cannot pass without hubs.
 A first version formed the world by real joins. That took 183 s and 168 core-seconds, much of it close to the harness's patience, so the peers now begin as members.
+
+**The result.** One whole run, in a fresh clone of 8d3d7b30 on 32 cores with the tools installed, took 575 s and 226 core-minutes. One test failed, over a path in a guide. The changes were not timed one by one.
+
+| Steps | Ended at | Core-minutes |
+|---|---|---|
+| The build | 70 s | 22 |
+| Lints, docs and WebAssembly | 146 s | 10 |
+| All with real peers, four steps at a time | 316 s | 24 |
+| Tests in virtual time | 516 s | 139 |
+| The scenarios and the workload | 532 s | 30 |
+| The timed test | 575 s | 1 |
+
+Perfect packing would take 423 s, so only less simulation can gain much more. A release build of the simulator was 7% faster on one small run, and would lose the debug assertions.
+The whole gate has not been run on two cores, where that work takes at least 113 minutes. The swarm of 72 passed there in 94 s.
+
+**A hole that it had.** Linting the whole workspace turns on the `lab` features, and the second run covered only the core. So a call from the driver to a method of the lab's passed every lint and Rust test, and broke the program's own build. That run now covers the program.
