@@ -12,7 +12,7 @@ Once simulated peers paid for their work and shared their machine with a game, f
 | A patient flood among 60, seeds with a p99 over 3 s | 0 of 8 | 0 of 8 | 3 of 8 | 0 of 5 |
 | `flooders`, seed 1, calls accepted (99% needed) | passes | passes | 97.4% | 98.2% |
 
-`flooders` already failed on 2 of 6 seeds before. Most of its refusals are one busy publisher's, which is over its share of a world that the flood keeps full; the rest come from processor pressure.
+`flooders` already failed on 2 of 6 seeds before. A test still holds it to all its limits on machines with no costs. Most of its refusals are one busy publisher's, which is over its share of a world that the flood keeps full; the rest come from processor pressure.
 
 **Tried and dropped.** A peer that is short of time shed its listeners and children, as one with a capped uplink does. `flooders` fell to 63% accepted, with a p99 of 13 s, and the patient flood still failed on 2 of 8 seeds.
 
