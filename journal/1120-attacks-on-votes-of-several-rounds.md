@@ -23,6 +23,14 @@ Each figure is one run of 25 s, and only the later build charges peers for their
 
 Two cures were not tried: repeats that leave before the timeouts, and a name without its parcel that does not end a run of empty rounds.
 
+**A world is slower to go on after most seats reboot.** This is open too, and its cause was not traced. In [`most-of-a-large-council-reboot`](../scenarios/known/most-of-a-large-council-reboot.toml), on seeds 1 to 7:
+
+| Build | Longest stop, s | Mean, s | Seeds with a stop over 4 s or a call that hung |
+|---|---|---|---|
+| `9709835` | 2.2 to 3.8 | 3.1 | 0 |
+| With spans, and no processor costs | 3.2 to 4.8 | 3.9 | 6 |
+| With spans | 3.3 to 6.2 | 4.2 | 5 |
+
 **A wrong guess.** The first story of such a split took 4.4 s. It had kept every parcel of the round from half of the seats for good, suggestions included, which no rule of voting overcomes.
 
 **Tests.** [`stories/spans.rs`](../crates/core/tests/stories/spans.rs) also has a replay, a log that ends inside a span, and a power cut everywhere amid the vote.
