@@ -31,6 +31,9 @@ Two cures were not tried: repeats that leave before the timeouts, and a name wit
 | With spans, and no processor costs | 3.2 to 4.8 | 3.9 | 6 |
 | With spans | 3.3 to 6.2 | 4.2 | 5 |
 
+Switching parts off, on seeds 1 to 8, found no single cause. The mean stop was 4.1 s with all on, 4.2 without slack, 4.0 without the longer patience for queued votes, 3.6 without spans, 3.7 without the wait for a late draft, and 3.4 without any of them.
+In the worst seed, rebooted seats that had neither a draft nor the parcels prevoted the empty set after 2 s, and some rounds then took three attempts.
+
 **A wrong guess.** The first story of such a split took 4.4 s. It had kept every parcel of the round from half of the seats for good, suggestions included, which no rule of voting overcomes.
 
 **Tests.** [`stories/spans.rs`](../crates/core/tests/stories/spans.rs) also has a replay, a log that ends inside a span, and a power cut everywhere amid the vote.
