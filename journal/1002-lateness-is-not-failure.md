@@ -2,6 +2,14 @@
 
 **The problem.** At `9709835`, 175 real peers of the reference workload on 32 cores accepted 7 to 23% of their calls, with a p99 of 16 to 26 s, and never recovered. The simulator saw nothing wrong.
 
+Earlier real runs of that commit, in which other tenants stole up to 1.3 cores of the large machine:
+
+| Peers | Machines | Busy | Commit | p50 (ms) | p99 (ms) | Calls accepted | Upload | Notes |
+|---|---|---|---|---|---|---|---|---|
+| 1,000 | 48 of 8 cores | 70% | `9709835` | 853 | 2,648 | 100% | 2.6 | With `--genesis`, so no real joins. It was collapsing at the end |
+| 175 | 1 of 32 cores | 85% | `9709835` | 7,251; 6,480; 4,990 | **17,839; 15,252; 16,566** | **22%; 31%; 42%** | | **Collapsed.** 30 s of load |
+| 200 | The same | | `9709835` | 4,990; 6,968; 9,042 | **14,854; 9,432; 17,864** | **2%; 1%; 3%** | | **Collapsed** |
+
 **How we knew the cause.** With [a model of the processor](1004-the-simulators-processor.md), simulated worlds fell in the same way, and could be traced. A burst of work makes some hubs' reports late. The hubs' drafts then differ, and the round is contested.
 Every reaction to that added load: shorter patience, each vote to two hubs and then to the standbys, a sum for each straggling vote, hubs that resigned, and publishers that stamped again and turned to gossip. Refusing calls hardly helped, since most of the work is for each round.
 

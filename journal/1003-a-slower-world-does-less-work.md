@@ -56,4 +56,17 @@ Real, on a machine of 32 cores (AMD EPYC), with real joins and 30 s of the refer
 | 175 | New | 100% | 839; 808; 820 | 1,246; 1,547; 1,264 | 0 | 0 | 2.15; 2.19; 2.18 | 12.0 to 13.0% | 0.1; 0; 0 |
 | 200 | New | 99.98; 100; 100% | 1,017; 1,034; 981 | 2,535; 3,231; 1,865 | 0 | 0 | 2.16; 2.22; 2.17 | 10.4 to 10.8% | 0.2; 0; 0 |
 
-1,000 real peers have not been run again.
+The final code, without link-time optimisation, was slower on other machines of the same kind, and it is not known which of the two is the cause. Only the last two rows ran in turn.
+
+| Peers | Build | Seeds | Accepted | p50 | p99 | Hung calls | Mean peer's share of a core | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| 175 | `8d3d7b30` | 7401 to 7403 | 99.99; 100; 100% | 1,072; 1,034; 896 | 3,331; 2,857; 1,679 | 1; 0; 0 | 11.2 to 11.5% | 1.2; 1.6; 0 |
+| 200 | `8d3d7b30` | 7404 to 7406 | 99.99; 99.99; 100% | 1,049; 1,114; 1,028 | 1,962; 2,452; 2,608 | 0 | | 0.1; 0.3; 0 |
+| 175 | `9709835` | 7501 to 7503 | 24.0; 25.9; 29.5% | 5,281; 5,571; 4,962 | 14,534; 14,796; 16,923 | 20,711; 18,587; 15,105 | 14.3 to 14.5% | 0.1; 0; 0 |
+| 175 | `77618c8e` | 7501 to 7503 | 100% | 906; 914; 864 | 1,933; 1,883; 1,412 | 0 | 11.4 to 12.1% | 0.1; 0.1; 0 |
+
+No run of the new code had a miss or a violation. Three of the six old runs had a violation: two of progress, and one whose kind was not recorded. **`77618c8e` is the new baseline.**
+
+**Recovery.** In the runs of 200, the load fell to a tenth after 30 s. From 5 s later the p99 was 1,000, 956 and 1,520 ms, with no call refused. The third is over the usual 1,300, and was not traced. How soon a refusal comes was not measured.
+
+**Where the limit lies.** The peers still take 20 cores, and wait for one for an eighth of the time. With idle machines the same protocol gives a p99 of about 700 ms, so the rest must come from cheaper rounds. 1,000 real peers have not been run again.
