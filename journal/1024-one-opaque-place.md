@@ -48,3 +48,5 @@ The last row was at first 138 to 156 ms, as each receipt read its block anew. Th
 
 **Tests.** [`daemon/places.rs`](../crates/cli/tests/daemon/places.rs), [`games/recoveries.rs`](../crates/murmuration/tests/games/recoveries.rs), and `assert_warned_until_it_knows` in the stories' `old_copies.rs`.
 One expected failure could never pass: it asked a trusted folder to serve a bare position, where another test demands that the same request is refused. It now asks that of every place that the folder has handed out.
+
+**802 stays open for bare positions.** The ordeal's promise P20 and the expected failure of 802 were at first narrowed to fit this rule. That made the yardstick weaker, so both are back as they were, beside the test for places.

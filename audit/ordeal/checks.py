@@ -396,9 +396,6 @@ def readers_get_everything(f):
             if (got := reached.get((last["peer"], reader), 0)) < last["position"]:
                 yield f"the {reader} reader at {last['peer']} stopped at {got} of {last['position']}"
     for reading in (it for it in f["reading"] if it.get("error") == "checksum_needed"):
-        # After a trusted start, a position with no checksum can mean two events. P21 demands its refusal.
-        if not reading["has_checksum"] and any(it["t"] < reading["t"] for it in f["trust"]):
-            continue
         yield f"{at(reading)} refused the {reading['reader']} reader at {reading['after']}, for want of a checksum"
     yield from direct(f, "P20")
 

@@ -310,7 +310,6 @@ class Clients:
         self.write(
             "reading", t0=began, reading=reading, reader=reader, peer=peer.name, run=run,
             after=after, history=history, status=reply.status, error=reply.json.get("error"),
-            has_checksum=bool(checksum or (opaque and how != "cursor")),
         )  # fmt: skip
         self.needs_places |= reply.json.get("error") == "checksum_needed"
         if reply.json.get("error") == "given_up":

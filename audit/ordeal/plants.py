@@ -232,11 +232,6 @@ def reader_stops_short(f, rows):
     f["last"][0]["position"] += 5
 
 
-@plant("P20")
-def reader_with_a_checksum_is_asked_for_one(f, rows):
-    f["reading"][-1].update(error="checksum_needed", has_checksum=True)
-
-
 @plant("P21")
 def reader_is_not_told(f, rows):
     is_apt = lambda it: it["history"] and any(map(has_position, f.items[it["reading"]]))

@@ -179,8 +179,6 @@ class World:
         words += ["--no-port-mapping", "--search-lan", "false"]
         words += ["--retention-mib", self.retention_mib] if self.retention_mib else []
         words += ["--join", *(other.contact for other in join)] if join else []
-        if "--trust-folder" in flags:
-            self.write("trust", peer=peer.name)
         peer.run, peer.status, peer.may_exit = peer.run + 1, {}, may_refuse
         with open(self.logs / f"{peer.name}.log", "a") as log:
             print(f"--- run {peer.run}, at {self.now()} s", file=log, flush=True)

@@ -243,6 +243,23 @@ fn after_a_trusted_start_positions_need_their_checksums_for_good() {
 
 /// The folder was only moved, so no event was given up.
 #[test]
+#[should_panic(expected = "a position that it has served is refused")]
+fn known_issue_a_trusted_folder_takes_the_bare_positions_that_it_has_served() {
+    let game = Game::new(20);
+    let ann = trusted_host(&game);
+    let after = |node: &Node, position| {
+        let read = read(&mut node.subscribe(Position(position)));
+        read.expect("a position that it has served is refused")
+    };
+    let early = read(&mut ann.subscribe(Position(2)));
+    assert_eq!(after(&ann, 1), "moved");
+    assert_eq!(early, Err(Refusal::ChecksumNeeded(2)));
+    assert_eq!(after(&ann, 2), "on we go");
+    ann.stop().wait();
+    assert_eq!(after(&game.start("ann", None), 2), "on we go");
+}
+
+#[test]
 fn a_trusted_folder_takes_every_place_that_it_has_handed_out() {
     let game = Game::new(20);
     let ann = trusted_host(&game);
