@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, Offer, PeerId, Position,
-    Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature, World,
+    Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, LedgerVersion, Offer, PeerId,
+    Position, Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature, World,
 };
 
 /// How long a signed application can be used. Joining and leaving each take a window, so it has
@@ -48,7 +48,7 @@ impl Line {
     }
 }
 
-/// What a member can do to the roster.
+/// What a member can do to the roster. Logs hold these, so a new kind goes last, and no old one changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Let this newcomer in.
@@ -80,6 +80,20 @@ pub enum Change {
     Abdicate(Box<Abdication>),
     /// My player vouched for a log, which may have been a backup. It goes with a hello.
     Trusted,
+    /// My program knows every version of the ledger up to this one.
+    Speaks(LedgerVersion),
+}
+
+impl Change {
+    /// The first version in which it does anything.
+    pub fn since(&self) -> LedgerVersion {
+        use Change::*;
+        match self {
+            Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
+            | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
+            | Speaks(_) => LedgerVersion::V0,
+        }
+    }
 }
 
 /// Names a council by the hash of the history that fixed it.

@@ -4,12 +4,17 @@
 //! a set leaves open: first-in-first-out order, two versions of one parcel, rate limits and changes
 //! to the roster. Sealed rounds form a hash chain, so equal chains mean equal histories.
 
+mod accounts;
+mod encoding;
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 use crate::block::{Block, chained};
 use crate::change::{Change, Line, Recovery, Slot, Work};
 use crate::council::{Council, Term};
@@ -18,7 +23,7 @@ use crate::gate::Gate;
 use crate::keys::RecentKeys;
 use crate::numbering::Numbering;
 use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
-use crate::parcel::{HELLO_INDEX, Header, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet, Scope};
+use crate::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelSet, Scope};
 use crate::recovery::{Countersigned, Enacted, OWNER};
 use crate::roster::{FalseKey, Member, Roster};
 use crate::shares::Shares;
@@ -28,9 +33,10 @@ use crate::sum::Anchor;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, MAX_PAYLOAD_BYTES,
-    Malformed, PeerId, Position, Round, Scheme, VoteKey, World,
+    Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed,
+    PeerId, Position, Round, Scheme, VoteKey, World,
 };
+use crate::version::Versions;
 
 /// Certificates expire and checkpoints are written only at multiples of this.
 const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
@@ -40,13 +46,9 @@ const MAX_DISMISSED: usize = 32;
 pub(super) const MAX_CHECKPOINTS: usize = 1024;
 /// A member may say hello once in this many rounds. No rate limit or suspension stops it otherwise.
 const HELLO_ROUNDS: u64 = WINDOW / 2;
-/// A publisher's usage is its bytes of about this many recent rounds.
-pub const USAGE_ROUNDS: u64 = 32;
 /// What sponsoring a false vote key adds to a publisher's usage. By default that voids its parcels for
 /// 200 rounds, so a thousand liars cost each peer 6% of a core.
 const FALSE_KEY_BYTES: usize = 1 << 30;
-/// Parcels enough for the largest event, wherever in a parcel it starts.
-const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
 /// about 160 bytes of a checkpoint, so they add at most a third to the log.
 pub(crate) const CHECKPOINT_ROUNDS: u64 = 4096;
@@ -56,74 +58,10 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 /// Up to this many seats, a leaver is spared the wait for its last rounds. More would leave too often.
 const FRIENDS: usize = 8;
 
-/// The limits that a world puts on each publisher, and on all together.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Limits {
-    pub bytes_per_round: u32,
-    pub parcels_per_round: u8,
-    pub capacity_per_round: u64,
-}
-
-impl Limits {
-    pub fn of(world: &World) -> Self {
-        let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        let parcels =
-            (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, HELLO_INDEX.into());
-        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        Self {
-            bytes_per_round: bytes.min(1 << 20) as u32,
-            parcels_per_round: parcels as u8,
-            capacity_per_round: capacity,
-        }
-    }
-
-    /// The usage above which a publisher's parcels are void. It leaves room for one full round.
-    pub fn usage(&self) -> u64 {
-        u64::from(self.bytes_per_round) * USAGE_ROUNDS
-            + u64::from(self.parcels_per_round) * MAX_PARCEL_BYTES as u64
-    }
-}
-
-/// Bytes published, fading by a 32nd each round.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    bytes: u32,
-    /// The low bits of the round in which `bytes` was right.
-    round: u32,
-}
-
-impl Usage {
-    /// In whole numbers, so that every machine gets the same answer.
-    pub fn at(self, round: Round) -> u64 {
-        let mut rounds = (round.0 as u32).wrapping_sub(self.round);
-        let (mut bytes, mut factor) =
-            (u64::from(self.bytes), (1u64 << 32) - (1u64 << 32) / USAGE_ROUNDS);
-        while rounds > 0 && bytes > 0 {
-            if rounds & 1 == 1 {
-                bytes = (bytes * factor) >> 32;
-            }
-            (rounds, factor) = (rounds >> 1, (factor * factor) >> 32);
-        }
-        bytes
-    }
-
-    pub fn add(&mut self, round: Round, bytes: usize) {
-        let bytes = u32::try_from(self.at(round) + bytes as u64).unwrap_or(u32::MAX);
-        *self = Self { bytes, round: round.0 as u32 };
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Account {
-    /// The sequence number that the publisher's next parcel must have.
-    pub sequence: u16,
-    pub usage: Usage,
-    /// The first round for which peers pass on a hello of its own.
-    pub next_hello: Round,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// `ledger/encoding.rs` says which fields each version stores.
+#[derive(Clone, Debug)]
 pub struct Ledger {
+    pub versions: Versions,
     pub world: Hash,
     /// Drawn at the founding.
     nonce: [u8; 16],
@@ -164,12 +102,21 @@ pub struct Ledger {
     checkpoints: Arc<VecDeque<CheckpointId>>,
     /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
     /// ledger. Peers whose ledgers differed would thus soon vote on different chains, and stop.
-    #[serde(skip)]
     pub base: Hash,
 }
 
 impl Ledger {
     pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
+        Self::founded_in(LedgerVersion::NEWEST, world, founders, seed)
+    }
+
+    /// A world as the release whose newest version this was founded it.
+    pub fn founded_in(
+        version: LedgerVersion,
+        world: &World,
+        founders: &[(Contact, VoteKey)],
+        seed: &Hash,
+    ) -> Self {
         let (roster, mut succession) =
             (Roster::founded(founders, seed), Succession::new(world, founders.len()));
         let anchor = Anchor { chain: prefix(seed), recovered: None };
@@ -177,6 +124,7 @@ impl Ledger {
         let mut small_councils = SmallCouncils::default();
         small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
         let mut ledger = Self {
+            versions: Versions::new(version),
             world: world.id(),
             nonce: prefix(seed),
             limits: Limits::of(world),
@@ -257,6 +205,11 @@ impl Ledger {
     /// When the owner last recovered the world.
     fn recovered(&self) -> Option<Date> {
         self.last_recovery().map(|last| Date(last.terms.history.0))
+    }
+
+    /// The version whose rules made this ledger, or are applying a round to it. [`Versions::of`] gives an open round's.
+    pub fn version(&self) -> LedgerVersion {
+        self.versions.current()
     }
 
     /// The history that it is in.
@@ -430,6 +383,7 @@ impl Ledger {
             }
             checkpoints.push_back(id);
         }
+        self.versions.begin(round);
         if round >= self.hurry_to {
             self.gate.pass_round();
         }
@@ -526,6 +480,8 @@ impl Ledger {
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
         self.terms[1] = Term { anchor, council };
+        let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
+        self.versions.end_term(self.head, &self.roster, councils);
     }
 
     /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
@@ -554,6 +510,9 @@ impl Ledger {
         account.sequence = account.sequence.wrapping_add(1);
         for item in parcel.items() {
             match item {
+                // A peer that has yet to be updated cannot read it.
+                Item::Change(change) if change.since() > self.version() => {}
+                Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
                 Item::Change(Change::Snapshot(report)) => {
                     self.snapshots.report(parcel.author, report)
                 }
@@ -618,6 +577,7 @@ impl Ledger {
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
             *self.account_mut(new) = Account::default();
             self.shares.forget(new);
+            self.versions.note(new, LedgerVersion::V0);
         }
         if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {
             Arc::make_mut(&mut self.small_councils).on_abdication(member.contact.id, **abdication);

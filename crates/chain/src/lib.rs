@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`verifier`], [`proof`] | The check of a round from anyone, and what *sealed* means |
 //! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
+//! | [`version`] | Which release's rules a round follows, and when a world moves on to the next |
 //! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
 //! | [`roster`], [`change`], [`gate`] | Who is a member |
 //! | [`recovery`], [`histories`] | What the owner can overrule |
@@ -46,4 +47,5 @@ pub mod snapshots;
 pub mod sum;
 pub mod types;
 pub mod verifier;
+pub mod version;
 pub mod vote;

@@ -136,10 +136,6 @@ impl<'a> Item<'a> {
             _ => {}
         }
     }
-
-    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
-        Self::read_with(input, unpack)
-    }
 }
 
 impl<'a, C> Item<'a, C> {
@@ -229,7 +225,7 @@ impl Parcel {
         let mut input = Reader(&bytes[..bytes.len() - SIGNATURE_BYTES]);
         let header = Header::read(&mut input)?;
         while !input.0.is_empty() {
-            Item::read(&mut input)?;
+            Item::read_with(&mut input, Ok)?;
         }
         Ok(Self { header, hash: blake3::hash(&bytes).into(), bytes, author })
     }
@@ -252,10 +248,16 @@ impl Parcel {
         (self.author, statement(world, body), Signature([halves[0], halves[1]]))
     }
 
-    /// What it carries.
+    /// What it carries, but for changes that this release cannot read. A later one may seal such a parcel.
     pub fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let mut input = self.contents();
-        std::iter::from_fn(move || Item::read(&mut input).ok())
+        std::iter::from_fn(move || Item::read_with(&mut input, Ok).ok()).filter_map(|item| {
+            match item {
+                Item::Event(payload, key) => Some(Item::Event(payload, key)),
+                Item::Piece(piece) => Some(Item::Piece(piece)),
+                Item::Change(bytes) => unpack(bytes).ok().map(Item::Change),
+            }
+        })
     }
 
     /// The same, without decoding the changes, of which a liar can pack hundreds into one parcel.

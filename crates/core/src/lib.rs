@@ -178,9 +178,9 @@ pub use sync::trust::Roots;
 pub use types::Scheme;
 pub use types::{
     Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity, KeyFate, LinkStatus,
-    LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
-    MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused,
-    Revocation, Roll, Round, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time,
-    Timestamp, Validity, VoteSecret, World,
+    Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity, KeyFate, LedgerVersion,
+    LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId, Phase, Position,
+    Receipt, Refused, Revocation, Roll, Round, Shortfall, Signature, Snapshot, Status, Survivor,
+    Ticket, Time, Timestamp, Validity, VoteSecret, World,
 };

@@ -36,7 +36,7 @@ const CHAIN: Levels = &[
     &["parcel", "roster"],
     &["sum", "recovery", "shares"],
     &["council", "histories"],
-    &["proof", "draw", "small_councils", "snapshots"],
+    &["proof", "draw", "small_councils", "snapshots", "version"],
     &["block"],
     &["keys"],
     &["ledger"],

@@ -13,6 +13,7 @@ pub mod snapshot;
 pub mod stats;
 mod status;
 mod units;
+mod version;
 mod world;
 
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
@@ -30,4 +31,5 @@ pub use self::status::{
     Refused, Status, Ticket,
 };
 pub use self::units::{Branch, HistoryId, LogIndex, Position, Round, Time, Timestamp};
+pub use self::version::LedgerVersion;
 pub use self::world::{CouncilSettings, Founding, World};

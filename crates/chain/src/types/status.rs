@@ -12,6 +12,7 @@ use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
 use crate::types::snapshot::{Desync, Offer};
 use crate::types::units::{HistoryId, Position, Round};
+use crate::types::version::LedgerVersion;
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -127,6 +128,8 @@ pub struct Status {
     pub desync: Option<Desync>,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: HistoryId,
+    /// The version of the world's rules.
+    pub ledger_version: LedgerVersion,
     /// The last position that stands, if a recovery has given up the end of its log.
     pub stands_through: Option<Position>,
     /// The last position that it delivered.

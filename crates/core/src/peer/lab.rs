@@ -16,7 +16,9 @@ use crate::order::suggestion::{Choice, attempt_of};
 use crate::peer::config::{Config, RecoverError};
 use crate::store::record::{Checkpoint, Record};
 use crate::types::codec::{prefix, unpack};
-use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
+use crate::types::{
+    CheckpointId, Contact, LedgerVersion, PeerId, Position, Round, Time, VoteKey, World,
+};
 use crate::vote::{Digest, Memory, Step, Thresholds};
 
 /// One of the members that a test's world is founded with, and the line that the roster lists for it.
@@ -289,9 +291,19 @@ impl Peer {
     /// One log for each member of a world that was founded with them all. They start as if after a
     /// power cut, and are live some 60 rounds later.
     pub fn genesis(world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
+        Self::genesis_in(LedgerVersion::NEWEST, world, members, seed)
+    }
+
+    /// The same, in any version.
+    pub fn genesis_in(
+        version: LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let keys = Vec::from_iter(members.iter().map(|(contact, key, _)| (*contact, key.clone())));
         let lines = members.iter().map(|&(.., line)| line);
-        let ledger = Arc::new(Ledger::founded(world, &keys, &seed).with_lines(lines));
+        let ledger = Arc::new(Ledger::founded_in(version, world, &keys, &seed).with_lines(lines));
         vec![vec![Record::Checkpoint(Arc::new(Checkpoint::bare(ledger)))]; members.len()]
     }
 }

@@ -56,6 +56,7 @@ mod splits;
 mod steps;
 mod surrounded;
 mod trailing;
+mod updates;
 mod versions;
 mod village;
 mod waiting;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
-    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
-    PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
-    Time, VoteSecret, Watermark, World,
+    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LedgerVersion, LogIndex,
+    Output, Peer, PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared,
+    Snapshot, Ticket, Time, VoteSecret, Watermark, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -162,13 +162,23 @@ impl Village {
     /// A world that was founded with all its peers, on strong lines. Beyond 64 peers it has hubs that
     /// draft and trees that feed. The `seed` draws the hubs.
     pub fn on_strong_lines(size: usize, seed: u8, prepare: impl FnOnce(&mut Self)) -> Self {
+        Self::founded((LedgerVersion::NEWEST, Line::Strong), size, seed, prepare)
+    }
+
+    /// The same, in any version and on any lines.
+    pub fn founded(
+        (version, line): (LedgerVersion, Line),
+        size: usize,
+        seed: u8,
+        prepare: impl FnOnce(&mut Self),
+    ) -> Self {
         let mut village = Self::with_settings(0, prepare);
         let founder = |index| {
             let key = Scheme::Insecure.key(identity(index).vote_secret().expect("it votes"));
-            (contact(index, &village.moved), key, Line::Strong)
+            (contact(index, &village.moved), key, line)
         };
         let founders = Vec::from_iter((0..size).map(founder));
-        let disks = Peer::genesis(&village.world, &founders, [seed; 32]);
+        let disks = Peer::genesis_in(version, &village.world, &founders, [seed; 32]);
         village.houses.extend(disks.into_iter().map(|disk| House { disk, ..House::default() }));
         village.addresses.extend((0..size).map(|index| (identity(index).id(), index)));
         village.serial = 1;

@@ -1,0 +1,101 @@
+//! The bytes of a ledger, by version. Their hash goes into the chain, so a released layout never changes.
+//!
+//! | Part | Present |
+//! |---|---|
+//! | [`MARK`], and [`Versions`] | Unless the world is in version 0 and no member has spoken of another |
+//! | The world's ID, and the fields of version 0 | Always |
+//! | The fields that each later version adds | From that version on |
+//!
+//! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
+//! field of [`Ledger`], which has its default value in every earlier version.
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Ledger;
+use crate::types::{Hash, LedgerVersion};
+use crate::version::Versions;
+
+/// Stands where version 0 has the world's ID. That is a hash, so no world has this one.
+const MARK: Hash = *b"murmuration ledger, of a version";
+
+/// Writes the encoder and the decoder from one list, which must name every stored field.
+macro_rules! layout {
+    (V0: $($first:ident),*; $($version:ident: $($later:ident),*;)*) => {
+        /// The most elements that a ledger has. Postcard stores no count, so fewer may be written and read.
+        const ELEMENTS: usize = 3 + [$(stringify!($first),)* $($(stringify!($later),)*)*].len();
+
+        fn write_fields<S: SerializeTuple>(ledger: &Ledger, out: &mut S) -> Result<(), S::Error> {
+            $(out.serialize_element(&ledger.$first)?;)*
+            $($(if ledger.version() >= LedgerVersion::$version {
+                out.serialize_element(&ledger.$later)?;
+            })*)*
+            Ok(())
+        }
+
+        fn read_fields<'de, A: SeqAccess<'de>>(
+            (versions, world): (Versions, Hash),
+            input: &mut A,
+        ) -> Result<Ledger, A::Error> {
+            Ok(Ledger {
+                $($first: next(input)?,)*
+                $($($later: match versions.current() >= LedgerVersion::$version {
+                    true => next(input)?,
+                    false => Default::default(),
+                },)*)*
+                versions,
+                world,
+                base: Hash::default(),
+            })
+        }
+    };
+}
+
+layout! {
+    V0: nonce, limits, numbering, voters, head, position, time, hurry_to, heard, bytes, checkpoint,
+        roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
+        succession, council_since, checkpoints;
+    V1: ;
+}
+
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut out = out.serialize_tuple(ELEMENTS)?;
+        if self.versions != Versions::new(LedgerVersion::V0) {
+            out.serialize_element(&MARK)?;
+            out.serialize_element(&self.versions)?;
+        }
+        out.serialize_element(&self.world)?;
+        write_fields(self, &mut out)?;
+        out.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_tuple(ELEMENTS, Decoder)
+    }
+}
+
+struct Decoder;
+
+impl<'de> Visitor<'de> for Decoder {
+    type Value = Ledger;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a ledger")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
+        let start = match next(&mut input)? {
+            MARK => (next(&mut input)?, next(&mut input)?),
+            world => (Versions::new(LedgerVersion::V0), world),
+        };
+        read_fields(start, &mut input)
+    }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(input: &mut A) -> Result<T, A::Error> {
+    input.next_element()?.ok_or_else(|| Error::custom("a ledger ends early"))
+}

@@ -1,0 +1,116 @@
+use super::*;
+use crate::change::Application;
+use crate::parcel::ParcelId;
+use crate::types::codec::unpack;
+use crate::types::{Identity, VoteSecret};
+use crate::version::FOLLOWERS_GRACE_ROUNDS;
+
+const SPEAKS: Change = Change::Speaks(LedgerVersion::V1);
+
+fn identity(number: u32) -> Identity {
+    Identity::from_secret([number as u8; 32])
+}
+
+fn contact(number: u32) -> Contact {
+    Contact { id: identity(number).id(), addr: ([127, 0, 0, 1], 1).into(), relay: None }
+}
+
+fn world() -> World {
+    World::new(identity(255).id())
+}
+
+fn founded(version: LedgerVersion, members: u32) -> Ledger {
+    let key = Scheme::Bls.key(&VoteSecret([0; 32]));
+    let founders = Vec::from_iter((0..members).map(|it| (contact(it), key.clone())));
+    Ledger::founded_in(version, &world(), &founders, &[1; 32])
+}
+
+/// Seals a round in which one member publishes these items.
+fn seal(ledger: &mut Ledger, member: u32, items: &[u8]) -> Block {
+    let (round, name) = (ledger.head + 1, ParcelId { slot: Slot(member), index: 0 });
+    let header = Header { round, name, sequence: ledger.account(name.slot).sequence, fraction: 0 };
+    let parcel = Parcel::sign(&ledger.scope(round).history, &identity(member), header, items);
+    ledger.apply(Arc::new(vec![Arc::new(parcel)].into()), Scheme::Bls)
+}
+
+fn publish(ledger: &mut Ledger, member: u32, change: Change) {
+    let mut items = Vec::new();
+    Item::Change(change).write(&mut items);
+    seal(ledger, member, &items);
+}
+
+fn idle(ledger: &mut Ledger, rounds: u64) {
+    (0..rounds).for_each(|_| drop(ledger.apply(Arc::default(), Scheme::Bls)));
+}
+
+/// `UPDATE=1` writes the newest version's file anew, which is right only until that version is released.
+#[test]
+fn each_version_has_its_pinned_bytes() {
+    for version in (0..=LedgerVersion::NEWEST.0).map(LedgerVersion) {
+        let mut ledger = founded(version, 2);
+        if version > LedgerVersion::V0 {
+            ledger.versions.note(Slot(1), LedgerVersion(version.0 + 1));
+        }
+        idle(&mut ledger, CHECKPOINT_ROUNDS);
+        let bytes = pack(&ledger);
+        let text = String::from_iter(bytes.chunks(48).map(|it| hex::encode(it) + "\n"));
+        let path = format!("{}/pinned/ledger-{}.hex", env!("CARGO_MANIFEST_DIR"), version.0);
+        if std::env::var_os("UPDATE").is_some() && version == LedgerVersion::NEWEST {
+            std::fs::write(&path, &text).unwrap();
+        }
+        assert_eq!(text, std::fs::read_to_string(path).unwrap(), "{version:?}");
+        let read = unpack(&bytes).and_then(Ledger::validated).unwrap();
+        assert_eq!((read.own_id(), read.version()), (ledger.own_id(), version));
+    }
+}
+
+#[test]
+fn a_world_moves_on_a_whole_term_after_four_voters_in_five_know_the_next_version() {
+    let mut ledger = founded(LedgerVersion::V0, 10);
+    (0..8).for_each(|member| publish(&mut ledger, member, SPEAKS));
+    publish(&mut ledger, 7, Change::Speaks(LedgerVersion::V0));
+    idle(&mut ledger, 4 * WINDOW);
+    assert_eq!(ledger.versions.needed(), LedgerVersion::V0, "one has gone back to the old program");
+
+    // What was said outlasts a restart.
+    ledger.versions = unpack::<Ledger>(&pack(&ledger)).unwrap().versions;
+    publish(&mut ledger, 9, SPEAKS);
+    while ledger.versions.needed() == LedgerVersion::V0 {
+        idle(&mut ledger, 1);
+    }
+    assert_eq!(ledger.head, Round(5 * WINDOW));
+    assert_eq!(ledger.versions.of(ledger.head + WINDOW), LedgerVersion::V0);
+    idle(&mut ledger, WINDOW);
+    assert_eq!(ledger.version(), LedgerVersion::V0);
+    assert_eq!(ledger.versions.of(ledger.head + 1), LedgerVersion::V1);
+    idle(&mut ledger, 1);
+    assert_eq!(ledger.versions, Versions::new(LedgerVersion::V1));
+}
+
+#[test]
+fn an_updated_host_waits_for_its_guests_but_not_for_ever() {
+    let mut ledger = founded(LedgerVersion::V0, 1);
+    let (guest, rules) = (identity(1).with_vote_secret(None), (&ledger.world, Scheme::Bls));
+    let application = Application::new(rules, &guest, contact(1), Round(0), 0);
+    publish(&mut ledger, 0, Change::Join(application.into()));
+    publish(&mut ledger, 0, SPEAKS);
+    idle(&mut ledger, 4 * WINDOW);
+    assert_eq!(ledger.versions.needed(), LedgerVersion::V0);
+
+    let (mut later, end) = (ledger.versions.clone(), Round(WINDOW + FOLLOWERS_GRACE_ROUNDS));
+    later.end_term(end, &ledger.roster, ledger.councils());
+    assert_eq!(later.needed(), LedgerVersion::V1);
+
+    publish(&mut ledger, 1, SPEAKS);
+    idle(&mut ledger, 2 * WINDOW);
+    assert_eq!(ledger.version(), LedgerVersion::V1);
+}
+
+#[test]
+fn a_change_of_a_later_release_does_nothing_and_the_rest_of_its_parcel_counts() {
+    let (mut ledger, mut items) = (founded(LedgerVersion::V1, 2), vec![1 << 2 | 3, 127]);
+    Item::Event(b"a trade", None).write(&mut items);
+    Item::Change(Change::Leave).write(&mut items);
+    assert_eq!(seal(&mut ledger, 0, &items).events()[0].payload, "a trade");
+    assert_eq!(ledger.members(), 1);
+}
