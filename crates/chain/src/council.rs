@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::change::Slot;
+use crate::hub_lot::HubLot;
 use crate::params::{self, MAX_SEATS};
 use crate::roster::{Member, Roster};
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
@@ -43,9 +44,14 @@ pub fn rank(seed: &Hash, member: PeerId) -> u128 {
 
 impl Council {
     /// A council of these members, who must all have vote keys.
-    pub fn new(
+    pub fn new(roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize, rollbacks: u8) -> Self {
+        Self::ordered(roster, (seed, &HubLot::default()), slots, liars, rollbacks)
+    }
+
+    /// The same, with a lot of its own for the hubs.
+    pub(crate) fn ordered(
         roster: &Roster,
-        seed: Hash,
+        (seed, hub_lot): (Hash, &HubLot),
         mut slots: Vec<Slot>,
         liars: usize,
         rollbacks: u8,
@@ -57,7 +63,8 @@ impl Council {
         let mut hubs = Vec::from_iter(0..slots.len() as u16);
         hubs.sort_by_cached_key(|&seat| {
             let Member { contact, line, .. } = *member(seat);
-            (Reverse(contact.can_be_dialled().then_some(line)), rank(&seed, contact.id))
+            let seed = hub_lot.seed_for(contact.id).unwrap_or(&seed);
+            (Reverse(contact.can_be_dialled().then_some(line)), rank(seed, contact.id))
         });
         let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
         let relays = hubs[..dialled].iter().map(|&it| member(it));

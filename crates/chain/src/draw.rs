@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::Census;
 use crate::change::Slot;
 use crate::council::{Council, rank};
+use crate::hub_lot::HubLot;
 use crate::params::{self, WINDOW};
 use crate::roster::Roster;
 use crate::types::{CouncilSettings, Hash, Malformed, Round, World};
@@ -37,12 +38,21 @@ pub struct Succession {
     drawn: Round,
     /// The next council, from its draw to its handover.
     pub successors: Option<Arc<Council>>,
+    #[serde(skip)]
+    pub(crate) hub_lot: HubLot,
 }
 
 impl Succession {
     pub fn new(world: &World, founders: usize) -> Self {
         let (settings, census) = (world.council, Census::new(world, founders));
-        Self { settings, census, ceiling: None, drawn: Round(0), successors: None }
+        Self {
+            settings,
+            census,
+            ceiling: None,
+            drawn: Round(0),
+            successors: None,
+            hub_lot: HubLot::default(),
+        }
     }
 
     /// Takes the census of the term that `round` ends, in which so many members were `evicted`.
@@ -100,7 +110,12 @@ impl Succession {
         let slots = ranked[..seats].iter().map(|&(slot, _)| slot).collect();
         let liars = self.liars_borne(candidates, roster.voters().count());
         self.ceiling = Some(liars);
-        Arc::new(Council::new(roster, seed, slots, liars, self.settings.rollbacks_borne()))
+        self.seat(roster, seed, slots, liars)
+    }
+
+    fn seat(&self, roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize) -> Arc<Council> {
+        let rollbacks = self.settings.rollbacks_borne();
+        Arc::new(Council::ordered(roster, (seed, &self.hub_lot), slots, liars, rollbacks))
     }
 
     /// The council of the term after `last`'s. Call this when `round` ends a term, with its `chain`.
@@ -121,19 +136,29 @@ impl Succession {
         if !self.is_by_lot(roster) {
             // Everyone sits, and the lot only picks the hubs.
             self.successors = None;
-            self.drawn = if is_due { round } else { self.drawn };
-            return self.draw(roster, if is_due { *chain } else { last.seed });
+            return if is_due {
+                self.draw_anew(roster, round, chain)
+            } else {
+                self.draw(roster, last.seed)
+            };
         }
         let sitting = self.remainder(roster, last, seats / 2);
         self.successors =
             self.successors.take().and_then(|it| self.remainder(roster, &it, seats / 2));
         let is_worn = |council: &Council| council.len() < seats - seats / WORN_AT_ONE_IN;
         if self.successors.is_none() && (is_due || sitting.as_deref().is_none_or(is_worn)) {
-            (self.successors, self.drawn) = (Some(self.draw(roster, *chain)), round);
+            self.successors = Some(self.draw_anew(roster, round, chain));
         }
         let is_warm = round.since(self.drawn) >= WARM_UP_ROUNDS;
         let successors = self.successors.take_if(|_| is_warm || sitting.is_none());
         successors.or(sitting).expect("successors are drawn when no council remains")
+    }
+
+    /// Draws with a new seed, which is the `chain` of `round`.
+    fn draw_anew(&mut self, roster: &Roster, round: Round, chain: &Hash) -> Arc<Council> {
+        self.drawn = round;
+        self.hub_lot.turn(chain);
+        self.draw(roster, *chain)
     }
 
     /// A council without those who have gone, unless only `too_few` seats are left. It bears as
@@ -146,8 +171,8 @@ impl Succession {
     ) -> Option<Arc<Council>> {
         let stays = |slot: &Slot| roster.member(*slot).is_some_and(|member| member.until.is_none());
         let slots = Vec::from_iter(council.slots().iter().copied().filter(stays));
-        let (liars, rollbacks) = (council.thresholds().liars, self.settings.rollbacks_borne());
+        let liars = council.thresholds().liars;
         let is_fit = slots.len() > too_few && slots.len() > liars;
-        is_fit.then(|| Arc::new(Council::new(roster, council.seed, slots, liars, rollbacks)))
+        is_fit.then(|| self.seat(roster, council.seed, slots, liars))
     }
 }

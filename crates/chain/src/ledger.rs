@@ -460,6 +460,9 @@ impl Ledger {
 
     /// Evicts the silent, and fixes the council of the term after next.
     fn end_term(&mut self) {
+        if self.version() >= LedgerVersion::V1 {
+            self.succession.hub_lot.begin(self.terms[1].council.seed);
+        }
         // Nobody could answer an accusation in the rounds that a recovery declared empty.
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
         // Nor in those that clocks jumped over.

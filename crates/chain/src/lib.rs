@@ -29,6 +29,7 @@ pub mod council;
 pub mod draw;
 pub mod gate;
 pub mod histories;
+mod hub_lot;
 pub mod keys;
 #[cfg(feature = "lab")]
 mod lab;

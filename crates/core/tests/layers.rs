@@ -31,7 +31,7 @@ const CORE: Levels = &[
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate"],
+    &["params", "numbering", "gate", "hub_lot"],
     &["change", "census"],
     &["parcel", "roster"],
     &["sum", "recovery", "shares"],

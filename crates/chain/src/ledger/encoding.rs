@@ -7,7 +7,7 @@
 //! | The fields that each later version adds | From that version on |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
-//! field of [`Ledger`], which has its default value in every earlier version.
+//! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
@@ -22,15 +22,17 @@ const MARK: Hash = *b"murmuration ledger, of a version";
 
 /// Writes the encoder and the decoder from one list, which must name every stored field.
 macro_rules! layout {
-    (V0: $($first:ident),*; $($version:ident: $($later:ident),*;)*) => {
+    (V0: $($first:ident),*; $($version:ident: $($later:ident),*; inside: $($outer:ident.$inner:ident),*;)*) => {
         /// The most elements that a ledger has. Postcard stores no count, so fewer may be written and read.
-        const ELEMENTS: usize = 3 + [$(stringify!($first),)* $($(stringify!($later),)*)*].len();
+        const ELEMENTS: usize =
+            3 + [$(stringify!($first),)* $($(stringify!($later),)* $(stringify!($inner),)*)*].len();
 
         fn write_fields<S: SerializeTuple>(ledger: &Ledger, out: &mut S) -> Result<(), S::Error> {
             $(out.serialize_element(&ledger.$first)?;)*
-            $($(if ledger.version() >= LedgerVersion::$version {
-                out.serialize_element(&ledger.$later)?;
-            })*)*
+            $(if ledger.version() >= LedgerVersion::$version {
+                $(out.serialize_element(&ledger.$later)?;)*
+                $(out.serialize_element(&ledger.$outer.$inner)?;)*
+            })*
             Ok(())
         }
 
@@ -38,16 +40,18 @@ macro_rules! layout {
             (versions, world): (Versions, Hash),
             input: &mut A,
         ) -> Result<Ledger, A::Error> {
-            Ok(Ledger {
+            let mut ledger = Ledger {
                 $($first: next(input)?,)*
-                $($($later: match versions.current() >= LedgerVersion::$version {
-                    true => next(input)?,
-                    false => Default::default(),
-                },)*)*
+                $($($later: Default::default(),)*)*
                 versions,
                 world,
                 base: Hash::default(),
-            })
+            };
+            $(if ledger.version() >= LedgerVersion::$version {
+                $(ledger.$later = next(input)?;)*
+                $(ledger.$outer.$inner = next(input)?;)*
+            })*
+            Ok(ledger)
         }
     };
 }
@@ -57,6 +61,7 @@ layout! {
         roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
         succession, council_since, checkpoints;
     V1: ;
+    inside: succession.hub_lot;
 }
 
 impl Serialize for Ledger {

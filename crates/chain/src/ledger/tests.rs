@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 use crate::change::Application;
 use crate::parcel::ParcelId;
@@ -113,4 +115,25 @@ fn a_change_of_a_later_release_does_nothing_and_the_rest_of_its_parcel_counts() 
     Item::Change(Change::Leave).write(&mut items);
     assert_eq!(seal(&mut ledger, 0, &items).events()[0].payload, "a trade");
     assert_eq!(ledger.members(), 1);
+}
+
+/// The hubs of each of so many epochs, in a world of 200.
+fn hubs_by_epoch(version: LedgerVersion, epochs: usize) -> Vec<BTreeSet<PeerId>> {
+    let mut ledger = founded(version, 200);
+    let epoch = |_| {
+        let hubs = ledger.terms[1].council.hub_ids().collect();
+        idle(&mut ledger, world().council.epoch_rounds.into());
+        hubs
+    };
+    (0..epochs).map(epoch).collect()
+}
+
+#[test]
+fn a_draw_replaces_a_few_hubs_and_eight_draws_keep_no_more_than_chance_would() {
+    let hubs = hubs_by_epoch(LedgerVersion::V1, 25);
+    let (all, kept) = (hubs[0].len(), |a: &BTreeSet<_>, b| a.intersection(b).count());
+    assert!(hubs.windows(2).all(|it| kept(&it[0], &it[1]) >= all * 2 / 3));
+    assert!(hubs.windows(9).all(|it| kept(&it[0], &it[8]) <= all / 3));
+    let old = hubs_by_epoch(LedgerVersion::V0, 2);
+    assert!(old[0].intersection(&old[1]).count() <= all / 3);
 }
