@@ -185,6 +185,39 @@ namespace Murmuration
         [DllImport(__DllName, EntryPoint = "murmuration_free", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern void murmuration_free(void* peer);
 
+        /// <summary>
+        ///  Sets `*id` to the public key of the peer in `data_dir`, in hex, and makes one if there is none. The owner
+        ///  needs it to certify that peer. It is valid until this thread asks for another string.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_peer_id", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_peer_id(byte* data_dir, byte** id);
+
+        /// <summary>
+        ///  Sets `*certificate` to one that lets the key `player` in for 1 to 400 `days`, and lifts any ban. It names the
+        ///  player's `account`, unless that is NULL. The string is valid until this thread asks for another.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_certify", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_certify(byte* world_file, byte* owner_key_file, byte* player, uint days, byte* account, byte** certificate);
+
+        /// <summary>
+        ///  Bans the key `player`, which is in hex, and voids its certificates. The outcome comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_ban", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_ban(void* peer, byte* owner_key_file, byte* player, ulong tag);
+
+        /// <summary>
+        ///  Sets `*json` to an object with the settings that the owner can change. It is valid until this thread asks for
+        ///  another string.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_settings", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_settings(void* peer, byte** json);
+
+        /// <summary>
+        ///  Changes the settings that `json` names, as in `{"seats": 1024}`. The outcome comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_change_settings", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_change_settings(void* peer, byte* owner_key_file, byte* json, ulong tag);
+
 
     }
 
@@ -656,6 +689,10 @@ namespace Murmuration
         ///  publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
         /// </summary>
         Delayed,
+        /// <summary>
+        ///  the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
+        /// </summary>
+        TooOld,
     }
 
     /// <summary>
@@ -752,7 +789,7 @@ namespace Murmuration
         /// </summary>
         WrongWorld,
         /// <summary>
-        ///  The world does not honour this peer's certificate.
+        ///  This peer is banned, or the world does not honour its certificate.
         /// </summary>
         Barred,
         /// <summary>
@@ -835,6 +872,10 @@ namespace Murmuration
         ///  A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
         /// </summary>
         ChecksumNeeded,
+        /// <summary>
+        ///  The world has moved to a later version. Update the program.
+        /// </summary>
+        TooOld,
     }
 
     /// <summary>
@@ -1044,6 +1085,10 @@ namespace Murmuration
         ///  start and after each change. It is no part of the order, so keep it out of the game's rules.
         /// </summary>
         State,
+        /// <summary>
+        ///  The ban or the change of the settings with `tag` is sealed.
+        /// </summary>
+        Enacted,
     }
 
     /// <summary>

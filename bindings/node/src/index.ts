@@ -6,8 +6,8 @@
 export { Client, type ClientOptions } from "./client.js";
 export type { Players, Revealed, Showdown, Stream } from "./game.js";
 export { SHOWDOWN_PREFIX } from "./game.js";
-export type { Abortable, PeerOptions, WorldSettings } from "./peer.js";
-export { createWorld, Peer, repair } from "./peer.js";
+export type { Abortable, PeerOptions, Settings, WorldSettings } from "./peer.js";
+export { certify, createWorld, Peer, peerId, repair } from "./peer.js";
 export type { Desync, Event, Item, LateGap, LostGap, Presence, Time } from "./types.js";
 export type { Bookmark, Cause, Fate, Place, Reach, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 export { GivenUp, Lost, MurmurationError, Refused, Stopped, Unknown } from "./types.js";

@@ -6,7 +6,21 @@ import { loadNative } from "./native.js";
 import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
-/** A new world's settings, which never change. */
+/** The settings that can change later. `murmuration world set --help` explains each. */
+export interface Settings {
+  /** How many times the owner has changed them. */
+  revision: number;
+  certified: boolean;
+  publisherBytesPerS: number;
+  capacityBytesPerS: number;
+  liarsPercent: number;
+  seats: number;
+  rollbacks: number | null;
+  epochRounds: number;
+  lastingContacts: string[] | null;
+}
+
+/** A new world's settings. */
 export interface WorldSettings {
   /** The game and the version of its rules, in at most 128 bytes. */
   rules?: string;
@@ -86,6 +100,25 @@ export interface PeerOptions extends Abortable {
 /** Writes the file of a new world, and its owner's key beside it. It never overwrites. */
 export async function createWorld(path: string, settings: WorldSettings = {}): Promise<void> {
   await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
+}
+
+/** The public key of the peer in `dataDir`, for the owner to certify. It need not have run. */
+export async function peerId(dataDir: string): Promise<string> {
+  return (await openBridge()({ call: "owner", order: { peer_id: dataDir } })).ok;
+}
+
+/**
+ * A certificate for the key `player`, given the paths of the world's file and its owner's key. It lifts
+ * any earlier ban. One `account` may have several keys.
+ */
+export async function certify(
+  world: string,
+  ownerKey: string,
+  player: string,
+  { days = 90, account }: { days?: number; account?: string } = {},
+): Promise<string> {
+  const order = { certify: { world, owner_key: ownerKey, player, days, account } };
+  return (await openBridge()({ call: "owner", order })).ok;
 }
 
 /**
@@ -248,6 +281,22 @@ export class Peer implements AsyncDisposable {
     return (await this.#call({ call: "call_roll" }, { signal })).ok;
   }
 
+  /** Bans the key `player` and voids its certificates, given the path of the owner's key. */
+  async ban(player: string, ownerKey: string): Promise<void> {
+    await this.#call({ call: "owner", order: { ban: { player, owner_key: ownerKey } } });
+  }
+
+  /** The settings that the owner can change, as far as this peer has followed its world. */
+  async settings(): Promise<Settings> {
+    return parseSettings((await this.#call({ call: "owner", order: "settings" })).ok);
+  }
+
+  /** Changes some settings, given the path of the owner's key. It resolves once that is sealed. */
+  async changeSettings(ownerKey: string, settings: Partial<Omit<Settings, "revision">>): Promise<Settings> {
+    const order = { change_settings: { settings: snakeCase(settings), owner_key: ownerKey } };
+    return parseSettings((await this.#call({ call: "owner", order })).ok);
+  }
+
   /**
    * Goes on without those missing from `roll`, given the path of the owner's key. It can lose
    * accepted events, so first show the owner `roll.summary`.
@@ -314,6 +363,11 @@ function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {
     signal.addEventListener("abort", abort);
     answer.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
   });
+}
+
+function parseSettings(fields: object): Settings {
+  const rename = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(fields).map(([name, value]) => [rename(name), value])) as Settings;
 }
 
 function snakeCase(fields: object): object {

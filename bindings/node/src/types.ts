@@ -138,6 +138,7 @@ export type Cause =
   | "contacts_disagree"
   | "contacts_silent"
   | "lone_contact"
+  | "too_old"
   | "delayed"
   | "conflicting_proofs"
   | "given_up"

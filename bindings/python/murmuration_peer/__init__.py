@@ -5,8 +5,8 @@
 
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
-from ._options import Options, Settings
-from ._peer import Peer, States, Stream, create_world, repair
+from ._options import CurrentSettings, Options, Settings, SettingsChange
+from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
 from ._types import (
     Cause,
@@ -40,6 +40,7 @@ __all__ = [
     "Cause",
     "Client",
     "ClientStream",
+    "CurrentSettings",
     "Cursor",
     "Desync",
     "Event",
@@ -61,6 +62,7 @@ __all__ = [
     "Revealed",
     "Roll",
     "Settings",
+    "SettingsChange",
     "Showdown",
     "Snapshot",
     "State",
@@ -72,6 +74,8 @@ __all__ = [
     "Stream",
     "Time",
     "Unknown",
+    "certify",
     "create_world",
+    "peer_id",
     "repair",
 ]

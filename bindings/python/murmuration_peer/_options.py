@@ -8,7 +8,7 @@ Path = str | os.PathLike[str]
 
 
 class Settings(TypedDict, total=False):
-    """A new world's settings, which never change. `murmuration world new --help` explains each."""
+    """A new world's settings. `murmuration world new --help` explains each."""
 
     rules: str
     presence: bool
@@ -21,6 +21,26 @@ class Settings(TypedDict, total=False):
     seats: int
     rollbacks: int
     epoch_rounds: int
+
+
+class SettingsChange(TypedDict, total=False):
+    """The settings that can change later. `murmuration world set --help` explains each."""
+
+    certified: bool
+    publisher_bytes_per_s: int
+    capacity_bytes_per_s: int
+    liars_percent: int
+    seats: int
+    rollbacks: int | None
+    epoch_rounds: int
+    lasting_contacts: list[str] | None
+
+
+class CurrentSettings(SettingsChange):
+    """All of those, as they stand."""
+
+    revision: int
+    """How many times the owner has changed them."""
 
 
 class Options(TypedDict, total=False):

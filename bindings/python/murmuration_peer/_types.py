@@ -172,6 +172,7 @@ Cause = Literal[
     "contacts_disagree",
     "contacts_silent",
     "lone_contact",
+    "too_old",
     "delayed",
     "conflicting_proofs",
     "given_up",

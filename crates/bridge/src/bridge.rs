@@ -134,6 +134,7 @@ impl Bridge {
                 node?.set_roots(roots);
                 ready(ok(())).boxed()
             }
+            Request::Owner { order } => order.begin(node).map(|it| ok(it?)).boxed(),
             Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
             Request::Recover { roll, owner_key } => {
                 let node = node?;

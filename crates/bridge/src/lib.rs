@@ -17,6 +17,7 @@
 
 mod bridge;
 mod game;
+mod owner;
 mod place;
 mod problem;
 mod reader;
@@ -26,6 +27,7 @@ mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use game::{PlayersReport, RevealedReport, ShowdownCall};
+pub use owner::{certify, settings_change};
 pub use place::Place;
 pub use problem::Problem;
 pub use reader::Reader;

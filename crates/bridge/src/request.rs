@@ -70,6 +70,9 @@ pub(crate) enum Request {
     SetRoots {
         roots: NewRoots,
     },
+    Owner {
+        order: crate::owner::OwnerCall,
+    },
     CallRoll,
     Recover {
         roll: RollReport,

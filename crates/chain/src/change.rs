@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, LedgerVersion, Offer, PeerId,
-    Position, Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature, World,
+    Amendment, Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, LedgerVersion,
+    Offer, PeerId, Position, Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature,
+    World,
 };
 
 /// How long a signed application can be used. Joining and leaving each take a window, so it has
@@ -82,6 +83,8 @@ pub enum Change {
     Trusted,
     /// My program knows every version of the ledger up to this one.
     Speaks(LedgerVersion),
+    /// The owner has changed the settings.
+    Amend(Box<Amendment>),
 }
 
 impl Change {
@@ -92,6 +95,7 @@ impl Change {
             Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
+            Amend(_) => LedgerVersion::V1,
         }
     }
 }
@@ -143,7 +147,9 @@ impl Work {
         }
         let (spent, cost) = match change {
             Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
-            Change::Renew(_) | Change::Revoke(_) => (&mut self.others, SIGNED_CHANGE_WORK),
+            Change::Renew(_) | Change::Revoke(_) | Change::Amend(_) => {
+                (&mut self.others, SIGNED_CHANGE_WORK)
+            }
             _ => (&mut self.others, 1),
         };
         *spent += cost;

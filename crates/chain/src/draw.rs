@@ -40,6 +40,9 @@ pub struct Succession {
     pub successors: Option<Arc<Council>>,
     #[serde(skip)]
     pub(crate) hub_lot: HubLot,
+    /// The settings have changed since the last new seed.
+    #[serde(skip)]
+    pub(crate) is_amended: bool,
 }
 
 impl Succession {
@@ -52,6 +55,19 @@ impl Succession {
             drawn: Round(0),
             successors: None,
             hub_lot: HubLot::default(),
+            is_amended: false,
+        }
+    }
+
+    pub fn settings(&self) -> CouncilSettings {
+        self.settings
+    }
+
+    /// Has the end of this term draw a council by other settings.
+    pub(crate) fn amend(&mut self, settings: CouncilSettings) {
+        if std::mem::replace(&mut self.settings, settings) != settings {
+            self.census.liars_percent = settings.liars_percent;
+            (self.ceiling, self.successors, self.is_amended) = (None, None, true);
         }
     }
 
@@ -127,7 +143,8 @@ impl Succession {
         chain: &Hash,
     ) -> Arc<Council> {
         let seats = usize::from(self.settings.seats);
-        let is_due = round.since(self.drawn) >= self.settings.epoch_rounds.into();
+        let is_due =
+            self.is_amended || round.since(self.drawn) >= self.settings.epoch_rounds.into();
         if !self.has_enough_candidates(roster) {
             // Most voters have only just joined. Whoever is left of the council sits until they are ready.
             self.successors = None;
@@ -156,7 +173,7 @@ impl Succession {
 
     /// Draws with a new seed, which is the `chain` of `round`.
     fn draw_anew(&mut self, roster: &Roster, round: Round, chain: &Hash) -> Arc<Council> {
-        self.drawn = round;
+        (self.drawn, self.is_amended) = (round, false);
         self.hub_lot.turn(chain);
         self.draw(roster, *chain)
     }

@@ -5,7 +5,9 @@
 //! to the roster. Sealed rounds form a hash chain, so equal chains mean equal histories.
 
 mod accounts;
+mod amendments;
 mod encoding;
+mod sequel;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
+pub use self::sequel::Ending;
 use crate::block::{Block, chained};
 use crate::change::{Change, Line, Recovery, Slot, Work};
 use crate::council::{Council, Term};
@@ -33,8 +36,8 @@ use crate::sum::Anchor;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed,
-    PeerId, Position, Round, Scheme, VoteKey, World,
+    Amendment, Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, LedgerVersion,
+    Malformed, PeerId, Position, Round, Scheme, VoteKey, World,
 };
 use crate::version::Versions;
 
@@ -100,6 +103,8 @@ pub struct Ledger {
     pub council_since: Round,
     /// The checkpoints before `head`, oldest first. The founding's stays for good.
     checkpoints: Arc<VecDeque<CheckpointId>>,
+    /// The owner's last change of the settings.
+    pub amendment: Option<Arc<Amendment>>,
     /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
     /// ledger. Peers whose ledgers differed would thus soon vote on different chains, and stop.
     pub base: Hash,
@@ -154,6 +159,7 @@ impl Ledger {
             succession,
             council_since: Round(0),
             checkpoints: Arc::default(),
+            amendment: None,
             base: Hash::default(),
         };
         ledger.base = ledger.fingerprint();
@@ -185,6 +191,7 @@ impl Ledger {
         Arc::make_mut(&mut self.roster).index()?;
         self.index_councils()?;
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
             && self.is_checkpoint();
         self.base = self.fingerprint();
@@ -384,6 +391,11 @@ impl Ledger {
             checkpoints.push_back(id);
         }
         self.versions.begin(round);
+        self.gate.follow(self.version());
+        #[cfg(feature = "lab")]
+        if self.version() == LedgerVersion::NEXT {
+            self.numbering = Numbering::EventsAndPresence;
+        }
         if round >= self.hurry_to {
             self.gate.pass_round();
         }
@@ -409,8 +421,10 @@ impl Ledger {
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.snapshots.count(&self.terms[0].council, round, self.position);
 
-        if is_milestone(round) && self.gate.is_certified() {
+        if is_milestone(round) && self.gate.heeds_the_owner() {
             self.gate.pass_milestone();
+        }
+        if is_milestone(round) && self.gate.is_certified() {
             Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
         }
         if self.roster.is_untidy(round) {
@@ -575,6 +589,9 @@ impl Ledger {
             && !(self.voters.is_empty() || self.voters.contains(&it.contact.id) || author == OWNER)
         {
             return Ok(());
+        }
+        if let Change::Amend(amendment) = change {
+            self.amend(amendment);
         }
         let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {

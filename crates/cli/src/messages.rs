@@ -102,6 +102,9 @@ pub struct Report {
     pub place: Place,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: u64,
+    /// The version of the world's rules.
+    #[serde(default)]
+    pub ledger_version: u16,
     /// The last position that stands, if a recovery has given up the end of its log.
     pub stands_through: Option<u64>,
     /// A stream can start after this position, or any later one, without a `lost` gap.

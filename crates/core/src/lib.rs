@@ -155,8 +155,9 @@ use murmuration_chain::{self as chain, types};
 
 pub use chain::block::Block;
 pub use chain::change::Recovery;
-pub use chain::gate::{Barred, Gate};
+pub use chain::gate::{Barred, CERTIFICATE_GRACE, Gate};
 pub use chain::histories::{Histories, Lineage};
+pub use chain::ledger::Ending;
 pub use chain::marks::Mark;
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
@@ -177,10 +178,11 @@ pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{
-    Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity, KeyFate, LedgerVersion,
-    LinkStatus, LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES,
-    MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId, Phase, Position,
-    Receipt, Refused, Revocation, Roll, Round, Shortfall, Signature, Snapshot, Status, Survivor,
-    Ticket, Time, Timestamp, Validity, VoteSecret, World,
+    AccountProof, Amendment, Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
+    CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity,
+    KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE,
+    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
+    ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll, Round, Settings,
+    Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity,
+    VoteSecret, World,
 };

@@ -16,10 +16,6 @@ use crate::order::round::OpenRound;
 use crate::order::window::Window;
 use crate::types::{PeerId, Round, Time};
 
-/// A round's pool holds several times what an honest world admits in a round.
-const POOL_ROUNDS: f64 = 8.0;
-const LEAST_POOL_BYTES: usize = 1 << 20;
-
 pub(crate) struct Replica {
     ledger: Arc<Ledger>,
     marks: Marks,
@@ -36,11 +32,10 @@ pub(crate) struct Replica {
 impl Replica {
     /// Begins at a checkpoint, with nothing in any open round.
     pub fn new(cx: &mut Context, ledger: Arc<Ledger>) -> Self {
-        let (net, capacity) = (&mut cx.net, f64::from(cx.world.capacity_bytes_per_s));
-        let pool_bytes = (POOL_ROUNDS * capacity * net.round.as_secs_f64()) as usize;
+        let net = &mut cx.net;
         Self {
             marks: Marks::default(),
-            window: Window::new(net, &ledger, cx.me, pool_bytes.max(LEAST_POOL_BYTES)),
+            window: Window::new(net, &ledger, cx.me),
             clock: Clock::new(net.now, net.round, ledger.head + 1),
             head_elsewhere: ledger.head,
             fell_behind: None,

@@ -66,7 +66,7 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_SHUT_DOWN,
   // The contacts are in another world, or run another version.
   MURMURATION_ERROR_CODE_WRONG_WORLD,
-  // The world does not honour this peer's certificate.
+  // This peer is banned, or the world does not honour its certificate.
   MURMURATION_ERROR_CODE_BARRED,
   // The owner's recovery gave up events that the game has read.
   MURMURATION_ERROR_CODE_GIVEN_UP,
@@ -108,6 +108,8 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_UNKNOWN_HISTORY,
   // A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
   MURMURATION_ERROR_CODE_CHECKSUM_NEEDED,
+  // The world has moved to a later version. Update the program.
+  MURMURATION_ERROR_CODE_TOO_OLD,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -226,6 +228,8 @@ enum MurmurationKind
   // The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
   // start and after each change. It is no part of the order, so keep it out of the game's rules.
   MURMURATION_KIND_STATE,
+  // The ban or the change of the settings with `tag` is sealed.
+  MURMURATION_KIND_ENACTED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -330,6 +334,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_LONE_CONTACT,
   // publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
   MURMURATION_CAUSE_DELAYED,
+  // the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
+  MURMURATION_CAUSE_TOO_OLD,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -680,6 +686,37 @@ MurmurationCode murmuration_stop(MurmurationPeer *peer);
 // Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
 // `peer` may be NULL.
 void murmuration_free(MurmurationPeer *peer);
+
+// Sets `*id` to the public key of the peer in `data_dir`, in hex, and makes one if there is none. The owner
+// needs it to certify that peer. It is valid until this thread asks for another string.
+MurmurationCode murmuration_peer_id(const char *data_dir,
+                                    const char **id);
+
+// Sets `*certificate` to one that lets the key `player` in for 1 to 400 `days`, and lifts any ban. It names the
+// player's `account`, unless that is NULL. The string is valid until this thread asks for another.
+MurmurationCode murmuration_certify(const char *world_file,
+                                    const char *owner_key_file,
+                                    const char *player,
+                                    uint32_t days,
+                                    const char *account,
+                                    const char **certificate);
+
+// Bans the key `player`, which is in hex, and voids its certificates. The outcome comes later, as an item with your `tag`.
+MurmurationCode murmuration_ban(MurmurationPeer *peer,
+                                const char *owner_key_file,
+                                const char *player,
+                                uint64_t tag);
+
+// Sets `*json` to an object with the settings that the owner can change. It is valid until this thread asks for
+// another string.
+MurmurationCode murmuration_settings(MurmurationPeer *peer,
+                                     const char **json);
+
+// Changes the settings that `json` names, as in `{"seats": 1024}`. The outcome comes later, as an item with your `tag`.
+MurmurationCode murmuration_change_settings(MurmurationPeer *peer,
+                                            const char *owner_key_file,
+                                            const char *json,
+                                            uint64_t tag);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -5,6 +5,7 @@
 #![expect(clippy::missing_safety_doc, reason = "the rules for all pointers head the header")]
 
 mod boundary;
+mod owner;
 mod peer;
 mod settings;
 mod types;

@@ -142,6 +142,19 @@ impl Peer {
         Ok(())
     }
 
+    /// Has an owner's command end in an item.
+    pub(crate) fn await_command<T, E>(&self, call: Pending<Result<T, E>>, tag: u64)
+    where
+        T: Send + 'static,
+        E: Coded + Send + 'static,
+    {
+        self.expect(call, tag, |outcome| match outcome {
+            Ok(_) => at(Kind::Enacted, Position(0)),
+            Err(error) if error.code() == ErrorCode::Unknown => at(Kind::Unknown, Position(0)),
+            Err(refusal) => refused(refusal),
+        });
+    }
+
     pub(crate) fn load_snapshot(&self, at_least: Position) {
         self.inbox().snapshot = Some(self.node.snapshot(at_least));
     }

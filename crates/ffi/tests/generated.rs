@@ -30,6 +30,7 @@ fn the_csharp_declarations_match_the_code() {
         .iter()
         .fold(csbindgen::Builder::default(), add)
         .input_extern_file(Path::new(ROOT).join("src/lib.rs"))
+        .input_extern_file(Path::new(ROOT).join("src/owner.rs"))
         .input_extern_file(Path::new(ROOT).join("src/types.rs"))
         .csharp_namespace("Murmuration")
         .csharp_class_name("Native")

@@ -64,7 +64,7 @@ pub enum ErrorCode {
     ShutDown,
     /// The contacts are in another world, or run another version.
     WrongWorld,
-    /// The world does not honour this peer's certificate.
+    /// This peer is banned, or the world does not honour its certificate.
     Barred,
     /// The owner's recovery gave up events that the game has read.
     GivenUp,
@@ -106,6 +106,8 @@ pub enum ErrorCode {
     UnknownHistory,
     /// A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
     ChecksumNeeded,
+    /// The world has moved to a later version. Update the program.
+    TooOld,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -174,7 +176,6 @@ impl Coded for StartError {
             Self::AddressInUse(_) => ErrorCode::AddressInUse,
             Self::OtherWorld(_)
             | Self::OtherSettings(_)
-            | Self::NotCertified
             | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
             Self::OtherRules { .. } => ErrorCode::OtherRules,
             Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
@@ -188,6 +189,7 @@ impl Coded for StartError {
             Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
             Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
             Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
+            Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
             Self::Network(..) => ErrorCode::AddressUnavailable,
             Self::Thread(_) => ErrorCode::NoThreads,
         }
@@ -209,6 +211,7 @@ impl Coded for Stopped {
             Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
             Self::Diverged => ErrorCode::Diverged,
             Self::Unreadable(_) => ErrorCode::Disk,
+            Self::TooOld => ErrorCode::TooOld,
             Self::Panicked => ErrorCode::Bug,
         }
     }
@@ -257,7 +260,7 @@ impl Coded for PublishError {
 impl Coded for CommandError {
     fn code(&self) -> ErrorCode {
         match self {
-            Self::Rejected(Rejected::Forged | Rejected::NoCertificates | Rejected::DatedAhead) => {
+            Self::Rejected(Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead) => {
                 ErrorCode::BadRequest
             }
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,

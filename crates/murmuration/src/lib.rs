@@ -36,6 +36,7 @@ mod error;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
+mod migrate;
 mod net;
 mod node;
 mod options;
@@ -52,11 +53,11 @@ mod world;
 
 pub use bytes::Bytes;
 pub use murmuration_core::{
-    Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Gap, HistoryId, LinkStatus, MAX_CERTIFICATE_LIFE,
-    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp, Validity,
-    World,
+    AccountProof, Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
+    CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
+    LinkStatus, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
+    Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Refused, Rejected, Roll, Round,
+    Settings, Shortfall, Status, Survivor, Timestamp, Validity, World,
 };
 
 pub use code::{Coded, ErrorCode};
@@ -65,6 +66,7 @@ pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use migrate::{Migrated, migrate};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
@@ -81,6 +83,7 @@ pub use stream::feed::Delivery;
 pub use stream::presence::{Players, Presence};
 pub use stream::receipt::{KeyFate, Receipt};
 pub use stream::subscription::Subscription;
+pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::owner::describe_recovery;
 pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
@@ -102,7 +105,10 @@ struct Readme;
 /// This release, with what decides whether it can meet another's peers and open its logs.
 pub fn version() -> String {
     let (release, link, log) = (env!("CARGO_PKG_VERSION"), net::own_version(), log::FORMAT);
-    format!("{release} (link protocol murmuration/{link}, log format {log})")
+    let ledger = LedgerVersion::NEWEST.0;
+    format!(
+        "{release} (link protocol murmuration/{link}, ledger version {ledger}, log format {log})"
+    )
 }
 
 /// Locks a mutex whose contents stay readable even if a holder panicked.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::parcel::{HELLO_INDEX, MAX_PARCEL_BYTES};
-use crate::types::{MAX_PAYLOAD_BYTES, Round, World};
+use crate::types::{MAX_PAYLOAD_BYTES, Round, Settings, World};
 
 /// A publisher's usage is its bytes of about this many recent rounds.
 pub const USAGE_ROUNDS: u64 = 32;
@@ -20,10 +20,14 @@ pub struct Limits {
 
 impl Limits {
     pub fn of(world: &World) -> Self {
-        let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
+        Self::with(&Settings::of(world), world.round_ms)
+    }
+
+    pub(super) fn with(settings: &Settings, round_ms: u32) -> Self {
+        let bytes = u64::from(settings.publisher_bytes_per_s) * u64::from(round_ms) / 1000;
         let parcels =
             (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, HELLO_INDEX.into());
-        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
+        let capacity = u64::from(settings.capacity_bytes_per_s) * u64::from(round_ms) / 1000;
         Self {
             bytes_per_round: bytes.min(1 << 20) as u32,
             parcels_per_round: parcels as u8,

@@ -60,8 +60,18 @@ layout! {
     V0: nonce, limits, numbering, voters, head, position, time, hurry_to, heard, bytes, checkpoint,
         roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
         succession, council_since, checkpoints;
-    V1: ;
-    inside: succession.hub_lot;
+    V1: amendment;
+    inside: succession.hub_lot, succession.is_amended, gate.grace;
+}
+
+impl Ledger {
+    /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
+    pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
+        match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
+            Ok(((MARK, versions), _)) => versions.needed(),
+            _ => LedgerVersion::V0,
+        }
+    }
 }
 
 impl Serialize for Ledger {

@@ -1,5 +1,6 @@
 //! Plain values, which know nothing of the protocol.
 
+mod account;
 pub mod bls;
 mod cause;
 pub mod codec;
@@ -9,6 +10,7 @@ mod identity;
 mod key;
 pub mod rng;
 mod roll;
+mod settings;
 pub mod snapshot;
 pub mod stats;
 mod status;
@@ -16,6 +18,7 @@ mod units;
 mod version;
 mod world;
 
+pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
@@ -25,6 +28,7 @@ pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revo
 pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
 pub use self::roll::{Roll, Shortfall, Survivor};
+pub use self::settings::{Amendment, Settings};
 pub use self::snapshot::{Desync, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Snapshot};
 pub use self::status::{
     CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,

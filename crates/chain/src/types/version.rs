@@ -13,4 +13,7 @@ impl LedgerVersion {
     pub const V1: Self = Self(1);
     /// The last that this release knows. New worlds are founded in it.
     pub const NEWEST: Self = Self::V1;
+    /// Stands in for a later release in tests. In it, joins and leaves take positions in every world.
+    #[cfg(feature = "lab")]
+    pub const NEXT: Self = Self(Self::NEWEST.0 + 1);
 }

@@ -62,6 +62,7 @@ impl Api {
         Report {
             state: status.phase,
             history: status.history.0,
+            ledger_version: status.ledger_version.0,
             stands_through: status.stands_through.map(|position| position.0),
             is_copy: status.is_copy,
             contact: status.contact.to_string(),

@@ -4,6 +4,7 @@
 
 #![cfg(unix)]
 
+mod amendments;
 mod api;
 mod batches;
 mod browser;
@@ -18,6 +19,7 @@ mod games;
 mod harness;
 mod keys;
 mod load;
+mod old_folders;
 mod openapi;
 mod operating;
 mod owner;

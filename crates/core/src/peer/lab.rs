@@ -53,7 +53,18 @@ impl Peer {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, RecoverError> {
-        Self::start(config, shared, recovered, seed, now)
+        Self::start(config, (shared, LedgerVersion::NEWEST), recovered, seed, now)
+    }
+
+    /// The same, as a later release that knows [`LedgerVersion::NEXT`] too.
+    pub fn updated(
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        Self::start(config, (shared, LedgerVersion::NEXT), recovered, seed, now)
     }
 
     /// Has it go on as before when it sees votes of its key that it has not cast.

@@ -31,8 +31,12 @@ impl Peer {
             && self.may_advance()
         {
             let own = self.replica.as_ref().map(|replica| &**replica.ledger());
-            let progress =
-                self.catchup.next(&mut self.cx.net, own, &mut self.cx.notary, &self.cx.shared);
+            let progress = self.catchup.next(
+                &mut self.cx.net,
+                own,
+                &mut self.cx.notary,
+                (&self.cx.shared, self.cx.newest),
+            );
             own.into_iter()
                 .for_each(|it| self.restart.review_held_rounds(&self.cx.net, it, &self.catchup));
             match progress {
@@ -48,6 +52,7 @@ impl Peer {
                 }
                 Some(Progress::Round(round)) => self.deliver_replayed(round),
                 Some(Progress::Checkpoint(ledger)) => self.skip_to(ledger),
+                Some(Progress::LaterVersion) => self.stop(End::TooOld),
                 Some(Progress::OtherHistory) => self.stop(End::Diverged),
             }
             self.catchup.note_replayed(self.ledger().map_or(Round(0), |it| it.head));

@@ -11,6 +11,7 @@
 //! | Nothing is slipped in late, or skipped quietly | `an_event_that_misses_its_round_is_stamped_again_ahead_of_its_successors`, `history_past_retention_is_one_explicit_gap` |
 //! | A restarted peer resumes where it was | `an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher` |
 
+mod amendments;
 mod attacks;
 mod bounds;
 mod calls;

@@ -12,14 +12,14 @@ use murmuration_core::{
 
 use crate::village::{Village, identity};
 
-const OWNER: usize = 255;
+pub const OWNER: usize = 255;
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn members(village: &mut Village, index: usize) -> usize {
+pub fn members(village: &mut Village, index: usize) -> usize {
     village.with(index, |peer, now| peer.status(now).members)
 }
 
-fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
+pub fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
     let (owner, player) = (identity(OWNER), identity(index).id());
     let certificate =
         Certificate::sign(&village.world, &owner, player, Date(issued_s * 1000), life);

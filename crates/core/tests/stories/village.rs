@@ -85,6 +85,8 @@ pub struct Village {
     pub more_contacts: Vec<usize>,
     /// Gives the peers other vote keys than their own, for a history that somebody has made up.
     pub counterfeit: bool,
+    /// The peers that next start as a later release.
+    pub updated: BTreeSet<usize>,
     /// The peers that have no vote key.
     pub followers: BTreeSet<usize>,
     /// The peers whose vote keys were lost or erased, and that have made new ones.
@@ -142,6 +144,7 @@ impl Village {
             tapped: Vec::new(),
             more_contacts: Vec::new(),
             counterfeit: false,
+            updated: BTreeSet::new(),
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
@@ -228,9 +231,9 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        house.peer = Some(
-            Peer::simulated(config, self.shared.clone(), recovered, seed, now).expect("it starts"),
-        );
+        let start = if self.updated.contains(&index) { Peer::updated } else { Peer::simulated };
+        house.peer =
+            Some(start(config, self.shared.clone(), recovered, seed, now).expect("it starts"));
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
             peer.check_log(watermark);
         }
@@ -354,7 +357,7 @@ impl Village {
             let mut peers = houses.filter_map(|(index, house)| Some((index, house.peer.as_ref()?)));
             let is_settled = |(index, peer): (usize, &Peer)| {
                 let status = peer.status(self.time_at(index));
-                let all_sit = status.members <= self.world.council.seats.into();
+                let all_sit = status.members <= peer.settings().seats.into();
                 status.phase == Phase::Live
                     && (status.council.seated || !all_sit || self.followers.contains(&index))
             };

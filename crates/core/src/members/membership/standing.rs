@@ -87,7 +87,7 @@ impl Membership {
             changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
         }
         if live || cause == Cause::Rejoining {
-            changes.extend(self.own_change(net, ledger, certificate));
+            changes.extend(self.own_change(net, ledger, certificate, cx.newest));
         }
         changes
     }
