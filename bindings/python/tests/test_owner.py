@@ -16,7 +16,9 @@ def test_an_owner_closes_an_open_world_and_bans_a_player(tmp_path: Path) -> None
         folder = tmp_path / name
         signed = certify(world, key, peer_id(folder), account=name)
         here = "127.0.0.1:0"
-        peer = Peer(world, folder, found=not contacts, join=contacts, listen=here, certificate=signed)
+        peer = Peer(
+            world, folder, found=not contacts, join=contacts, listen=here, certificate=signed
+        )
         next(it for it in peer.states() if it.cause == "publishing")
         return peer
 
