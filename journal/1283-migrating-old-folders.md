@@ -18,3 +18,13 @@ To other peers the result looks like a world whose start retention has dropped. 
 - Snapshots had another hash, of larger pieces. Each is checked by its old hash.
 - Format 6 lists the snapshots of its history inside checkpoints, behind the old ledger. The hash is searched for in those bytes.
 - A game with presence would have kept the old players for ever. They are put on the new roster as leaving, so the first new round announces them. A player whose join the old log no longer retains is missed.
+
+## Measured
+
+Each old release wrote 25 s of events of 0 to 16,384 bytes from two real peers, and a snapshot of 700 kB. After the migration, today's daemon served every field of every item as the old one had, and the same snapshot. These are single runs.
+
+| Format | Events retained | Log | Migrating took |
+|---|---|---|---|
+| 3 | 147,724 | 12 MiB | 0.17 s |
+| 5, with its start dropped by retention | 74,922 | 5 MiB | 0.07 s |
+| 6 | 141,540 | 10 MiB | 0.13 s |

@@ -78,6 +78,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 | [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
+| [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
 | [1283](1283-migrating-old-folders.md) | Migrating folders of log formats 3, 5 and 6 | Yes |
 
