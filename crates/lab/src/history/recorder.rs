@@ -231,9 +231,14 @@ impl Recorder {
                 None => Payload::Other(hash(&event.payload)),
             };
             let seen = Seen { id: event.id, payload };
-            let first = *self.indexes.entry(seen).or_insert_with(|| {
-                self.history.events.push(seen);
-                self.history.events.len() as u32 - 1
+            // Most streams go on as the first did, which saves a search.
+            let next = runs.last().map(|run| run.first + run.count);
+            let next = next.filter(|&it| self.history.events.get(it as usize) == Some(&seen));
+            let first = next.unwrap_or_else(|| {
+                *self.indexes.entry(seen).or_insert_with(|| {
+                    self.history.events.push(seen);
+                    self.history.events.len() as u32 - 1
+                })
             });
             let run = Run { first, position: event.position.0, count: 1 };
             if !runs.last_mut().is_some_and(|last| last.absorb(run)) {

@@ -3,7 +3,7 @@
 //! The `conductor` plays the schedule. Each peer has a `keeper`, which starts and kills its
 //! process and acts as its game through the public `api`. The `scribe` writes down what they see.
 //! The process is the shipped program, or the lab's own `peer` for faults of disks and clocks.
-//! Either way the `router` applies the scenario's network below QUIC, unless the real network is
+//! Either way the `router` applies the scenario's network below the sockets, unless the real network is
 //! shaped from outside.
 //!
 //! Each machine of a larger run does the same for its share of the peers; the `layout` and a
@@ -18,6 +18,7 @@ mod journal;
 mod keeper;
 mod layout;
 mod limits;
+mod lines;
 mod meter;
 mod monitor;
 mod namespace;
