@@ -6,6 +6,7 @@ mod error;
 mod fanout;
 mod game;
 mod guard;
+mod line;
 mod memory;
 mod metrics;
 mod monitor;
