@@ -17,7 +17,7 @@ pub const PROOFS_ASKED: u64 = u16::BITS as u64;
 /// While it is also replaying, it fetches the sets of this many rounds at a time.
 pub const FOLLOW_ROUNDS: u64 = 12;
 
-/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
+/// What the transport adds to a datagram is reckoned as this. It is 55 bytes over IPv4, and 75 over IPv6.
 pub const PACKET_OVERHEAD_BYTES: usize = 66;
 
 /// How many members a peer keeps links to, drawn from the whole world.

@@ -13,9 +13,8 @@ pub use murmuration_core::Time;
 use murmuration_core::{Barred, Contact, PeerId};
 use serde::Serialize;
 
-/// The IPv4, UDP and QUIC bytes around a datagram that has a packet to itself: 53, and 7 for the
-/// acknowledgement that rides along.
-pub const DATAGRAM_OVERHEAD_BYTES: usize = 20 + 8 + 32;
+/// The bytes around a datagram that has a packet to itself: IPv4, UDP, a header and a tag.
+pub const DATAGRAM_OVERHEAD_BYTES: usize = 20 + 8 + 27;
 
 /// Takes the real thing, and returns what the node uses in its place.
 pub type Wrapper<T> = Box<dyn FnOnce(Box<T>) -> Box<T> + Send>;
@@ -90,7 +89,7 @@ pub enum Incoming {
     },
 }
 
-/// Totals of everything on the socket, with IP, UDP and QUIC headers, acknowledgements and
+/// Totals of everything on the socket, with all headers, signs of life and
 /// handshakes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct WireStats {
