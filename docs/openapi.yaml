@@ -580,6 +580,28 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
 
+  /v1/suspend:
+    post:
+      operationId: suspend
+      summary: Hand over this peer's seat, so that its machine can sleep
+      description: Whatever the answer, the peer refuses events as `holding` until it is resumed. Its streams stay open.
+      responses:
+        "204":
+          description: Nobody who plays on needs it any longer.
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { description: "`holding`: it has not handed over its seat in 100 rounds and 10 s, or was resumed.", content: *error }
+
+  /v1/resume:
+    post:
+      operationId: resume
+      summary: Have a suspended peer catch up and join again
+      responses:
+        "204":
+          description: It has begun to, or was not suspended.
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
   /v1/roll-call:
     post:
       operationId: callRoll
@@ -1144,7 +1166,7 @@ components:
         publishing, awaiting_seat, suspended, keys_unknown, throttled, outnumbered, stalled, resuming,
         folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
         checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
-        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact, too_old,
+        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact, too_old, resting,
         delayed]
 
     Status:

@@ -1,4 +1,4 @@
-// An owner closes an open world, and bans a key. Run it in an empty directory.
+// An owner closes an open world, suspends and resumes its peer, and bans a key. Run it in an empty directory.
 
 using System;
 using System.Linq;
@@ -20,6 +20,8 @@ static class Owner
         {
             if (!Succeeds(peer, () => peer.ChangeSettingsAsync(Key, "{\"certified\": true}"))) return 2;
             if (!peer.SettingsJson.Contains("\"certified\":true")) return 3;
+            if (!Succeeds(peer, () => peer.SuspendAsync()) || peer.Status.Cause != Cause.Resting) return 5;
+            peer.Resume();
             return Succeeds(peer, () => peer.BanAsync(Peer.IdOf("bob"), Key)) ? 0 : 4;
         }
     }

@@ -281,6 +281,19 @@ export class Peer implements AsyncDisposable {
     return (await this.#call({ call: "call_roll" }, { signal })).ok;
   }
 
+  /**
+   * Hands over its seat in about 2 s, so that the others play on while this machine sleeps. It rejects if it
+   * could not. Either way it takes no event until `resume`.
+   */
+  async suspend(): Promise<void> {
+    await this.#call({ call: "suspend" });
+  }
+
+  /** Has a suspended peer catch up and join again. */
+  async resume(): Promise<void> {
+    await this.#call({ call: "resume" });
+  }
+
   /** Bans the key `player` and voids its certificates, given the path of the owner's key. */
   async ban(player: string, ownerKey: string): Promise<void> {
     await this.#call({ call: "owner", order: { ban: { player, owner_key: ownerKey } } });

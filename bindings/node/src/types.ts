@@ -139,6 +139,7 @@ export type Cause =
   | "contacts_silent"
   | "lone_contact"
   | "too_old"
+  | "resting"
   | "delayed"
   | "conflicting_proofs"
   | "given_up"

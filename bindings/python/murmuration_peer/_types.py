@@ -173,6 +173,7 @@ Cause = Literal[
     "contacts_silent",
     "lone_contact",
     "too_old",
+    "resting",
     "delayed",
     "conflicting_proofs",
     "given_up",

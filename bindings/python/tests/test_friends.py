@@ -127,3 +127,14 @@ def test_a_host_is_refused_a_setting_that_its_world_lacks(tmp_path: Path) -> Non
     with pytest.raises(MurmurationError, match="`certified` is false, not true"):
         Peer.host(tmp_path, {"certified": True}, listen=HERE)
     Peer.host(tmp_path, listen=HERE).stop()
+
+
+def test_a_host_suspends_and_its_guest_plays_on(tmp_path: Path) -> None:
+    ann = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE)
+    with ann, Peer.join(ann.ticket(), tmp_path / "bob", listen=HERE) as bob:
+        wait_until(lambda: bob.status().cause == "publishing")
+        ann.suspend()
+        assert ann.status().cause == "resting"
+        wait_until(lambda: bob.status().members == 1)
+        ann.resume()
+        wait_until(lambda: ann.status().cause == "publishing")

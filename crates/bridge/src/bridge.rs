@@ -145,6 +145,11 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::Suspend => node?.suspend().map(|it| ok(it.map_err(Problem::of)?)).boxed(),
+            Request::Resume => {
+                node?.resume();
+                ready(ok(())).boxed()
+            }
             Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
             Request::Stop => node?.stop().map(ok).boxed(),
             Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),

@@ -78,6 +78,8 @@ pub(crate) enum Request {
         roll: RollReport,
         owner_key: PathBuf,
     },
+    Suspend,
+    Resume,
     Leave,
     Stop,
     Stopped,

@@ -277,6 +277,26 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
     })
 }
 
+/// Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+/// later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_suspend(peer: *mut Peer, tag: u64) -> Code {
+    guard(|| unsafe {
+        let peer = required(peer, "peer")?.as_ref();
+        peer.await_command(peer.node.suspend(), tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Has a suspended peer catch up and join again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_resume(peer: *mut Peer) -> Code {
+    guard(|| unsafe {
+        required(peer, "peer")?.as_ref().node.resume();
+        Ok(Code::Ok)
+    })
+}
+
 /// Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 /// until this thread asks for another. The status says from where it can be used, in `reach`.
 #[unsafe(no_mangle)]

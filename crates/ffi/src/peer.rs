@@ -142,7 +142,7 @@ impl Peer {
         Ok(())
     }
 
-    /// Has an owner's command end in an item.
+    /// Has a call that returns nothing end in an item.
     pub(crate) fn await_command<T, E>(&self, call: Pending<Result<T, E>>, tag: u64)
     where
         T: Send + 'static,

@@ -209,7 +209,7 @@ pub enum Kind {
     /// The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
     /// start and after each change. It is no part of the order, so keep it out of the game's rules.
     State,
-    /// The ban or the change of the settings with `tag` is sealed.
+    /// The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
     Enacted,
 }
 

@@ -42,6 +42,7 @@ mod node;
 mod options;
 mod pending;
 mod publishing;
+mod rest;
 mod runtime;
 pub mod seam;
 mod showdown;
@@ -72,6 +73,7 @@ pub use node::{Node, Stats};
 pub use options::Options;
 pub use pending::Pending;
 pub use publishing::Publication;
+pub use rest::StillSeated;
 #[doc(hidden)]
 pub use runtime::runtime;
 pub use seam::WireStats;

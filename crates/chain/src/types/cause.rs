@@ -71,4 +71,6 @@ pub enum Cause {
     Delayed,
     /// the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
     TooOld,
+    /// its game has suspended it, so that its machine can sleep; resume it to play again
+    Resting,
 }

@@ -14,6 +14,7 @@ mod owner;
 mod page;
 mod publish;
 mod request;
+mod rest;
 mod roots;
 mod signed;
 mod snapshots;
@@ -98,6 +99,8 @@ impl Api {
             .route("/v1/showdowns", post(game::commit_reveal))
             .route("/v1/ticket", get(roots::ticket))
             .route("/v1/roots", post(roots::set))
+            .route("/v1/suspend", post(rest::suspend))
+            .route("/v1/resume", post(rest::resume))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))
             .route("/v1/settings", get(owner::settings).post(owner::amend))

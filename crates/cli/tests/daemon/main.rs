@@ -27,4 +27,5 @@ mod places;
 mod refusals;
 mod reopening;
 mod roots;
+mod sleeping;
 mod snapshots;

@@ -61,6 +61,7 @@ mod updates;
 mod versions;
 mod village;
 mod waiting;
+mod weeks;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};

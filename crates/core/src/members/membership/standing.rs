@@ -1,6 +1,6 @@
 //! When a member acts on its place on the roster, and when one that leaves may go.
 
-use super::{Exit, Membership};
+use super::{Exit, Membership, Rest};
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Parcel;
@@ -12,7 +12,7 @@ use crate::params;
 use crate::params::{QUIET_BATCH, WINDOW};
 use crate::replica::Replica;
 use crate::timeouts;
-use crate::types::{Cause, Contact, PeerId, Phase, Round};
+use crate::types::{Cause, Contact, PeerId, Phase, Round, Time};
 
 impl Membership {
     pub fn contact(&self) -> Contact {
@@ -26,6 +26,32 @@ impl Membership {
 
     pub fn is_leaving(&self) -> bool {
         self.leaving
+    }
+
+    pub fn rest(&self) -> Option<Rest> {
+        self.rest
+    }
+
+    /// Begins to leave for a while, unless it is leaving already.
+    pub fn suspend(&mut self, now: Time) {
+        if !self.leaving {
+            self.leave(now);
+            self.rest = Some(Rest::HandingOver);
+        }
+    }
+
+    /// Nothing keeps this leaver any longer. Returns whether it rests, and so must not stop.
+    pub fn comes_to_rest(&mut self) -> bool {
+        self.rest = self.rest.and(Some(Rest::Resting));
+        self.rest.is_some()
+    }
+
+    /// If its leave was sealed, it now joins again as any member does that finds itself dismissed.
+    pub fn resume(&mut self) {
+        if self.rest.take().is_some() {
+            (self.leaving, self.exit, self.dismissed) = (false, Exit::Listen, None);
+            self.hurry();
+        }
     }
 
     /// Whether it has been live in this run.
