@@ -146,6 +146,19 @@ namespace Murmuration
         internal static extern Code murmuration_poll(void* peer, NativeItem* item);
 
         /// <summary>
+        ///  Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+        ///  later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_suspend", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_suspend(void* peer, ulong tag);
+
+        /// <summary>
+        ///  Has a suspended peer catch up and join again.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_resume", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_resume(void* peer);
+
+        /// <summary>
         ///  Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
         ///  until this thread asks for another. The status says from where it can be used, in `reach`.
         /// </summary>
@@ -693,6 +706,10 @@ namespace Murmuration
         ///  the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
         /// </summary>
         TooOld,
+        /// <summary>
+        ///  its game has suspended it, so that its machine can sleep; resume it to play again
+        /// </summary>
+        Resting,
     }
 
     /// <summary>
@@ -1086,7 +1103,7 @@ namespace Murmuration
         /// </summary>
         State,
         /// <summary>
-        ///  The ban or the change of the settings with `tag` is sealed.
+        ///  The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
         /// </summary>
         Enacted,
     }

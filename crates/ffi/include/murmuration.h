@@ -228,7 +228,7 @@ enum MurmurationKind
   // The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
   // start and after each change. It is no part of the order, so keep it out of the game's rules.
   MURMURATION_KIND_STATE,
-  // The ban or the change of the settings with `tag` is sealed.
+  // The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
   MURMURATION_KIND_ENACTED,
 };
 #ifndef __cplusplus
@@ -336,6 +336,8 @@ enum MurmurationCause
   MURMURATION_CAUSE_DELAYED,
   // the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
   MURMURATION_CAUSE_TOO_OLD,
+  // its game has suspended it, so that its machine can sleep; resume it to play again
+  MURMURATION_CAUSE_RESTING,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -663,6 +665,14 @@ MurmurationCode murmuration_recover(MurmurationPeer *peer,
 
 // Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
 MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);
+
+// Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+// later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+MurmurationCode murmuration_suspend(MurmurationPeer *peer,
+                                    uint64_t tag);
+
+// Has a suspended peer catch up and join again.
+MurmurationCode murmuration_resume(MurmurationPeer *peer);
 
 // Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 // until this thread asks for another. The status says from where it can be used, in `reach`.
