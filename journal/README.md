@@ -81,6 +81,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
 | [1283](1283-migrating-old-folders.md) | Migrating folders of log formats 3, 5 and 6 | Yes |
+| [1284](1284-a-week-among-friends.md) | Suspending a peer, and how many evenings need the owner | Yes |
 
 ## Transport, API and code
 
