@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::change::Slot;
 use crate::params::{self, MAX_SEATS};
 use crate::roster::{Member, Roster};
+use crate::signed_last::SignedLast;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
@@ -238,11 +239,12 @@ pub struct Notary {
     pub scheme: Scheme,
     /// An estimate, from the measurements in [`params`].
     pub spent_us: u64,
+    signed_last: SignedLast,
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0 }
+        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default() }
     }
 
     /// One seat's vote.
@@ -272,14 +274,21 @@ impl Notary {
     }
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
-        self.spent_us += params::check_us(signers.len());
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
-        let groups = signers.chunk_by(Signer::is_like).map(|group| Cosigners {
+        let is_most = |group: &&[Signer]| 2 * group.len() > council.len().max(signers.len());
+        let most = signers.chunk_by(Signer::is_like).find(is_most);
+        let summed = most.and_then(|it| self.signed_last.sum(self.scheme, council, it));
+        let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
-            keys: group.iter().map(|signer| council.key(signer.seat)).collect(),
+            keys: match &summed {
+                Some((key, _)) if is_most(&group) => vec![key],
+                _ => group.iter().map(|signer| council.key(signer.seat)).collect(),
+            },
             times: group[0].times,
-        });
-        self.scheme.verify(&sum.signature, &Vec::from_iter(groups))
+        }));
+        let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
+        self.spent_us += params::check_us(additions.sum());
+        self.scheme.verify(&sum.signature, &groups)
     }
 
     /// Whether a sum is a certificate of a term's council.

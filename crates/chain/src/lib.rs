@@ -41,6 +41,7 @@ pub mod proof;
 pub mod recovery;
 pub mod roster;
 pub mod shares;
+mod signed_last;
 pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
