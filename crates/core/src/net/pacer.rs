@@ -48,10 +48,11 @@ impl Class {
             Frame::Ball(..) => Self::Push,
             Frame::Message(
                 Message::Vote { .. }
-                | Message::Sum(_)
+                | Message::Sum { .. }
                 | Message::Certificate(_)
                 | Message::Admitted(..)
-                | Message::Tardy(..)
+                | Message::CheckSums
+                | Message::Split(..)
                 | Message::Draft(_),
             ) => Self::Vote,
             _ => Self::Control,

@@ -2,19 +2,28 @@
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Header;
+use crate::chain::parcel::{Header, Parcel};
 use crate::context::{Context, REPLY_COST};
+use crate::net::Net;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
-use crate::order::draft;
-use crate::order::draft::Report;
+use crate::order::draft::Waits;
+use crate::order::suggestion;
 use crate::params;
 use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
 use crate::types::{PeerId, Time};
-use crate::wire::{Frame, ListPart, Message, Ping, Pong};
+use crate::wire::{Frame, ListPart, Message, Ping, Pong, Report, ReportKind};
+
+/// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
+const BUSY_ROUNDS: u64 = 5;
+
+fn send_suggestion(net: &mut Net, ledger: &Ledger, to: PeerId, parcel: &Parcel) {
+    let frame = Frame::Message(Message::Submit((0, 0), parcel.bytes.clone()));
+    net.send_frames((to, ledger.roster.address(to)), Some(Class::Control), [frame]);
+}
 
 impl Voting {
     /// Gives up a hub's work if this peer is too short of processor time for it. Others then take it for a
@@ -59,6 +68,7 @@ impl Voting {
 
     /// Admits a publisher's parcel and acknowledges it, unless it is late.
     pub fn on_submission(
+        &self,
         cx: &mut Context,
         (replica, spread): (&mut Replica, &mut Spread),
         from: (PeerId, Option<LinkId>),
@@ -70,10 +80,11 @@ impl Voting {
         if round <= replica.ledger().head {
             return spread.on_late(cx, replica, from.0, header, bytes);
         }
-        if !replica.is_hub(cx.me, round)
-            || name.is_suggestion()
-            || replica.slot(from.0, round) != Some(name.slot)
-        {
+        if name.is_suggestion() {
+            spread.on_ball(cx, replica, from, (0, bytes), &[]);
+            return self.pass_on_suggestion(cx, replica, from.0, header);
+        }
+        if !replica.is_hub(cx.me, round) || replica.slot(from.0, round) != Some(name.slot) {
             return;
         }
         if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
@@ -94,6 +105,40 @@ impl Voting {
         }
     }
 
+    /// Hands a part of this seat's own suggestion to its hub, which is quicker than gossip.
+    pub(super) fn submit_suggestion(&self, net: &mut Net, ledger: &Ledger, parcel: &Parcel) {
+        let (hubs, council) = (&self.exchange.hubs, &ledger.term(parcel.header.round).council);
+        let ranked = hubs.ranked(net, council).into_iter().map(|(_, id)| id);
+        if suggestion::goes_by_hubs(ledger, parcel.header)
+            && let Some(hub) = ranked.into_iter().find(|&id| id != hubs.me)
+        {
+            send_suggestion(net, ledger, hub, parcel);
+        }
+    }
+
+    /// Passes that on, once: from its author to the other hubs, and from anyone to this hub's seats.
+    fn pass_on_suggestion(
+        &self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        header: Header,
+    ) {
+        if replica.is_hub(cx.me, header.round)
+            && let (ledger, _, window) = replica.split()
+            && let Some(open) = window.open_mut(header.round)
+            && let Some(parcel) = open.pool.versions(header.name).next()
+            && suggestion::goes_by_hubs(ledger, header)
+            && open.admissions.passed_on.insert(header.name)
+        {
+            let council = &ledger.term(header.round).council;
+            let hubs = council.hub_ids().filter(|&id| from == parcel.author && id != cx.me);
+            let seats =
+                self.exchange.hubs.subscribers().filter(|&id| council.seat_of(id).is_some());
+            hubs.chain(seats).for_each(|to| send_suggestion(&mut cx.net, ledger, to, parcel));
+        }
+    }
+
     /// Takes another hub's report.
     pub fn on_admitted(
         &mut self,
@@ -111,52 +156,94 @@ impl Voting {
         {
             // Only the names of members are short enough for the parts of a draft.
             report.parcels.retain(|(name, _)| ledger.roster.active(name.slot, round).is_some());
-            if let Some(late) = open.admissions.missed_by(cx.net.now, &report) {
-                self.exchange.hubs.on_late_report(&cx.net, late);
+            let (hubs, council) = (&mut self.exchange.hubs, &ledger.term(round).council);
+            let is_echo = report.kind == ReportKind::Echo;
+            let is_doubted = hubs.is_doubted(cx.net.now, council, (from, is_echo));
+            if let Some(late) =
+                open.admissions.missed_by(cx.net.now, &report).filter(|_| !is_doubted)
+            {
+                hubs.on_late_report(&cx.net, late);
             }
-            self.exchange.hubs.on_report(from, round);
-            let is_doubted = self.exchange.hubs.is_doubted(cx.net.now, from);
+            if !is_echo {
+                hubs.on_report(from, round);
+            }
             open.admissions.on_report(from, is_doubted, report);
+            if open.admissions.has_heard_nearly_all(council) {
+                cx.ticks.by(cx.net.now);
+            }
             cx.ticks.note_traffic(&cx.net);
         }
     }
 
     /// Sends the reports and the drafts that are due.
-    pub fn report_and_draft(&self, cx: &mut Context, replica: &mut Replica) {
+    pub fn report_and_draft(&mut self, cx: &mut Context, replica: &mut Replica) {
         let (ledger, clock, window) = replica.split();
         let net = &mut cx.net;
         let hubs = &self.exchange.hubs;
+        let (current, stride) = (clock.read(net.now).0, net.stride.rounds());
+        if current <= self.busy_round + BUSY_ROUNDS * stride
+            && current.0.is_multiple_of(stride)
+            && let Some(open) = window.open_mut(current)
+        {
+            open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);
+        }
         for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
             let council = &ledger.term(open.round).council;
-            open.admissions.share(net, (ledger, hubs), council);
             let cutoff = clock.end_of(open.round) + params::cutoff(net.round);
+            // The round waits for its last parcel, so the earlier ones can wait for company.
+            if net.now >= cutoff || open.admissions.sharing.is_full() {
+                open.admissions.sharing.pass(net, (ledger, hubs), open.round);
+            }
+            if net.now >= cutoff + net.nearby / 2 + net.round / 5 + net.slack() {
+                open.admissions.make_up(net, (ledger, hubs), open.round);
+            }
             if net.now < cutoff {
                 cx.ticks.by(cutoff);
                 continue;
             }
             open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
-            let waits = draft::waits(net, hubs, council);
-            if let Some((echo, draft)) = waits.filter(|&(_, draft)| net.now < cutoff + draft) {
-                let is_time = net.now >= cutoff + echo;
-                if is_time {
+            let waits = Waits::of(net, hubs, council);
+            if let Some(waits) = waits {
+                let due = cutoff + open.admissions.due(hubs, council, waits);
+                let echo = due.min(cutoff + waits.echo);
+                if net.now >= echo {
                     open.admissions.echo(net, (ledger, hubs), open.round);
                 }
-                cx.ticks.by(cutoff + if is_time { draft } else { echo });
-                continue;
+                if net.now < due {
+                    cx.ticks.by(if net.now < echo { echo } else { due });
+                    continue;
+                }
+                if net.now < cutoff + waits.longest() + net.duration(timeouts::LATE_REPORTS)
+                    && open.admissions.awaits_reports(hubs, (open.round, council))
+                {
+                    continue;
+                }
             }
-            let last_chance = |(_, draft)| cutoff + draft + net.duration(timeouts::LATE_REPORTS);
-            if waits.is_some_and(|it| net.now < last_chance(it))
-                && open.admissions.awaits_reports(hubs, (open.round, council))
-            {
-                continue;
+            if open.admissions.is_busy(council) {
+                self.busy_round = open.round;
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
-            // A hub that hears few of the others would only mislead its seats.
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
                 }
                 parts.into_iter().for_each(|part| open.on_draft(part));
+            }
+        }
+    }
+
+    /// Has its seats give up a draft whose set they will never have, and doubts whoever caused that.
+    pub(super) fn look_for_phantoms(&mut self, cx: &Context, replica: &mut Replica) {
+        let (now, window) = (cx.net.now, replica.split().2);
+        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
+        for open in window.rounds_mut().filter(|it| it.is_stable(now, age)) {
+            let phantoms = open.admissions.take_phantoms(&open.pool);
+            if !phantoms.is_empty() && open.proof.is_none() {
+                self.exchange.give_up_draft(now, open.round);
+                for hub in open.admissions.false_reporters(|it| phantoms.binary_search(it).is_ok())
+                {
+                    self.exchange.hubs.doubt(now + cx.net.time_to_seal(), hub);
+                }
             }
         }
     }
@@ -187,6 +274,8 @@ impl Voting {
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
-        open.admissions.false_reporters(&open.pool).for_each(|hub| hubs.doubt(cx.net.now, hub));
+        let never_came = |&name: &_| open.pool.versions(name).next().is_none();
+        let until = cx.net.now + cx.net.duration(timeouts::DOUBT_REPORTS);
+        open.admissions.false_reporters(never_came).for_each(|hub| hubs.doubt(until, hub));
     }
 }

@@ -24,6 +24,7 @@ use crate::store::record::Votes;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
+use crate::vote::Attempt;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
 const ROUNDS_BEGUN_PER_TICK: usize = 2;
@@ -43,6 +44,8 @@ pub(crate) struct Voting {
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
     resigned_until: Time,
+    /// The latest round in which most hubs had parcels to report.
+    busy_round: Round,
 }
 
 /// What a sum that was sent as a certificate turns out to be.
@@ -62,6 +65,7 @@ impl Voting {
             certified: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
+            busy_round: Round(0),
         }
     }
 
@@ -114,6 +118,10 @@ impl Voting {
         (spread, restart): (&mut Spread, &mut Restart),
         catchup: &Catchup,
     ) {
+        self.look_for_phantoms(cx, replica);
+        for split in self.exchange.take_splits(cx.net.now) {
+            self.on_split(cx, replica, cx.me, split);
+        }
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
         let head_elsewhere = replica.head_elsewhere();
@@ -206,6 +214,7 @@ impl Voting {
                     room -= usize::from(has_begun).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {
+                    self.submit_suggestion(net, ledger, &parcel);
                     spread.push(net, &parcel, ledger);
                 }
             }
@@ -364,7 +373,14 @@ impl Voting {
     }
 
     /// Takes another collector's sum.
-    pub fn on_sum(&mut self, cx: &Context, replica: &Replica, from: PeerId, sum: Arc<Sum>) {
+    pub fn on_sum(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        from: PeerId,
+        sum: Arc<Sum>,
+        is_checked: bool,
+    ) {
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let latest = clock.read(cx.net.now).0 + CLOCK_SLACK_ROUNDS;
         // A large council's sums take much room. In a small one, a seat whose clock is behind needs them.
@@ -373,7 +389,37 @@ impl Voting {
         };
         let open = window.open(sum.statement.round).filter(may_hold);
         if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
-            self.exchange.on_sum(ledger, (from, open.attempt()), sum);
+            self.exchange.on_sum((&cx.net, ledger), (from, open.attempt()), sum, is_checked);
+        }
+    }
+
+    /// Takes another collector's word that it has met a forgery.
+    pub fn on_check_sums(&mut self, cx: &mut Context, ledger: &Ledger, from: PeerId) {
+        if ledger.councils().any(|it| it.seat_of(from).is_some()) {
+            self.exchange.be_careful(cx.net.now);
+        }
+    }
+
+    /// Has this seat give an attempt up at once, on the word of its hub. The rounds that rode with it are split too.
+    pub fn on_split(
+        &self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        (round, attempt): (Round, Attempt),
+    ) {
+        let window = replica.split().2;
+        if (from == cx.me || self.exchange.hubs.is_relied_on(from)) && window.open(round).is_some()
+        {
+            let rides = |it: &Round| {
+                attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
+            };
+            let riders = Vec::from_iter(window.rounds().map(|it| it.round).filter(rides));
+            for round in riders.into_iter().chain([round]) {
+                let seat = window.open_mut(round).and_then(|open| open.seat.as_mut());
+                seat.into_iter().for_each(|seat| seat.on_split(attempt));
+            }
+            cx.ticks.by(cx.net.now);
         }
     }
 

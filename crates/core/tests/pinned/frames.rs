@@ -36,7 +36,7 @@ fn of_the_vote() -> Vec<Message> {
     let list = ListPart { round: ROUND, digest, salt: 77, part: 1, parts: 3, entries };
     vec![
         Message::Vote { vote: sum(), again: true },
-        Message::Sum(sum()),
+        Message::Sum { sum: sum(), is_checked: true },
         Message::Certificate(sum()),
         Message::Proof(sum()),
         Message::AskProofs(ROUND, 0b101),
@@ -45,8 +45,9 @@ fn of_the_vote() -> Vec<Message> {
         Message::AskList(ROUND, digest, 77),
         Message::List(list.clone()),
         Message::Submit((1, 5), Bytes::from_static(b"parcel")),
-        Message::Admitted(ROUND, vec![(NAME, [8; 32])]),
-        Message::Tardy(ROUND, vec![(NAME, [8; 32])]),
+        Message::Admitted(Report::of(ROUND, vec![(NAME, [8; 32])])),
+        Message::CheckSums,
+        Message::Split(ROUND, 1),
         Message::Draft(list),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),

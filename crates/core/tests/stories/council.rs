@@ -15,7 +15,7 @@ fn statements(datagram: &[u8]) -> impl Iterator<Item = Statement> {
     Frame::parse(datagram).filter_map(|frame| match frame.ok()? {
         Frame::Message(
             Message::Vote { vote: sum, .. }
-            | Message::Sum(sum)
+            | Message::Sum { sum, .. }
             | Message::Certificate(sum)
             | Message::Proof(sum),
         ) => Some(sum.statement),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
+    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping, Report,
     SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
@@ -253,7 +253,12 @@ fn a_seat_holds_no_sums_from_other_crews_or_for_rounds_to_come() {
                 let statement =
                     Statement { round, span: Span::ONE, step, digest, ..vote.statement };
                 let sum = Sum { statement, signers: signers.clone(), ..Sum::clone(&vote) };
-                tell(&mut village, liar, to, &Frame::Message(Message::Sum(sum.into())));
+                tell(
+                    &mut village,
+                    liar,
+                    to,
+                    &Frame::Message(Message::Sum { sum: sum.into(), is_checked: true }),
+                );
             }
         });
         allocated.bytes_current
@@ -351,7 +356,7 @@ fn a_hub_cannot_keep_filling_the_drafts_with_parcels_that_do_not_exist() {
         let round = round_under_way(village);
         let phantom = |it: u32| (ParcelId { slot: Slot(it % 64), index: 1 + it / 64 }, [0xbd; 32]);
         for some in Vec::from_iter((0..2000).map(phantom)).chunks(26) {
-            let report = Frame::Message(Message::Admitted(round, some.to_vec()));
+            let report = Frame::Message(Message::Admitted(Report::of(round, some.to_vec())));
             hubs[1..].iter().for_each(|&hub| tell(village, hubs[0], hub, &report));
         }
     };

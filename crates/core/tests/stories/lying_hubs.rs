@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use murmuration_core::Round;
 use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Slot};
+use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Report, Slot};
 
 use crate::forgery::{hand_over, hello, make_up, round_under_way, tell};
 use crate::village::{Village, identity};
@@ -126,7 +126,7 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
         if std::mem::replace(&mut last, round) != round {
             for (&hub, some) in hubs.iter().flat_map(|it| names.chunks(26).map(move |of| (it, of)))
             {
-                let report = Message::Admitted(round, some.to_vec());
+                let report = Message::Admitted(Report::of(round, some.to_vec()));
                 tell(village, hubs[0], hub, &Frame::Message(report));
             }
         }
@@ -208,7 +208,12 @@ fn one_hub_that_reports_long_names_cannot_make_the_others_overflow_a_datagram() 
     let name = |it: u32| (ParcelId { slot: Slot(u32::MAX - it), index: 200 }, [7; 32]);
     let (names, round) = (Vec::from_iter((0..180).map(name)), round_under_way(&mut village, 0));
     for (&hub, some) in hubs.iter().flat_map(|it| names.chunks(26).map(move |of| (it, of))) {
-        tell(&mut village, hubs[0], hub, &Frame::Message(Message::Admitted(round, some.to_vec())));
+        tell(
+            &mut village,
+            hubs[0],
+            hub,
+            &Frame::Message(Message::Admitted(Report::of(round, some.to_vec()))),
+        );
     }
     village.run(1.0);
     assert_eq!(emptied.take(), 0);

@@ -38,7 +38,7 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
         };
         let votes = Vec::from_iter(votes.into_iter().map(sign));
         let sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
-        tally.add_sum(Part::new(&council, from, Arc::new(sum), false).unwrap());
+        tally.add_sum(Part::new(&council, from, Arc::new(sum), Trust::Vouched).unwrap());
     }
     let certificate = tally.certificate(&council, &mut notary);
     assert!(tally.forgers.is_empty());
