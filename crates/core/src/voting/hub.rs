@@ -2,13 +2,11 @@
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Header, Parcel};
+use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
-use crate::net::Net;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft::Waits;
-use crate::order::suggestion;
 use crate::params;
 use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
@@ -19,11 +17,6 @@ use crate::wire::{Frame, ListPart, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
-
-fn send_suggestion(net: &mut Net, ledger: &Ledger, to: PeerId, parcel: &Parcel) {
-    let frame = Frame::Message(Message::Submit((0, 0), parcel.bytes.clone()));
-    net.send_frames((to, ledger.roster.address(to)), Some(Class::Control), [frame]);
-}
 
 impl Voting {
     /// Gives up a hub's work if this peer is too short of processor time for it. Others then take it for a
@@ -68,7 +61,6 @@ impl Voting {
 
     /// Admits a publisher's parcel and acknowledges it, unless it is late.
     pub fn on_submission(
-        &self,
         cx: &mut Context,
         (replica, spread): (&mut Replica, &mut Spread),
         from: (PeerId, Option<LinkId>),
@@ -80,11 +72,10 @@ impl Voting {
         if round <= replica.ledger().head {
             return spread.on_late(cx, replica, from.0, header, bytes);
         }
-        if name.is_suggestion() {
-            spread.on_ball(cx, replica, from, (0, bytes), &[]);
-            return self.pass_on_suggestion(cx, replica, from.0, header);
-        }
-        if !replica.is_hub(cx.me, round) || replica.slot(from.0, round) != Some(name.slot) {
+        if !replica.is_hub(cx.me, round)
+            || name.is_suggestion()
+            || replica.slot(from.0, round) != Some(name.slot)
+        {
             return;
         }
         if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
@@ -102,40 +93,6 @@ impl Voting {
             cx.net.counters.admitted_parcels += 1;
             let acknowledgement = [Frame::Have(round, vec![name])];
             cx.net.send_frames((from.0, None), Some(Class::Vote), acknowledgement);
-        }
-    }
-
-    /// Hands a part of this seat's own suggestion to its hub, which is quicker than gossip.
-    pub(super) fn submit_suggestion(&self, net: &mut Net, ledger: &Ledger, parcel: &Parcel) {
-        let (hubs, council) = (&self.exchange.hubs, &ledger.term(parcel.header.round).council);
-        let ranked = hubs.ranked(net, council).into_iter().map(|(_, id)| id);
-        if suggestion::goes_by_hubs(ledger, parcel.header)
-            && let Some(hub) = ranked.into_iter().find(|&id| id != hubs.me)
-        {
-            send_suggestion(net, ledger, hub, parcel);
-        }
-    }
-
-    /// Passes that on, once: from its author to the other hubs, and from anyone to this hub's seats.
-    fn pass_on_suggestion(
-        &self,
-        cx: &mut Context,
-        replica: &mut Replica,
-        from: PeerId,
-        header: Header,
-    ) {
-        if replica.is_hub(cx.me, header.round)
-            && let (ledger, _, window) = replica.split()
-            && let Some(open) = window.open_mut(header.round)
-            && let Some(parcel) = open.pool.versions(header.name).next()
-            && suggestion::goes_by_hubs(ledger, header)
-            && open.admissions.passed_on.insert(header.name)
-        {
-            let council = &ledger.term(header.round).council;
-            let hubs = council.hub_ids().filter(|&id| from == parcel.author && id != cx.me);
-            let seats =
-                self.exchange.hubs.subscribers().filter(|&id| council.seat_of(id).is_some());
-            hubs.chain(seats).for_each(|to| send_suggestion(&mut cx.net, ledger, to, parcel));
         }
     }
 

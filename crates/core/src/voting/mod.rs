@@ -214,7 +214,6 @@ impl Voting {
                     room -= usize::from(has_begun).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {
-                    self.submit_suggestion(net, ledger, &parcel);
                     spread.push(net, &parcel, ledger);
                 }
             }
