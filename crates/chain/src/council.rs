@@ -284,7 +284,8 @@ impl Notary {
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
         let is_most = |group: &&[Signer]| 2 * group.len() > council.len().max(signers.len());
         let most = signers.chunk_by(Signer::is_like).find(is_most);
-        let summed = most.and_then(|it| self.signed_last.sum(self.scheme, council, it));
+        let keys = most.unwrap_or_default().iter().map(|it| (it.seat, council.key(it.seat)));
+        let summed = self.signed_last.sum(self.scheme, &Vec::from_iter(keys));
         let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
             keys: match &summed {

@@ -31,7 +31,7 @@ const CORE: Levels = &[
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate", "hub_lot"],
+    &["params", "numbering", "gate", "hub_lot", "signed_last"],
     &["change", "census"],
     &["parcel", "roster"],
     &["sum", "recovery", "shares"],
