@@ -1,6 +1,7 @@
 //! Plain values, which know nothing of the protocol.
 
 mod account;
+mod batch;
 pub mod bls;
 mod cause;
 pub mod codec;
@@ -19,13 +20,13 @@ mod version;
 mod world;
 
 pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
+pub(crate) use self::batch::all_signed;
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
 pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
-pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
 pub use self::roll::{Roll, Shortfall, Survivor};
 pub use self::settings::{Amendment, Settings};

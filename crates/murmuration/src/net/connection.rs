@@ -46,6 +46,8 @@ pub struct Connection {
     pub far: Option<Far>,
     /// Whether the dialler's pass asked for our relay.
     pub is_client: bool,
+    /// Whether its link has had another open connection beside it.
+    pub has_rival: bool,
     /// Who passed the certificate check, once the connection is open.
     pub guest: Option<Guest>,
     /// Where the far end said that our knock came from, if we dialled.
@@ -77,6 +79,7 @@ impl Connection {
             path,
             far,
             is_client: false,
+            has_rival: false,
             guest: None,
             sees_us_at: None,
             created: now,

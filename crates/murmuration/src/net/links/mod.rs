@@ -18,6 +18,7 @@ use quinn_proto::{
     ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming,
 };
 use rustls::pki_types::CertificateDer;
+use smallvec::SmallVec;
 
 use self::dials::Attempt;
 use super::backoff::Backoff;
@@ -72,7 +73,7 @@ pub enum Lack {
 #[derive(Default)]
 struct Link {
     /// The newest, or the one that the far end chose, is last.
-    open: Vec<ConnectionHandle>,
+    open: SmallVec<[ConnectionHandle; 2]>,
     /// Handshakes that we have started.
     dials: Vec<ConnectionHandle>,
     attempts: Vec<Attempt>,
@@ -85,7 +86,9 @@ struct Link {
     held: VecDeque<Bytes>,
 }
 
-type Connections = HashMap<ConnectionHandle, Box<Connection>>;
+/// We number the handles, and nobody can choose a name, so these need no costly hash.
+type Connections = foldhash::HashMap<ConnectionHandle, Connection>;
+type Channels = foldhash::HashMap<Name, ConnectionHandle>;
 
 impl Link {
     fn best(&self, now: Instant, connections: &Connections) -> Option<ConnectionHandle> {
@@ -125,7 +128,7 @@ pub struct Links {
     ipv6_hints: VecDeque<(Path, SocketAddr)>,
     is_relay: bool,
     connections: Connections,
-    channels: HashMap<Name, ConnectionHandle>,
+    channels: Channels,
     early: VecDeque<(Name, Path, BytesMut)>,
     /// When it may next say that it does not know a channel.
     next_unknown: Instant,
@@ -166,8 +169,8 @@ impl Links {
             own_ipv6: None,
             ipv6_hints: VecDeque::new(),
             is_relay,
-            connections: HashMap::new(),
-            channels: HashMap::new(),
+            connections: Connections::default(),
+            channels: Channels::default(),
             early: VecDeque::new(),
             next_unknown: now,
             links: HashMap::new(),
@@ -183,7 +186,7 @@ impl Links {
 
     /// Every connection, open or not.
     pub fn connections(&self) -> impl Iterator<Item = &Connection> {
-        self.connections.values().map(|connection| &**connection)
+        self.connections.values()
     }
 
     /// The host at the far end of a link's newest connection.
@@ -293,7 +296,7 @@ impl Links {
         }
         let config = Some(self.settings.answering(purpose));
         if let Ok((handle, quic)) = self.endpoint.accept(incoming, now, &mut self.buffer, config) {
-            let mut connection = Box::new(Connection::new(now, quic, path, None));
+            let mut connection = Connection::new(now, quic, path, None);
             connection.is_client = is_client;
             self.connections.insert(handle, connection);
             self.follow_up(now, handle);
@@ -393,6 +396,9 @@ impl Links {
             connection.send(now, &datagram);
         }
         self.unflushed.push(handle);
+        for open in &link.open {
+            self.connections.entry(*open).and_modify(|it| it.has_rival = link.open.len() > 1);
+        }
         if link.open.len() > CONNECTIONS_PER_LINK {
             let stalest = link.open.iter().copied().min_by_key(|open| self.connections[open].used);
             self.close(now, stalest.expect("there are several"));
@@ -442,6 +448,7 @@ impl Links {
         };
         self.news.extend(datagrams.map(|bytes| News::Datagram { from: far, bytes }));
         if let (Far::Peer(id), Kind::Data) = (far, kind)
+            && connection.has_rival
             && self.id > id
             && let Some(link) = self.links.get_mut(&far)
             && let Some(at) = link.open.iter().position(|&open| open == handle)
@@ -489,7 +496,7 @@ impl Links {
         }
         self.endpoint.handle_event(handle, EndpointEvent::drained());
         let Some(link) = connection.far.and_then(|far| self.links.get_mut(&far)) else { return };
-        link.open.retain(|&open| open != handle);
+        link.open.retain(|&mut open| open != handle);
         link.dials.retain(|&dial| dial != handle);
         if connection.opened.is_none() {
             self.stats.datagrams_dropped += link.give_up(now, &self.connections);
