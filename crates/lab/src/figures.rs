@@ -22,6 +22,12 @@ pub struct Figures {
     pub accepted_share: f64,
     /// The share of them that were accepted and never refused.
     pub unrefused_share: f64,
+    /// The calls accepted, for each second of the scope.
+    pub accepted_per_s: u64,
+    /// The share of the refused calls that waited over a round to be told so.
+    pub slowly_refused_share: f64,
+    /// The longest that a call waited to be refused.
+    pub slowest_refusal_ms: u64,
     /// Calls at healthy peers that were neither accepted nor refused within 40 rounds of a try.
     pub hung_calls: u64,
     /// Pairs of an accepted event and a peer that was healthy from the call to the deadline.

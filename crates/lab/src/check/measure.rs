@@ -41,6 +41,9 @@ impl<'a> View<'a> {
         let accepted = at_healthy().filter(|call| call.accepted.is_some()).count() as u64;
         let healthy_calls = at_healthy().count() as u64;
         let unrefused = at_healthy().filter(|call| call.accepted.is_some() && call.refusals == 0);
+        let refusals = || at_healthy().filter(|it| it.refusals > 0).map(|it| it.refused_after);
+        let round = self.case.history.scenario.world.round_ms();
+        let slowly_refused = refusals().filter(|&after| after > round).count();
         let owed = self.owed();
         Figures {
             calls: calls().count() as u64,
@@ -49,6 +52,9 @@ impl<'a> View<'a> {
             calls_at_healthy_peers: healthy_calls,
             accepted_share: accepted as f64 / healthy_calls.max(1) as f64,
             unrefused_share: unrefused.count() as f64 / healthy_calls.max(1) as f64,
+            accepted_per_s: accepted * 1000 / self.window.len().max(1) as u64,
+            slowly_refused_share: slowly_refused as f64 / refusals().count().max(1) as f64,
+            slowest_refusal_ms: refusals().max().unwrap_or(0).into(),
             hung_calls: calls().filter(|call| self.case.hung(call)).count() as u64,
             owed_pairs: owed.pairs,
             violations,

@@ -118,6 +118,8 @@ pub struct CallRecord {
     pub tries: u8,
     /// How many tries were refused.
     pub refusals: u8,
+    /// How long after it was first made the first refusal came.
+    pub refused_after: Millis,
     /// Whether its first try was refused because the peer was not live.
     pub found_not_live: bool,
     /// When it was first accepted, and the [`fingerprint`] of the receipt.

@@ -201,6 +201,9 @@ impl Recorder {
             // A refusal speaks for one try, and says nothing of an earlier one that is still open.
             Answer::Refused | Answer::NotLive => {
                 record.found_not_live |= answer == Answer::NotLive && record.tries == 1;
+                if record.refusals == 0 {
+                    record.refused_after = now.saturating_sub(record.made);
+                }
                 record.refusals += 1;
                 let latest = record.unanswered.iter().rposition(|made| in_time.contains(made));
                 latest.map(|latest| record.unanswered.remove(latest));

@@ -35,6 +35,12 @@ impl Report {
             figures.unrefused_share * 100.0,
             figures.hung_calls
         );
+        let admission = format!(
+            "{} calls/s accepted; {:.1}% of the refusals took over a round, and the slowest {} ms",
+            figures.accepted_per_s,
+            figures.slowly_refused_share * 100.0,
+            figures.slowest_refusal_ms
+        );
         let misses = format!(
             "{} of {} owed pairs; {} never delivered, {} lost gaps",
             figures.misses, figures.owed_pairs, figures.never_delivered, figures.lost_gaps
@@ -49,6 +55,7 @@ impl Report {
             ("worlds", figures.worlds.to_string()),
             ("calls", calls),
             ("healthy calls", healthy_calls),
+            ("admission", admission),
             ("misses", misses),
             ("latency", format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")),
             ("unstruck", format!("p99 {unstruck} ms, from and to the peers that no fault strikes")),
