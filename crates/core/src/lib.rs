@@ -26,6 +26,7 @@
 //!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
 //!    a few listeners (`spread/parcels.rs`).
 //! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
+//!    Ask the parent again for any *batch* whose number is missing (`gossip/batches.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
 //! precommit to its log before it sends it. Hubs add the votes up (`council/exchange.rs`).

@@ -45,7 +45,7 @@ impl Class {
         match frame {
             Frame::ProbeAck(..) => Self::ProbeAck,
             Frame::Ball(0, _) | Frame::Message(Message::Chunk(_)) => Self::Answer,
-            Frame::Ball(..) => Self::Push,
+            Frame::Ball(..) | Frame::Batch(_) => Self::Push,
             Frame::Message(
                 Message::Vote { .. }
                 | Message::Sum(_)

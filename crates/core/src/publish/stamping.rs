@@ -164,6 +164,8 @@ impl Publishing {
         let is_excused = !replica.clock().uncertainty(net.now).is_zero() || net.is_sluggish();
         if outcome == Outcome::LeftOut
             && spread.gossip().ingress.is_in_use()
+            // Gossip would cost a congested world more still.
+            && !self.admission.is_congested()
             && (!is_excused || self.publisher.has_missed_twice())
         {
             spread.bypass_hubs(net);
@@ -178,8 +180,13 @@ impl Publishing {
     }
 
     /// Works out how much it may take. Call this once a round.
-    pub fn review(&mut self, net: &Net, stream: Stream, ledger: &Ledger) {
-        self.admission.review(net, stream, ledger);
+    pub fn review(&mut self, cx: &Context, stream: Stream, replica: &Replica) {
+        let in_time = cx.timing.stable_age + cx.net.round.mul_f64(SPARE_FLIGHT_ROUNDS);
+        let is_overdue = |end| cx.net.now.since(end) > in_time;
+        let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
+        let overdue_bytes = overdue.map(|open| open.pool.bytes()).sum();
+        let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
+        self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
     }
 
     /// Refuses the calls that have expired, and signs those that are due.

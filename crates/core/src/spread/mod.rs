@@ -115,6 +115,11 @@ impl Spread {
         self.gossip.send_own(net, (ledger, hubs));
     }
 
+    /// Pushes new parcels to this peer's children, and asks its parent for what was lost. Call this in every tick.
+    pub fn tend_tree(&mut self, net: &mut Net) {
+        self.gossip.tree.tick(net);
+    }
+
     /// The first of those parcels that no hub has acknowledged in time.
     pub fn take_overdue(&mut self, net: &Net) -> Option<Header> {
         self.gossip.ingress.overdue(net)

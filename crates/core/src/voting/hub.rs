@@ -76,9 +76,20 @@ impl Voting {
         {
             return;
         }
-        if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
+        let late = cx.net.now.since(replica.clock().end_of(round) + params::cutoff(cx.net.round));
+        if !late.is_zero() {
             cx.net.counters.dropped_over_limit += 1;
-            return Spread::turn_away(replica, from.0, header, bytes);
+            if late > 2 * params::cutoff(cx.net.round) {
+                return Spread::turn_away(replica, from.0, header, bytes);
+            }
+            // A nearer hub has most likely admitted it, and some feeders count on this one for their copies.
+            spread.on_ball(cx, replica, from, (0, bytes), &[]);
+            if let Some(open) = replica.open_mut(round)
+                && let Some(parcel) = open.pool.spreadable(name).filter(|it| it.bytes == bytes)
+            {
+                open.admissions.pass_on(parcel, share);
+            }
+            return;
         }
         let hubs = usize::from(share.1).max(LEAST_COPIES);
         let reach = replica.ledger().roster.listed().div_ceil(params::GOSSIPED_ONE_IN * hubs);

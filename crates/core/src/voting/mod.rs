@@ -174,15 +174,8 @@ impl Voting {
                 .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
-            // Rounds wait for seats, so those ask elsewhere sooner.
-            let slack = if open.seat.is_some() { net.round / 4 } else { net.round };
-            // What a parent has pushed may still be in the modem.
-            let slack = slack + net.inbound_queue() + net.slack() * 2;
-            let pushed_by = spread
-                .gossip()
-                .tree
-                .lag_if_fed(net)
-                .map(|lag| clock.end_of(round) + timing.farthest + lag + slack);
+            let patience = spread.gossip().tree.patience(net);
+            let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
             open.pool.awaits_replay = relies_on_replay;

@@ -124,6 +124,8 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         Frame::Ball(200, b"parcel"),
         Frame::Have(ROUND, vec![NAME]),
         Frame::Want(ROUND, vec![NAME]),
+        Frame::Batch(300),
+        Frame::Resend(300),
         Frame::Probe(1, 4),
         Frame::ProbeAck(1, 0x1234),
     ]
