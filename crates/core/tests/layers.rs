@@ -31,12 +31,12 @@ const CORE: Levels = &[
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate"],
+    &["params", "numbering", "gate", "hub_lot"],
     &["change", "census"],
     &["parcel", "roster"],
     &["sum", "recovery", "shares"],
     &["council", "histories"],
-    &["proof", "draw", "small_councils", "snapshots"],
+    &["proof", "draw", "small_councils", "snapshots", "version"],
     &["block"],
     &["keys"],
     &["ledger"],

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
-    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
-    PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
-    Time, VoteSecret, Watermark, World,
+    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LedgerVersion, LogIndex,
+    Output, Peer, PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared,
+    Snapshot, Ticket, Time, VoteSecret, Watermark, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -85,6 +85,8 @@ pub struct Village {
     pub more_contacts: Vec<usize>,
     /// Gives the peers other vote keys than their own, for a history that somebody has made up.
     pub counterfeit: bool,
+    /// The peers that next start as a later release.
+    pub updated: BTreeSet<usize>,
     /// The peers that have no vote key.
     pub followers: BTreeSet<usize>,
     /// The peers whose vote keys were lost or erased, and that have made new ones.
@@ -142,6 +144,7 @@ impl Village {
             tapped: Vec::new(),
             more_contacts: Vec::new(),
             counterfeit: false,
+            updated: BTreeSet::new(),
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
@@ -162,13 +165,23 @@ impl Village {
     /// A world that was founded with all its peers, on strong lines. Beyond 64 peers it has hubs that
     /// draft and trees that feed. The `seed` draws the hubs.
     pub fn on_strong_lines(size: usize, seed: u8, prepare: impl FnOnce(&mut Self)) -> Self {
+        Self::founded((LedgerVersion::NEWEST, Line::Strong), size, seed, prepare)
+    }
+
+    /// The same, in any version and on any lines.
+    pub fn founded(
+        (version, line): (LedgerVersion, Line),
+        size: usize,
+        seed: u8,
+        prepare: impl FnOnce(&mut Self),
+    ) -> Self {
         let mut village = Self::with_settings(0, prepare);
         let founder = |index| {
             let key = Scheme::Insecure.key(identity(index).vote_secret().expect("it votes"));
-            (contact(index, &village.moved), key, Line::Strong)
+            (contact(index, &village.moved), key, line)
         };
         let founders = Vec::from_iter((0..size).map(founder));
-        let disks = Peer::genesis(&village.world, &founders, [seed; 32]);
+        let disks = Peer::genesis_in(version, &village.world, &founders, [seed; 32]);
         village.houses.extend(disks.into_iter().map(|disk| House { disk, ..House::default() }));
         village.addresses.extend((0..size).map(|index| (identity(index).id(), index)));
         village.serial = 1;
@@ -218,9 +231,9 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        house.peer = Some(
-            Peer::simulated(config, self.shared.clone(), recovered, seed, now).expect("it starts"),
-        );
+        let start = if self.updated.contains(&index) { Peer::updated } else { Peer::simulated };
+        house.peer =
+            Some(start(config, self.shared.clone(), recovered, seed, now).expect("it starts"));
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
             peer.check_log(watermark);
         }
@@ -344,7 +357,7 @@ impl Village {
             let mut peers = houses.filter_map(|(index, house)| Some((index, house.peer.as_ref()?)));
             let is_settled = |(index, peer): (usize, &Peer)| {
                 let status = peer.status(self.time_at(index));
-                let all_sit = status.members <= self.world.council.seats.into();
+                let all_sit = status.members <= peer.settings().seats.into();
                 status.phase == Phase::Live
                     && (status.council.seated || !all_sit || self.followers.contains(&index))
             };
