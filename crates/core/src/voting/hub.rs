@@ -151,9 +151,6 @@ impl Voting {
             if net.now >= cutoff || open.admissions.sharing.is_full() {
                 open.admissions.sharing.pass(net, (ledger, hubs), open.round);
             }
-            if net.now >= cutoff + net.nearby / 2 + net.round / 5 + net.slack() {
-                open.admissions.make_up(net, (ledger, hubs), open.round);
-            }
             if net.now < cutoff {
                 cx.ticks.by(cutoff);
                 continue;
@@ -163,6 +160,9 @@ impl Voting {
             if let Some(waits) = waits {
                 let due = cutoff + open.admissions.due(hubs, council, waits);
                 let echo = due.min(cutoff + waits.echo);
+                if net.now >= echo.min(cutoff + waits.near) {
+                    open.admissions.make_up(net, (ledger, hubs), open.round);
+                }
                 if net.now >= echo {
                     open.admissions.echo(net, (ledger, hubs), open.round);
                 }
