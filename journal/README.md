@@ -443,3 +443,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [993](993-two-more-ways-around-a-held-round.md) A pause, or one round that was fetched again, ended the wait for held rounds
 - [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
 - [995](995-a-pause-uses-up-the-wait-for-held-rounds.md) A pause uses up the wait for held rounds
+- [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out

@@ -68,10 +68,13 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    /// Keeps a collector's sum, unless it has sent a larger one.
+    /// Keeps a collector's sum, unless it has sent a larger one. Its checked sum may be the smaller, for want of forged votes.
     pub fn add_sum(&mut self, part: Part) {
         match self.sums.iter_mut().find(|known| known.from == part.from) {
             Some(known) if known.signers.len() <= part.signers.len() => *known = part,
+            Some(known) if (known.trust, part.trust) == (Trust::Hearsay, Trust::Vouched) => {
+                *known = part
+            }
             Some(_) => {}
             None => self.sums.push(part),
         }

@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use murmuration_core::Round;
-use murmuration_core::vote::Digest;
+use murmuration_core::vote::{Digest, Step};
 use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Report, Slot};
 
 use crate::forgery::{hand_over, hello, make_up, round_under_way, tell};
@@ -217,4 +218,68 @@ fn one_hub_that_reports_long_names_cannot_make_the_others_overflow_a_datagram() 
     }
     village.run(1.0);
     assert_eq!(emptied.take(), 0);
+}
+
+/// The hubs nearest a publisher drop its parcels, and one of them acknowledges each.
+#[test]
+fn one_acknowledgement_from_hubs_that_drop_every_parcel_does_not_keep_a_publisher_from_gossiping() {
+    let (mut village, _, others) = town();
+    let (publisher, dropped) = (others[0], Rc::new(RefCell::new(Vec::new())));
+    let noted = dropped.clone();
+    village.forger = Some(Box::new(move |_, to, frame| {
+        if let Frame::Message(Message::Submit((place, _), bytes)) = frame {
+            noted.borrow_mut().extend((*place == 0).then(|| (to, Header::peek(bytes).unwrap())));
+            *frame = Frame::Have(Round(0), Vec::new());
+        }
+    }));
+    mean_wait(&mut village, publisher, |village| {
+        for (hub, header) in dropped.take() {
+            tell(village, hub, publisher, &Frame::Have(header.round, vec![header.name]));
+        }
+    });
+}
+
+/// A seat signs falsely, and gives that vote to every hub. Half of the peers are far away.
+/// Returns the wait for an event, in ms.
+fn wait_after_one_false_vote(forges: bool, step: Step) -> u64 {
+    let (mut village, hubs, others) = town();
+    village
+        .far
+        .extend(hubs.iter().chain(&others).step_by(2).map(|&it| (it, Duration::from_millis(50))));
+    village.run(10.0);
+    let (liar, vote) = (others[1], Rc::new(RefCell::new(Vec::new())));
+    let noted = vote.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let Frame::Message(Message::Vote { vote, .. }) = frame
+            && (from, vote.statement.step, forges) == (liar, step, true)
+        {
+            let signature = postcard::from_bytes(&[&[7][..], &[0; 47]].concat()).unwrap();
+            std::sync::Arc::make_mut(vote).signature = signature;
+            noted.borrow_mut().push(vote.clone());
+        }
+    }));
+    let began = village.now;
+    let ticket = village.publish(others[0], "a trade").unwrap();
+    while !village.houses[others[0]].answers.contains_key(&ticket) {
+        village.run(0.001);
+        for (vote, &hub) in vote.take().iter().flat_map(|it| hubs.iter().map(move |hub| (it, hub)))
+        {
+            tell(
+                &mut village,
+                liar,
+                hub,
+                &Frame::Message(Message::Vote { vote: vote.clone(), again: false }),
+            );
+        }
+    }
+    village.now.since(began).as_millis() as u64
+}
+
+#[test]
+fn a_false_vote_at_every_hub_costs_little_more_than_a_round_trip() {
+    let usual = wait_after_one_false_vote(false, Step::Prevote);
+    for step in [Step::Prevote, Step::Precommit] {
+        let slowed = wait_after_one_false_vote(true, step);
+        assert!(slowed < usual + 300, "{slowed} ms, and {usual} without the liar");
+    }
 }
