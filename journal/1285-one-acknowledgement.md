@@ -9,3 +9,7 @@ answered, it never turned to gossip. The count is now cleared only by a parcel t
 A false vote at every hub cost a call 47 to 70 ms even before this, so the loss did not show in a whole world.
 
 **Tests.** `lying_hubs::one_acknowledgement…`, which fails without the fix; `lying_hubs::a_false_vote…`; and `a_hubs_checked_sum_replaces…`.
+
+**Open.** A hub is doubted if a *name* that it reported never comes, so a false *hash* for a true name goes unpunished. Among 66 peers, calls took 293 ms with no liar, and 322 with one that reported a name of no parcel.
+They took 653 ms if it misreported its own parcel, and 666 if it listed a false version of an honest one 26 times, which outvotes the true reports. Nearly every round was then contested.
+Judging by the hash would let a publisher with two versions have honest hubs doubted, and was not tried. The test is `known_issue_a_hub_that_reports_a_false_version…`.

@@ -283,3 +283,25 @@ fn a_false_vote_at_every_hub_costs_little_more_than_a_round_trip() {
         assert!(slowed < usual + 300, "{slowed} ms, and {usual} without the liar");
     }
 }
+
+/// It reports a false hash, and then hands over a parcel of that name.
+#[test]
+#[should_panic(expected = "without the liar")]
+fn known_issue_a_hub_that_reports_a_false_version_is_never_doubted_and_slows_every_round() {
+    let (mut village, hubs, others) = town();
+    let (usual, liar) = (mean_wait(&mut village, others[0], |_| {}), identity(hubs[0]));
+    let slot = village.with(0, |peer, _| peer.slot_of(liar.id())).unwrap();
+    let (name, mut last) = (ParcelId { slot, index: 0 }, Round(0));
+    let slowed = mean_wait(&mut village, others[0], |village| {
+        let round = round_under_way(village, hubs[0]);
+        if std::mem::replace(&mut last, round) != round {
+            let report =
+                Frame::Message(Message::Admitted(Report::of(round, vec![(name, [7; 32])])));
+            hubs[1..].iter().for_each(|&hub| tell(village, hubs[0], hub, &report));
+            let header = Header { round: round - 1, name, sequence: 9, fraction: 0 };
+            let parcel = Parcel::sign(&village.world.id(), &liar, header, &[]);
+            hand_over(village, hubs[0], &hubs[1..], &parcel);
+        }
+    });
+    assert!(slowed < usual * 3 / 2, "{slowed} ms, and {usual} without the liar");
+}
