@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::{Parcel, ParcelId};
+use crate::chain::parcel::Parcel;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
 use crate::net::pacer::{ANSWER_BACKLOG, Class, RELAY_BACKLOG};
@@ -79,12 +79,12 @@ impl Sharing {
         net: &mut Net,
         world: (&Ledger, &Hubs),
         round: Round,
-        reporters: impl Fn(ParcelId) -> usize,
+        reporters: impl Fn(&Parcel) -> usize,
     ) {
         let mut rare = std::mem::take(&mut self.passed);
         // A publisher may have claimed more hubs than it used, so the bound is this hub's own.
         rare.retain(|it| {
-            reporters(it.parcel.header.name) + FEEDER_COPIES <= it.places.min(INGRESS_HUBS)
+            reporters(&it.parcel) + FEEDER_COPIES <= it.places.min(INGRESS_HUBS)
                 && net.backlog() < RELAY_BACKLOG
         });
         send(net, world, (round, &rare), |turn| turn >= FEEDER_COPIES);

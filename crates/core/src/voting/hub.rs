@@ -6,7 +6,7 @@ use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
-use crate::order::draft::Waits;
+use crate::order::draft::{Waits, has_not_come};
 use crate::params;
 use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
@@ -197,7 +197,7 @@ impl Voting {
             let phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
                 self.exchange.give_up_draft(now, open.round);
-                for hub in open.admissions.false_reporters(|it| phantoms.binary_search(it).is_ok())
+                for hub in open.admissions.false_reporters(|it| phantoms.binary_search(&it).is_ok())
                 {
                     self.exchange.hubs.doubt(now + cx.net.time_to_seal(), hub);
                 }
@@ -231,7 +231,7 @@ impl Voting {
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
-        let never_came = |&name: &_| open.pool.versions(name).next().is_none();
+        let never_came = |parcel| has_not_come(&open.pool, parcel);
         let until = cx.net.now + cx.net.duration(timeouts::DOUBT_REPORTS);
         open.admissions.false_reporters(never_came).for_each(|hub| hubs.doubt(until, hub));
     }

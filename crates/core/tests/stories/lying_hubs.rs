@@ -286,8 +286,7 @@ fn a_false_vote_at_every_hub_costs_little_more_than_a_round_trip() {
 
 /// It reports a false hash, and then hands over a parcel of that name.
 #[test]
-#[should_panic(expected = "without the liar")]
-fn known_issue_a_hub_that_reports_a_false_version_is_never_doubted_and_slows_every_round() {
+fn a_hub_that_reports_a_false_version_is_doubted() {
     let (mut village, hubs, others) = town();
     let (usual, liar) = (mean_wait(&mut village, others[0], |_| {}), identity(hubs[0]));
     let slot = village.with(0, |peer, _| peer.slot_of(liar.id())).unwrap();
