@@ -11,4 +11,5 @@ pub(crate) mod pool;
 pub(crate) mod proximity;
 pub(crate) mod push;
 pub(crate) mod repair;
+pub(crate) mod surge;
 pub(crate) mod tree;

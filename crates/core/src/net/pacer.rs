@@ -53,6 +53,7 @@ impl Class {
                 | Message::Admitted(..)
                 | Message::CheckSums
                 | Message::Split(..)
+                | Message::Surge(_)
                 | Message::Draft(_),
             ) => Self::Vote,
             _ => Self::Control,

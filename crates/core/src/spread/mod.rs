@@ -93,6 +93,11 @@ impl Spread {
         self.proximity.on_neighbours(net, ledger, me, from, peers);
     }
 
+    /// Takes a warning that the stream has multiplied.
+    pub fn on_surge(&mut self, net: &mut Net, world: (&Ledger, &Hubs), from: PeerId, rate: u8) {
+        self.gossip.surge.on_warning(net, world, from, rate);
+    }
+
     /// Looks for a flood in the open rounds. Returns whether seats may differ on whose parcels are barred.
     pub fn watch(
         &mut self,

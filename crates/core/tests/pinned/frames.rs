@@ -48,6 +48,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::Admitted(Report::of(ROUND, vec![(NAME, [8; 32])])),
         Message::CheckSums,
         Message::Split(ROUND, 1),
+        Message::Surge(170),
         Message::Draft(list),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
