@@ -300,8 +300,11 @@ impl Ledger {
     /// a new council leaves the rest of the trees as they are.
     pub fn may_follow_feeders(&self, member: PeerId) -> bool {
         let places = (FEEDER_FOLLOWERS * FEEDERS) as u64;
+        // In so small a world all the strong lines may be hubs and feeders.
+        let has_room_for_all = self.roster.listed() as u64 <= places / 2;
         self.roster.find(member).is_some_and(|(_, it)| {
-            it.line == Line::Strong && it.lot() / (u64::MAX / self.roster.listed() as u64) < places
+            (it.line == Line::Strong || has_room_for_all)
+                && it.lot() / (u64::MAX / self.roster.listed() as u64) < places
         })
     }
 

@@ -167,3 +167,30 @@ impl Inflow {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::PeerId;
+
+    /// What a child asks for within a second, if batches of these numbers come a millisecond apart.
+    fn asked(numbers: &[u16]) -> Vec<u16> {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        let parent = net.open(PeerId([1; 32]));
+        let mut inflow = Inflow::new(parent, numbers[0]);
+        for step in 1..1000 {
+            net.now = net.now + Duration::from_millis(1);
+            numbers.get(step).into_iter().for_each(|&it| inflow.on_batch(net.now, it));
+            inflow.chase(&mut net);
+        }
+        let number = |frame| if let Ok(Frame::Resend(it)) = frame { Some(it) } else { None };
+        Frame::parse(&net[parent].outbox).filter_map(number).collect()
+    }
+
+    #[test]
+    fn a_lost_batch_is_asked_for_twice_and_one_that_was_overtaken_or_passed_over_never() {
+        assert_eq!(asked(&[65534, 65535, 1, 2]), [0, 0]);
+        assert!(asked(&[1, 4, 3, 2]).is_empty());
+        assert!(asked(&[1, 1000, 1001]).is_empty());
+    }
+}

@@ -5,6 +5,7 @@
 //! the hubs ([`ingress`]) and down a [`tree`]. Whatever both miss is fetched by [`repair`].
 
 pub(crate) mod batches;
+pub(crate) mod children;
 pub(crate) mod ingress;
 pub(crate) mod neighbours;
 pub(crate) mod pool;

@@ -260,7 +260,7 @@ impl Spread {
     /// Sends a child a batch again, at once.
     pub fn on_resend(&self, cx: &mut Context, from: LinkId, number: u16) {
         let (child, net) = (cx.net[from].peer, &mut cx.net);
-        if let Some(batch) = self.gossip.tree.sent(number).filter(|_| net[from].child)
+        if let Some(batch) = self.gossip.tree.children.sent(from, number)
             && cx.rate_limits.urgent.grant(net, child, batch.bytes + PACKET_OVERHEAD_BYTES)
             && net.backlog() < ANSWER_BACKLOG
         {
