@@ -266,3 +266,22 @@ fn known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign() {
         assert_eq!(hung_calls_between(&history, None, None), 0, "calls hang on seed {seed}");
     });
 }
+
+/// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.
+#[test]
+#[ignore = "it prints figures, and takes minutes"]
+fn print_the_latency_between_healthy_peers_while_a_fifth_are_starved() {
+    for (share, seed) in [0.05, 0.1].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        let text = format!(
+            "seed = {seed}\npeers = 160\nseconds = 16\ncalm_s = 4\nchurn.per_minute = 0\n\
+            [[fault]]\nname = 'starved'\nat_s = 0\non.peers = {:?}\ndo.jump_wall_clock_s = 1",
+            Vec::from_iter((0..160).step_by(5))
+        );
+        let famine = Famine { share, starved: (0..160).step_by(5).collect() };
+        let history = run(&Scenario::parse(&text).unwrap(), &famine, 4);
+        let [all, settled] = [2.0, 6.0].map(|from_s| between(&history, from_s, 16.0));
+        assert_eq!(all.violations, 0);
+        let [all, settled] = [all, settled].map(|it| it.latency_ms.unstruck_p99);
+        println!("{share} of a core, seed {seed}: p99 {all} ms, and {settled} after the first 4 s");
+    }
+}
