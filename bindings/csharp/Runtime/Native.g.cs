@@ -16,6 +16,9 @@ namespace Murmuration
 
 
 
+        [UnmanagedFunctionPointer(CallingConvention.Cdecl)]
+        internal delegate byte* murmuration_game_shell_delegate(byte* order);
+
 
 
         /// <summary>
@@ -177,6 +180,15 @@ namespace Murmuration
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_stop", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_stop(void* peer);
+
+        /// <summary>
+        ///  A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
+        ///  Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
+        ///  until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
+        ///  verb `check` needs no `peer`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_game", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_game(void* peer, byte* verb, byte* request, murmuration_game_shell_delegate shell, byte** answer);
 
         /// <summary>
         ///  Stops the peer, if it has not left, as a crash would. Its port and directory are then free.

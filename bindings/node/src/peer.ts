@@ -96,13 +96,16 @@ export async function repair(dataDir: string): Promise<number | undefined> {
   return (await openBridge()({ call: "repair", data_dir: dataDir })).ok?.stands;
 }
 
+/** What a `Session` needs of its peer. */
+export let internals: (peer: Peer) => { call: Call; isEnding: boolean; watch(): void };
+
 /**
  * A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. With
  * `await using`, it leaves the world at the end of the block.
  */
 export class Peer implements AsyncDisposable {
   /** Resolves when the peer has stopped, with a sentence that says why. */
-  readonly stopped: Promise<string>;
+  stopped!: Promise<string>;
   readonly #call: Call;
   readonly #nextKey = numberedKeys();
   #streams = 0;
@@ -114,7 +117,17 @@ export class Peer implements AsyncDisposable {
     readonly id: string,
   ) {
     this.#call = call;
-    this.stopped = call({ call: "stopped" }).then(({ ok }) => {
+    this.#watch();
+  }
+
+  static {
+    internals = (peer) => ({ call: peer.#call, isEnding: peer.#ending, watch: () => peer.#watch() });
+  }
+
+  /** A session that has repaired the peer has started it again, and calls this too. */
+  #watch(): void {
+    if (running.has(this)) return;
+    this.stopped = this.#call({ call: "stopped" }).then(({ ok }) => {
       running.delete(this);
       return ok;
     });
@@ -140,7 +153,7 @@ export class Peer implements AsyncDisposable {
   async *states(signal?: AbortSignal): AsyncGenerator<State, void> {
     try {
       for (let last; ; ) {
-        const { ok } = await this.#call({ call: "next_state", last }, { signal });
+        const { ok }: { ok?: State } = await this.#call({ call: "next_state", last }, { signal });
         if (!ok) return;
         last = [ok.state, ok.cause];
         yield ok;
@@ -287,24 +300,31 @@ export class Peer implements AsyncDisposable {
 /** A peer whose bridge is garbage-collected stops, so running ones are kept here. */
 const running = new Set<Peer>();
 
-type Call = (
-  request: Record<string, unknown>,
-  extra?: Abortable & { data?: Uint8Array },
-) => Promise<{ ok: any; data: Buffer }>;
+export interface Call {
+  (request: Record<string, unknown>, extra?: Abortable & { data?: Uint8Array }): Promise<{ ok: any; data: Buffer }>;
+  /** A call of the game layer, which gives the shell its orders meanwhile. */
+  game(verb: string, request: unknown, shell: (order: string) => string): any;
+}
 
-function openBridge(): Call {
+export function openBridge(): Call {
   const bridge = new (loadNative().Bridge)();
-  return async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
+  const call: Call = async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
     signal?.throwIfAborted();
     const [json, data] = await untilAborted(bridge.call(JSON.stringify(request), bytes), signal);
-    const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
-    if (error === "given_up") throw new GivenUp(message, stands);
-    if (error === "lost") throw new Lost(message, through);
-    if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
-    if (error === "stopped") throw new Stopped(message, cause ?? "left");
-    if (error) throw new Refused(error, message, retry_after_ms);
-    return { ok, data };
+    return { ok: unpack(json, request.key), data };
   };
+  call.game = (verb, request, shell) => unpack(bridge.game(verb, JSON.stringify(request), shell));
+  return call;
+}
+
+function unpack(json: string, key?: unknown): any {
+  const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
+  if (error === "given_up") throw new GivenUp(message, stands);
+  if (error === "lost") throw new Lost(message, through);
+  if (error === "unknown") throw Object.assign(new Unknown(error, message), { key });
+  if (error === "stopped") throw new Stopped(message, cause ?? "left");
+  if (error) throw new Refused(error, message, retry_after_ms);
+  return ok;
 }
 
 function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {

@@ -1,6 +1,7 @@
 """Tickets, codes and changes of state."""
 
 import asyncio
+import re
 import signal
 import socket
 import subprocess
@@ -70,7 +71,7 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
     page = (Path(__file__).parents[3] / "docs/tutorial.md").read_text()
     source = page.split("```python\n")[1].split("```")[0]
     assert len(source.splitlines()) < 50
-    source = source.replace('rules="market 1"', f'rules="market 1", listen="{HERE}"')
+    source = re.sub(r"(folder|True})\)", rf'\1, listen="{HERE}")', source)
     games: list[subprocess.Popen[str]] = []
 
     def start(*arguments: str) -> "subprocess.Popen[str]":
@@ -99,7 +100,7 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
             game.communicate()
             assert game.returncode == 0
         ann = start("ann")
-        assert shown(ann, "buys") == trade
+        assert "You have 23 coins" in shown(ann, "Type")
 
         # Bob's terminal closes, and Ann plays on. Then she crashes, and he is told why he waits.
         bob = start("bob", ticket)

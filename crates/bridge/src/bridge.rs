@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
 use murmuration::{Bytes, Node, OwnerKey, Position};
+use murmuration_game::shell::{Shell, Slot};
 use serde::Serialize;
 use serde_json::json;
 
@@ -27,7 +28,8 @@ pub struct Answer {
 
 /// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
 pub struct Bridge {
-    node: Arc<OnceLock<Node>>,
+    node: Arc<Mutex<Option<Node>>>,
+    session: Slot,
     streams: Mutex<HashMap<u64, Stream>>,
     waiter: ThreadPool,
 }
@@ -37,7 +39,12 @@ impl Bridge {
     pub fn new() -> std::io::Result<Self> {
         let waiter =
             ThreadPool::builder().pool_size(1).name_prefix("murmuration-bridge").create()?;
-        Ok(Self { node: Arc::default(), streams: Mutex::default(), waiter })
+        Ok(Self {
+            node: Arc::default(),
+            session: Slot::default(),
+            streams: Mutex::default(),
+            waiter,
+        })
     }
 
     /// Makes a call, such as `{"call": "publish", "key": "k"}` with the payload as `data`.
@@ -55,10 +62,19 @@ impl Bridge {
         });
     }
 
+    /// Makes a call of the game layer: `open`, `call`, `close` or `check`. The `shell` is given its orders
+    /// meanwhile, on this thread. The answer is `{"ok": ...}`, or a [`Problem`].
+    pub fn game(&self, verb: &str, request: &str, shell: Shell<'_>) -> String {
+        match self.session.call(&self.node, verb, request, shell) {
+            Ok(json) => format!(r#"{{"ok":{json}}}"#),
+            Err(error) => answer(&Problem::from(error)).json,
+        }
+    }
+
     /// Hands a request to the peer at once, and returns the wait for its outcome.
     fn begin(&self, request: Request, data: Bytes) -> Result<BoxFuture<'static, Outcome>, Problem> {
         let not_started = || Problem::new("not_started", "start the peer first");
-        let node = self.node.get().cloned().ok_or_else(not_started);
+        let node = lock(&self.node).clone().ok_or_else(not_started);
         Ok(match request {
             Request::CreateWorld { path, settings } => {
                 async move { ok(create_world(&path, settings)?) }.boxed()
@@ -71,7 +87,10 @@ impl Bridge {
                 async move {
                     let node = Node::start(options.options()?).map_err(Problem::of)?;
                     let id = node.id().to_string();
-                    place.set(node).map_err(|_| bad_request("this peer was started before"))?;
+                    match &mut *lock(&place) {
+                        Some(_) => Err(bad_request("this peer was started before"))?,
+                        free => *free = Some(node),
+                    }
                     ok(id)
                 }
                 .boxed()
@@ -144,6 +163,7 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::GameChanged { seen } => self.session.changed(seen).map(ok).boxed(),
             Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
             Request::Stop => node?.stop().map(ok).boxed(),
             Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
@@ -151,15 +171,19 @@ impl Bridge {
     }
 
     fn streams(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {
-        self.streams.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.streams)
     }
 }
 
 impl Drop for Bridge {
     fn drop(&mut self) {
         // Calls that are still open hold handles, which would keep the peer running.
-        drop(self.node.get().map(Node::stop));
+        drop(lock(&self.node).as_ref().map(Node::stop));
     }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn status(node: &Node) -> Outcome {

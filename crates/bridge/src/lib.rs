@@ -2,7 +2,7 @@
 //!
 //! The daemon's HTTP API and the packages for Python and Node.js share the JSON defined here, so a
 //! new kind of [`Item`] reaches all three at once. The packages embed a peer through
-//! [`Bridge::call`], their only native function, so a new call needs no native code in either.
+//! [`Bridge::call`] and [`Bridge::game`], their only native functions, so a new call needs no native code in either.
 //!
 //! ```
 //! use murmuration_bridge::Bridge;

@@ -75,6 +75,10 @@ pub(crate) enum Request {
         roll: RollReport,
         owner_key: PathBuf,
     },
+    /// Answers once the session should be updated again.
+    GameChanged {
+        seen: u64,
+    },
     Leave,
     Stop,
     Stopped,

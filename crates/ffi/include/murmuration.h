@@ -1,7 +1,7 @@
 // Murmuration for C: one peer inside your game, on threads of its own.
 //
 // Start a peer, publish whenever you like, and call murmuration_poll every frame until it returns
-// MURMURATION_CODE_EMPTY. Nothing calls back, and only start, leave, stop and free block.
+// MURMURATION_CODE_EMPTY. Only murmuration_game calls back, and only start, leave, stop and free block.
 //
 // Strings are UTF-8 and end in NUL. The library copies what you pass in. A pointer that you pass is
 // either valid or NULL; a NULL that is not allowed is an error, never a crash. Any thread may call,
@@ -676,6 +676,16 @@ MurmurationCode murmuration_leave(MurmurationPeer *peer);
 // Stops the peer at once, as a crash would, and returns when its port and directory are free. Another
 // thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_stop(MurmurationPeer *peer);
+
+// A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
+// Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
+// until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
+// verb `check` needs no `peer`.
+MurmurationCode murmuration_game(MurmurationPeer *peer,
+                                 const char *verb,
+                                 const char *request,
+                                 const char *(*shell)(const char *order),
+                                 const char **answer);
 
 // Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
 // `peer` may be NULL.

@@ -34,7 +34,8 @@ fn the_csharp_declarations_match_the_code() {
         .csharp_namespace("Murmuration")
         .csharp_class_name("Native")
         .csharp_dll_name("murmuration_ffi")
-        // Unity's compiler and Mono's lack `nuint`.
+        // Unity's compiler and Mono's lack `nuint` and function pointers.
+        .csharp_use_function_pointer(false)
         .csharp_use_nint_types(false)
         .csharp_type_rename(|name| match name.as_str() {
             "Options" | "Item" | "Status" | "Showdown" | "WorldSettings" => format!("Native{name}"),

@@ -55,14 +55,16 @@ pub use murmuration_core::{
     Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
     Date, Desync, Event, EventId, Gap, HistoryId, LinkStatus, MAX_CERTIFICATE_LIFE,
     MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp, Validity,
-    World,
+    Position, Refused, Rejected, Roll, Round, Shortfall, Signature, Status, Survivor, Timestamp,
+    Validity, World,
 };
 
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::secret_file::write_whole;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
 pub use net::reach::Reach;

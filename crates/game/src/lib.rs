@@ -1,0 +1,48 @@
+//! A multiplayer game from its state and rules alone. `docs/game-layer.md` is the guide.
+//!
+//! A game implements [`Rules`], and a [`Session`] does the rest: it applies every player's moves in the
+//! world's order, runs timers, takes and fetches snapshots, and gets across gaps, desyncs and recoveries.
+//! Its own player's moves happen exactly once, even through a crash.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `envelope`, `record`, `replica` | What every peer computes alike from the stream |
+//! | `outbox`, `sender` | The player's moves, on the disk and on their way |
+//! | `engine`, `restore`, `prediction` | Keeping a replica in step with a peer |
+//! | `host` | All that those ask of a game, in any language |
+//! | `rules`, `native`, `session` | A game in Rust |
+//! | [`shell`] | A game in another language |
+//! | `check` | The check for determinism |
+
+#![forbid(unsafe_code)]
+
+mod check;
+mod context;
+mod engine;
+mod envelope;
+mod error;
+mod host;
+mod native;
+mod news;
+mod outbox;
+mod prediction;
+mod record;
+mod replica;
+mod restore;
+mod rules;
+mod sender;
+mod session;
+pub mod shell;
+mod signal;
+
+pub use check::{Checked, Script, check_determinism, player};
+pub use context::{Context, Illegal};
+pub use error::GameError;
+pub use news::{MoveId, News, Outcome, Wait};
+pub use record::SNAPSHOT_STEP;
+pub use rules::{Patch, Patched, Rules, Versions};
+pub use session::Session;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/game-layer.md")]
+struct Guide;

@@ -1,0 +1,94 @@
+//! News as JSON.
+
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::orders::vetted;
+use crate::{MoveId, News, Outcome, Wait};
+
+#[derive(Serialize)]
+pub(super) struct Update<'a> {
+    /// The signal's count before the work.
+    pub seen: u64,
+    pub position: u64,
+    pub time_ms: u64,
+    pub is_ready: bool,
+    pub unsettled: usize,
+    pub news: Vec<NewsReport<'a>>,
+}
+
+#[derive(Serialize)]
+pub(super) struct OutcomeReport<'a> {
+    /// It is null if the outcome is forgotten.
+    ok: Option<bool>,
+    reason: Option<&'a str>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum NewsReport<'a> {
+    Move {
+        position: u64,
+        account: &'a str,
+        value: Option<&'a RawValue>,
+        outcome: OutcomeReport<'a>,
+    },
+    Settled {
+        id: MoveId,
+        value: Option<&'a RawValue>,
+        outcome: OutcomeReport<'a>,
+    },
+    Joined {
+        account: String,
+    },
+    Left {
+        account: String,
+    },
+    Told {
+        value: Option<&'a RawValue>,
+    },
+    Patched {
+        value: u32,
+    },
+    Loaded {
+        position: u64,
+    },
+    Waiting {
+        cause: Wait,
+        value: &'a str,
+    },
+    Ready,
+}
+
+impl<'a> From<&'a Outcome> for OutcomeReport<'a> {
+    fn from(outcome: &'a Outcome) -> Self {
+        match outcome {
+            Outcome::Taken => Self { ok: Some(true), reason: None },
+            Outcome::Illegal(reason) => Self { ok: Some(false), reason: Some(reason) },
+            Outcome::Forgotten => Self { ok: None, reason: Some("the outcome is no longer known") },
+        }
+    }
+}
+
+impl<'a> From<&'a News> for NewsReport<'a> {
+    fn from(news: &'a News) -> Self {
+        match news {
+            News::Move { position, account, json, outcome, .. } => Self::Move {
+                position: position.0,
+                account,
+                value: vetted(json),
+                outcome: outcome.into(),
+            },
+            News::Settled { id, json, outcome } => {
+                Self::Settled { id: *id, value: vetted(json), outcome: outcome.into() }
+            }
+            News::Presence { player, joined: true } => Self::Joined { account: player.to_string() },
+            News::Presence { player, joined: false } => Self::Left { account: player.to_string() },
+            News::Told(json) => Self::Told { value: serde_json::from_slice(json).ok() },
+            News::Patched(version) => Self::Patched { value: *version },
+            News::Loaded(position) => Self::Loaded { position: position.0 },
+            News::Waiting(cause, words) => Self::Waiting { cause: *cause, value: words },
+            News::Ready => Self::Ready,
+        }
+    }
+}
