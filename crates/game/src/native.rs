@@ -1,10 +1,9 @@
-//! Hosts a game in Rust. It undoes a rule by bringing an older copy of the state up to date.
+//! Hosts a game in Rust. It undoes a rule that panics by bringing an older copy of the state up to date.
 
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::host::{Call, Host, Occasion, Refusal};
-use crate::rules::Undone;
 use crate::{GameError, Versions};
 
 /// The spare copy is at most this many rules behind.
@@ -21,11 +20,11 @@ pub(crate) struct Native<G> {
     pub guessed: Option<(G, Trail)>,
 }
 
-fn attempt(state: &mut impl Versions, at: &mut Occasion, call: &Call) -> Result<(), Undone> {
+fn attempt(state: &mut impl Versions, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
     catch_unwind(AssertUnwindSafe(|| state.run(at, call))).unwrap_or_else(|panic| {
         let words =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        Err((Refusal::Failed(words.unwrap_or("it panicked").into()), true))
+        Err(Refusal::Failed(words.unwrap_or("it panicked").into()))
     })
 }
 
@@ -57,13 +56,14 @@ impl<G: Versions> Host for Native<G> {
     }
 
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError> {
-        let (refusal, is_spoilt) = attempt(&mut self.state, at, call).err().unzip();
+        let refusal = attempt(&mut self.state, at, call).err();
+        let has_panicked = matches!(refusal, Some(Refusal::Failed(_)));
         let (spare, trail) = &mut self.spare;
         trail.extend(refusal.is_none().then(|| (at.fresh(), call.clone())));
-        if is_spoilt == Some(true) || trail.len() >= MAX_LAG {
+        if has_panicked || trail.len() >= MAX_LAG {
             retrace(spare, &std::mem::take(trail));
         }
-        if is_spoilt == Some(true) {
+        if has_panicked {
             self.state.clone_from(spare);
         }
         Ok(refusal)
@@ -76,9 +76,10 @@ impl<G: Versions> Host for Native<G> {
 
     fn guess(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError> {
         let (guessed, trail) = self.guessed.as_mut().expect("a rebase comes first");
-        let (refusal, is_spoilt) = attempt(guessed, at, call).err().unzip();
+        let refusal = attempt(guessed, at, call).err();
+        let has_panicked = matches!(refusal, Some(Refusal::Failed(_)));
         trail.extend(refusal.is_none().then(|| (at.fresh(), call.clone())));
-        if is_spoilt == Some(true) {
+        if has_panicked {
             guessed.clone_from(&self.state);
             retrace(guessed, trail);
         }

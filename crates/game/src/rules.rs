@@ -10,8 +10,8 @@ use crate::{Context, Illegal};
 
 /// A game's whole state, and its rules.
 ///
-/// A rule may use only the state and its [`Context`]: no clock, dice or `HashMap`. One that fails or panics
-/// leaves the state as it was. [`check_determinism`](crate::check_determinism) tests that.
+/// A rule may use only the state and its [`Context`]: no clock, dice or `HashMap`. One that panics
+/// is undone, at the cost of a clone. [`check_determinism`](crate::check_determinism) tests that.
 #[expect(unused_variables, reason = "the names are for those who implement it")]
 pub trait Rules: Clone + Default + Serialize + DeserializeOwned {
     /// What a player can do. It travels as JSON.
@@ -21,14 +21,11 @@ pub trait Rules: Clone + Default + Serialize + DeserializeOwned {
     /// See [`Patch`].
     const VERSION: u32 = 1;
 
-    /// Refuses a move before anything changes. That is free, while a refusal from [`apply`](Self::apply)
-    /// costs a clone of the state.
-    fn check(&self, ctx: &Context<Self::Timer>, action: &Self::Move) -> Result<(), Illegal> {
-        Ok(())
-    }
+    /// Decides whether a move is legal. It cannot change the state, so a refusal has nothing to undo.
+    fn check(&self, ctx: &Context<Self::Timer>, action: &Self::Move) -> Result<(), Illegal>;
 
-    /// Makes any player's move.
-    fn apply(&mut self, ctx: &mut Context<Self::Timer>, action: Self::Move) -> Result<(), Illegal>;
+    /// Makes a legal move of any player.
+    fn apply(&mut self, ctx: &mut Context<Self::Timer>, action: Self::Move);
 
     /// Runs once, at the world's beginning.
     fn start(&mut self, ctx: &mut Context<Self::Timer>) {}
@@ -59,9 +56,6 @@ pub enum Patched<Old, New> {
     New(New),
 }
 
-/// A refusal, and whether the state may have changed before it.
-pub type Undone = (Refusal, bool);
-
 /// What a session can play: any [`Rules`], or several that are [`Patched`].
 pub trait Versions: Clone + Serialize {
     /// A move of any of the versions.
@@ -74,7 +68,7 @@ pub trait Versions: Clone + Serialize {
     #[doc(hidden)]
     fn load(version: u32, saved: Option<&[u8]>) -> postcard::Result<Self>;
     #[doc(hidden)]
-    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Undone>;
+    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal>;
     /// The state, once the world plays by the last version.
     fn newest(&self) -> Option<&Self::Newest>;
 }
@@ -98,14 +92,14 @@ impl<R: Rules> Versions for R {
         saved.map_or_else(|| Ok(Self::default()), postcard::from_bytes)
     }
 
-    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Undone> {
-        let malformed = |_| (Refusal::Malformed, false);
+    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
+        let malformed = |_| Refusal::Malformed;
         with_context(at, |ctx| {
             match call {
                 Call::Move(json) => {
                     let action = serde_json::from_slice(json).map_err(malformed)?;
-                    self.check(ctx, &action).map_err(|it| (Refusal::Illegal(it.0), false))?;
-                    self.apply(ctx, action).map_err(|it| (Refusal::Illegal(it.0), true))?;
+                    self.check(ctx, &action).map_err(|it| Refusal::Illegal(it.0))?;
+                    self.apply(ctx, action);
                 }
                 Call::Timer(json) => {
                     self.timer(ctx, serde_json::from_slice(json).map_err(malformed)?)
@@ -144,7 +138,7 @@ impl<Old: Versions, New: Patch<Old::Newest>> Versions for Patched<Old, New> {
         }
     }
 
-    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Undone> {
+    fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<(), Refusal> {
         match self {
             Self::Old(old) => match (call, old.newest()) {
                 (Call::Migrate, Some(old)) => {

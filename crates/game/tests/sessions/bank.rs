@@ -17,7 +17,7 @@ pub struct Bank {
 #[derive(Serialize, Deserialize)]
 pub enum Move {
     Pay(u32),
-    PayThenRefuse,
+    Steal,
     PayThenPanic,
     RingEvery(u64, u32),
     Auction(u64),
@@ -39,15 +39,18 @@ impl Rules for Bank {
     type Move = Move;
     type Timer = Timer;
 
-    fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) -> Result<(), Illegal> {
+    fn check(&self, _: &Context<Timer>, action: &Move) -> Result<(), Illegal> {
+        if matches!(action, Move::Steal) { Err("no".into()) } else { Ok(()) }
+    }
+
+    fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) {
         match action {
             Move::Pay(coins) => self.paid.entry(ctx.account.clone()).or_default().push(coins),
-            Move::PayThenRefuse | Move::PayThenPanic => {
-                self.apply(ctx, Move::Pay(666))?;
-                self.apply(ctx, Move::RingEvery(1, 1))?;
+            Move::Steal | Move::PayThenPanic => {
+                self.apply(ctx, Move::Pay(666));
+                self.apply(ctx, Move::RingEvery(1, 1));
                 ctx.tell("a lie");
-                assert!(matches!(action, Move::PayThenRefuse), "planted");
-                return Err("no".into());
+                panic!("planted");
             }
             Move::RingEvery(ms, times) => {
                 ctx.after(Duration::from_millis(ms), Timer::Ring(ms, times))
@@ -56,7 +59,6 @@ impl Rules for Bank {
                 ctx.showdown("lot", [Duration::from_millis(ms); 2], [], Timer::Close)
             }
         }
-        Ok(())
     }
 
     fn timer(&mut self, ctx: &mut Context<Timer>, timer: Timer) {
@@ -88,7 +90,11 @@ impl Rules for Bank2 {
     type Timer = Timer;
     const VERSION: u32 = 2;
 
-    fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) -> Result<(), Illegal> {
+    fn check(&self, ctx: &Context<Timer>, action: &Move) -> Result<(), Illegal> {
+        self.bank.check(ctx, action)
+    }
+
+    fn apply(&mut self, ctx: &mut Context<Timer>, action: Move) {
         self.taken += 1;
         self.bank.apply(ctx, action)
     }

@@ -20,15 +20,18 @@ impl Rules for Faulty {
     type Move = String;
     type Timer = ();
 
-    fn apply(&mut self, _: &mut Context, fault: String) -> Result<(), Illegal> {
+    fn check(&self, _: &Context, _: &String) -> Result<(), Illegal> {
+        Ok(())
+    }
+
+    fn apply(&mut self, _: &mut Context, fault: String) {
         self.cache += 1;
         match fault.as_str() {
-            "clock" => self.seen = SystemTime::UNIX_EPOCH.elapsed()?.as_secs(),
+            "clock" => self.seen = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(),
             "hash order" => self.set.extend(0..100),
             "cache" => self.seen = self.cache,
             _ => {}
         }
-        Ok(())
     }
 }
 
@@ -50,7 +53,7 @@ fn a_script_has_timers_showdowns_and_patches() {
     let (ann, second) = (player("ann"), Duration::from_secs(1));
     let start = || Script::<Patched<Bank, Bank2>>::default();
     let script = start().play(ann, &Patched::Old(Move::RingEvery(300, 9))).wait(second).activate();
-    let checked = check_determinism(&script.play(ann, &Patched::New(Move::PayThenRefuse))).unwrap();
+    let checked = check_determinism(&script.play(ann, &Patched::New(Move::Steal))).unwrap();
     assert_eq!(checked.outcomes, [Outcome::Taken, Outcome::Illegal("no".into())]);
     let new = checked.state.newest().unwrap();
     assert_eq!((new.bank.rung.len(), new.since, new.taken), (3, (2, 0), 0));

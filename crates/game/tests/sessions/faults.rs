@@ -81,7 +81,7 @@ fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
     let mut bob: Player = world.start("bob", Some(ann.node()));
     until!(ann, bob => bob.game.is_ready());
     bob.pay([1]);
-    bob.game.play(&Move::PayThenRefuse).unwrap();
+    bob.game.play(&Move::Steal).unwrap();
     let (path, at_the_crash) = (outbox_of(&bob), fs::read(outbox_of(&bob)).unwrap());
     until!(ann, bob => bob.game.unsettled() == 0);
     bob.crash();

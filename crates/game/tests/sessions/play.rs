@@ -21,7 +21,7 @@ fn a_move_that_is_illegal_malformed_or_panics_changes_nothing_anywhere() {
     for noise in [&b""[..], b"{", b"\xfe\x01\x05\x09\x00\x00\x00", b"\"Close\"", b"{\"Pay\": -1}"] {
         until!(=> bob.node().publish(noise).wait().is_ok());
     }
-    for action in [Move::Pay(1), Move::PayThenRefuse, Move::PayThenPanic, Move::Pay(2)] {
+    for action in [Move::Pay(1), Move::Steal, Move::PayThenPanic, Move::Pay(2)] {
         bob.game.play(&action).unwrap();
     }
     until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
@@ -73,7 +73,7 @@ fn a_players_own_moves_are_predicted_at_once_and_each_only_once() {
     for coins in 0..100 {
         let before = ann.game.state().clone();
         ann.pay([coins]);
-        ann.game.play(&Move::PayThenRefuse).unwrap();
+        ann.game.play(&Move::Steal).unwrap();
         bob.pay([coins]);
         assert!(ann.game.predicted().paid[&account].iter().copied().eq(0..=coins));
         assert_eq!(*ann.game.state(), before);
