@@ -104,6 +104,10 @@ static class Sessions
         Check(refused.Result.Reason == "no" && bob.State.Paid.Values.SequenceEqual(UpTo(300)), "each move happens once");
         Fails(() => bob.Play("Pay", "much"), "no [Move]");
 
+        ann.ShowTentative();
+        Until(() => bob.Update() != null && bob.Play("Pay", Of(0)) != null && ann.Update().Any(it => it.Type == "tentative")
+            && ((Bank)ann.PredictedOfAnyVersion).Paid.Count > ((Bank)ann.StateOfAnyVersion).Paid.Count);
+
         var activated = ann.Activate("ann/world.toml.owner-key");
         Until(() => ann.Update() != null && activated.IsCompleted);
         Check(ann.State.Total == 299 * 150 && ann.Predicted.Total == ann.State.Total, "the state is migrated");

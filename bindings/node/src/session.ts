@@ -15,7 +15,9 @@ export interface Outcome {
 
 /** One thing that has happened. `docs/game-layer.md` describes each type. */
 export type News =
-  | { type: "move"; position: number; account: string; value: unknown; outcome: Outcome }
+  | { type: "move"; position: number; event: string; account: string; value: unknown; outcome: Outcome }
+  | { type: "tentative"; event: string; account: string; value: unknown }
+  | { type: "withdrawn"; event: string }
   | { type: "settled"; id: number; value: unknown; outcome: Outcome }
   | { type: "joined" | "left"; account: string }
   | { type: "told"; value: any }
@@ -79,6 +81,11 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
   /** The state with the moves that are on their way, to draw. */
   get predicted(): G {
     return this.#shell.states[Number(this.#ask("call", "predict"))];
+  }
+
+  /** Predicts other players' moves too, from when they arrive. */
+  showTentative(isWanted = true): void {
+    this.#ask("call", { show_tentative: isWanted });
   }
 
   /** Makes the move of that name. */

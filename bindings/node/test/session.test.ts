@@ -141,6 +141,18 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.deepEqual(bob.state.paid, ann.state.paid);
   });
 
+  test("another player's move shows before it is final", async (t) => {
+    const at = folder(t);
+    await using ann = new Session(await Peer.start({ dataDir: at("ann"), listen, host: { voters: ["host"] } }), Bank);
+    await using bob = new Session(await Peer.start({ dataDir: at("bob"), listen, ticket: await ann.peer.ticket() }), Bank);
+    ann.showTentative();
+    while (ann.predicted.paid[bob.account]?.length === ann.state.paid[bob.account]?.length) {
+      bob.moves.pay(1);
+      await sleep(10, undefined, { signal: t.signal });
+    }
+    await ann.until(() => ann.predicted.paid[bob.account]?.length === ann.state.paid[bob.account]?.length);
+  });
+
   test("two programs play the market, which is little but its rules", async (t) => {
     const glue = readFileSync("examples/market.ts", "utf8").replace(/class Market.*?\n}\n/s, "");
     assert(glue.split("\n").filter((line) => line).length <= 20);

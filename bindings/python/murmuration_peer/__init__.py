@@ -7,8 +7,8 @@ A `Session` plays a `Game` on a peer.
 from ._check import Checked, Script, check_determinism, player
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
-from ._options import Options, Settings
-from ._peer import Peer, States, Stream, create_world, repair
+from ._options import CurrentSettings, Options, Settings, SettingsChange
+from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
 from ._rules import Context, Game, Illegal, Reveal, move
 from ._session import Move, News, Outcome, Session
@@ -47,6 +47,7 @@ __all__ = [
     "Client",
     "ClientStream",
     "Context",
+    "CurrentSettings",
     "Cursor",
     "Desync",
     "Event",
@@ -77,6 +78,7 @@ __all__ = [
     "Script",
     "Session",
     "Settings",
+    "SettingsChange",
     "Showdown",
     "Snapshot",
     "State",
@@ -88,9 +90,11 @@ __all__ = [
     "Stream",
     "Time",
     "Unknown",
+    "certify",
     "check_determinism",
     "create_world",
     "move",
+    "peer_id",
     "player",
     "repair",
 ]

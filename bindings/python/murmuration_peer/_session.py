@@ -45,7 +45,7 @@ class News:
     """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
 
     type: Literal[
-        "move", "settled", "joined", "left", "told", "patched", "loaded", "waiting", "ready"
+        "move", "tentative", "withdrawn", "settled", "joined", "left", "told", "patched", "loaded", "waiting", "ready"
     ]
     value: Any = None
     outcome: Outcome | None = None
@@ -53,6 +53,7 @@ class News:
     position: int | None = None
     cause: str | None = None
     id: int | None = None
+    event: str | None = None
 
 
 def ask(calls: _Calls, shell: Shell, verb: str, request: Any = None) -> Any:
@@ -132,6 +133,10 @@ class Session(Generic[G]):
         """The state with the moves that are on their way, to draw."""
         state: G = self._shell.states[self._ask("call", "predict")]
         return state
+
+    def show_tentative(self, is_wanted: bool = True) -> None:
+        """Predicts other players' moves too, from when they arrive."""
+        self._ask("call", {"show_tentative": is_wanted})
 
     def play(self, name: str, *arguments: Any) -> Move:
         """Puts a move in the outbox. It has exactly one turn, after the player's earlier moves."""

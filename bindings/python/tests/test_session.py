@@ -187,6 +187,24 @@ def test_moves_are_predicted_and_a_patch_stops_an_old_game(tmp_path: Path) -> No
     asyncio.run(asyncio.wait_for(play(), 120))
 
 
+def test_another_players_move_shows_before_it_is_final(tmp_path: Path) -> None:
+    ann = Session(Peer.host(tmp_path / "ann", {"voters": ["host"]}, **HERE), Bank)
+    bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE), Bank)
+    ann.show_tentative()
+    deadline = time.monotonic() + 120
+    shown: list[Any] = []
+    while ann.predicted.purses == ann.state.purses:
+        assert time.monotonic() < deadline
+        bob.update()
+        bob.moves.pay(1)
+        time.sleep(0.01)
+        shown += [it for it in ann.update() if it.type == "tentative"]
+    assert (shown[-1].account, shown[-1].value) == (bob.account, ["pay", 1])
+    assert next(it for it in ann if it.event == shown[-1].event).type in ("move", "withdrawn")
+    ann.peer.stop()
+    bob.peer.stop()
+
+
 def test_two_programs_play_the_market_which_is_little_but_its_rules(tmp_path: Path) -> None:
     source = (Path(__file__).parent.parent / "examples/market.py").read_text()
     glue = re.sub(r'(?s)^""".*?"""|class Market.*?\n\n\n', "", source)

@@ -175,7 +175,7 @@ pub fn chained(base: &Hash, set: &ParcelSet) -> Hash {
 
 /// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
 /// Pieces that no event ends are dropped.
-fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
+pub fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
     let (mut pieces, mut fraction, mut sequence) = (Vec::new(), 0, 0);
     for parcel in parcels {
         fraction = parcel.header.fraction.max(fraction);

@@ -25,6 +25,7 @@ use crate::replica::{Replica, first_version, migration_failed};
 use crate::restore::{self, Found, Saver};
 use crate::sender::Sender;
 use crate::signal::Signal;
+use crate::tentative::Guesses;
 use crate::{GameError, MoveId, News, Wait};
 
 /// A run numbers its moves from the world's time in milliseconds, times this. No run makes moves faster, so
@@ -44,6 +45,7 @@ pub(crate) struct Engine {
     source: Source,
     saver: Saver,
     outbox: Outbox,
+    others: Guesses,
     prediction: Prediction,
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up.
@@ -78,6 +80,7 @@ impl Engine {
             replica: Replica::new(node.world().clone()),
             source: Source::Restoring(restore::newest(node.clone()).boxed()),
             saver: Saver::default(),
+            others: Guesses::default(),
             prediction: Prediction::default(),
             states: states_of(&node),
             goal: None,
@@ -112,6 +115,11 @@ impl Engine {
 
     pub fn unsettled(&self) -> usize {
         self.outbox.moves.len()
+    }
+
+    pub fn show_tentative(&mut self, is_wanted: bool) {
+        self.others.want(is_wanted);
+        self.waker.wake_by_ref();
     }
 
     pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
@@ -162,9 +170,9 @@ impl Engine {
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
     pub fn predict(&mut self, host: &mut dyn Host) -> Result<bool, GameError> {
-        let (present, record) = ((self.node.id(), self.time()), &self.replica.record);
+        let (present, moves) = ((self.node.id(), self.time()), (&self.outbox, &self.others));
         let has_state = self.version() > 0;
-        Ok(has_state && self.prediction.refresh(host, record, &self.outbox, present)?)
+        Ok(has_state && self.prediction.refresh(host, &self.replica, moves, present)?)
     }
 
     /// The news of one slice of work. An error waits until the news before it has been taken.
@@ -233,7 +241,7 @@ impl Engine {
         Poll::Ready(Ok(()))
     }
 
-    /// Sends moves while the peer is live and the game has caught up with it.
+    /// Sends moves, and shows the others', while the peer is live and the game has caught up with it.
     fn follow_peer(&mut self, cx: &mut Context<'_>) -> Result<(), GameError> {
         while let Poll::Ready(Some((phase, _))) = self.states.poll_next_unpin(cx) {
             self.goal = (phase == Phase::Live).then(|| self.node.place().position);
@@ -251,13 +259,17 @@ impl Engine {
         }
         let has_caught_up = self.goal.is_some_and(|goal| goal <= self.position());
         if has_caught_up && !self.is_ready() && matches!(self.source, Source::Stream(_)) {
-            let last = self.replica.record.players.get(&self.node.id()).map_or(0, |it| it.last);
+            let last = self.replica.record.last_move(self.node.id());
             self.outbox.number_from(last.max(millis(self.node.time()) * NUMBERS_PER_MS))?;
             self.sender = Some(Sender::default());
             self.replica.news.push_back(News::Ready);
         }
         if let Some(sender) = &mut self.sender {
             sender.poll(cx, &self.node, &mut self.outbox);
+            self.others.poll(cx, &self.node, &mut self.replica);
+        }
+        if self.others.withdraw(self.is_ready().then(|| self.position()), &mut self.replica.news) {
+            self.prediction.expire();
         }
         Ok(())
     }
@@ -299,7 +311,10 @@ impl Engine {
             replica.fire(host, revealed)?;
         } else {
             match reading.held.take() {
-                Some(Delivery::Event(event)) => replica.event(host, time_ms, &event)?,
+                Some(Delivery::Event(event)) => {
+                    replica.event(host, time_ms, &event)?;
+                    self.others.confirm(event.id, &mut replica.news);
+                }
                 Some(Delivery::Presence(presence)) => replica.presence(host, time_ms, presence)?,
                 _ => return Poll::Ready(Ok(())),
             }

@@ -26,6 +26,13 @@ pub(crate) struct Turn {
     pub unsettled: u64,
 }
 
+impl Turn {
+    /// Whether the move has not had its turn, and has overtaken no earlier one.
+    pub fn is_next_after(self, last: u64) -> bool {
+        (self.follows..self.number).contains(&last)
+    }
+}
+
 impl Body {
     pub fn activation(world: &World, owner: &OwnerKey, version: u32) -> Self {
         Self::Activation(version, owner.identity().sign(&activation_text(world, version)))

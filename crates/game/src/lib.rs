@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `envelope`, `record`, `replica` | What every peer computes alike from the stream |
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
-//! | `engine`, `restore`, `prediction` | Keeping a replica in step with a peer |
+//! | `engine`, `restore` | Keeping a replica in step with a peer |
+//! | `tentative`, `prediction` | Showing moves before they are final |
 //! | `host` | All that those ask of a game, in any language |
 //! | `rules`, `native`, `session` | A game in Rust |
 //! | [`shell`] | A game in another language |
@@ -34,6 +35,7 @@ mod sender;
 mod session;
 pub mod shell;
 mod signal;
+mod tentative;
 
 pub use check::{Checked, Script, check_determinism, player};
 pub use context::{Context, Illegal};

@@ -54,6 +54,18 @@ pub enum News {
         /// Whether the rules took it.
         outcome: Outcome,
     },
+    /// Another player's move has arrived, and is in the predicted state. Either a [`Move`](Self::Move) with this
+    /// event confirms it, or it is withdrawn. Only a game that [asks](crate::Session::show_tentative) gets these.
+    Tentative {
+        /// Its event.
+        event: EventId,
+        /// Who made it.
+        account: String,
+        /// The move, which may be illegal or no JSON at all.
+        json: Bytes,
+    },
+    /// A tentative move is no longer predicted. It may still come later.
+    Withdrawn(EventId),
     /// One of this player's moves has left the outbox. That may be a move from before a crash.
     Settled {
         /// What [`play`](crate::Session::play) returned.

@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use murmuration::PeerId;
+use murmuration::{Bytes, PeerId};
 
 use crate::envelope::Body;
 use crate::host::{Call, Host, Occasion};
 use crate::outbox::Outbox;
-use crate::record::Record;
+use crate::replica::Replica;
+use crate::tentative::Guesses;
 use crate::{GameError, MoveId};
 
 #[derive(Default)]
@@ -17,39 +18,51 @@ pub(crate) struct Prediction {
     /// Whether the host's second state rests on the present final one.
     is_rebased: bool,
     /// The last of the player's moves that it has.
-    through: Option<MoveId>,
-    guesses: u64,
+    own: Option<MoveId>,
+    /// It has the others' moves that were shown up to this one.
+    others: u64,
+    moves: u64,
 }
 
 impl Prediction {
-    /// The final state has changed.
+    /// The final state has changed, or a move has been withdrawn.
     pub fn expire(&mut self) {
         *self = Self::default();
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
+    ///
+    /// Until the final state next changes, new moves are put last, so a frame pays only for those.
     pub fn refresh(
         &mut self,
         host: &mut dyn Host,
-        record: &Record,
-        outbox: &Outbox,
+        replica: &Replica,
+        (outbox, others): (&Outbox, &Guesses),
         (me, now): (PeerId, Duration),
     ) -> Result<bool, GameError> {
-        if outbox.moves.is_empty() && !host.follows_cheaply() {
+        if outbox.moves.is_empty() && others.open.is_empty() && !host.follows_cheaply() {
             return Ok(false);
         }
         if !self.is_rebased {
-            host.rebase(record.version)?;
+            host.rebase(replica.record.version)?;
             self.is_rebased = true;
         }
+        let mut guess = |player, json: &Bytes| {
+            self.moves += 1;
+            let position = replica.record.position + self.moves;
+            let mut at = Occasion { now, position, ..replica.occasion(Some(player)) };
+            host.guess(&mut at, &Call::Move(json.clone()))
+        };
+        for (id, it) in others.open.iter().filter(|(_, it)| it.serial > self.others) {
+            guess(id.broadcaster, &it.json)?;
+        }
+        self.others = others.shown;
         for waiting in
-            outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= self.through)..)
+            outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= self.own)..)
         {
-            self.through = Some(waiting.id);
+            self.own = Some(waiting.id);
             if let Body::Move(json) = &waiting.body {
-                self.guesses += 1;
-                let mut at = Occasion::new(Some(me), now, record.position + self.guesses);
-                host.guess(&mut at, &Call::Move(json.clone()))?;
+                guess(me, json)?;
             }
         }
         Ok(true)

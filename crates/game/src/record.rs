@@ -78,6 +78,11 @@ impl Record {
         self.since_snapshot.log_bytes += EVENT_BYTES + payload_bytes as u64;
     }
 
+    /// The number of a player's last move, or zero.
+    pub fn last_move(&self, player: PeerId) -> u64 {
+        self.players.get(&player).map_or(0, |it| it.last)
+    }
+
     pub fn set_timer(&mut self, Wish { after_ms, showdown }: Wish, json: Bytes) -> TimerId {
         let showdown = showdown.map(|it| Terms { reveal_ms: it.reveal_ms.max(1), ..it });
         let delay = after_ms.max(1).saturating_add(showdown.as_ref().map_or(0, |it| it.reveal_ms));
@@ -146,7 +151,7 @@ impl Record {
 impl Turns {
     /// Gives a move its turn, unless it has had one or has overtaken an earlier move.
     pub fn admit(&mut self, turn: Turn) -> bool {
-        if !(turn.follows..turn.number).contains(&self.last) {
+        if !turn.is_next_after(self.last) {
             return false;
         }
         self.last = turn.number;

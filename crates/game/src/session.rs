@@ -42,6 +42,15 @@ impl<G: Versions> Session<G> {
         }
     }
 
+    /// Whether to predict other players' moves too, from when they arrive, and give [`News::Tentative`].
+    ///
+    /// That shows them in well under half of the time. It is off at first, because each such move is then run
+    /// once for every round that it waits, and can be withdrawn. Turn it on if players watch each other move.
+    /// See `journal/1302-tentative-moves.md`.
+    pub fn show_tentative(&mut self, is_wanted: bool) {
+        self.engine.show_tentative(is_wanted);
+    }
+
     /// Puts a move in the outbox, and returns at once. It will have exactly one turn, after this player's
     /// earlier moves, and [`News::Settled`] then says whether the rules took it.
     pub fn play(&mut self, action: &G::Move) -> Result<MoveId, GameError> {

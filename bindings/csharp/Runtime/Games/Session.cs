@@ -29,12 +29,14 @@ namespace Murmuration.Games
 
         internal object this[string name] => fields.ContainsKey(name) ? fields[name] : null;
 
-        /// <summary>One of move, settled, joined, left, told, patched, loaded, waiting and ready.</summary>
+        /// <summary>One of move, tentative, withdrawn, settled, joined, left, told, patched, loaded, waiting and ready.</summary>
         public string Type => (string)this["type"];
         /// <summary>The move, what a rule told, the new version, or why the game waits: strings, longs, lists and dictionaries.</summary>
         public object Value => this["value"];
         /// <summary>Whether the rules took the move.</summary>
         public Outcome Outcome => this["outcome"] == null ? null : new Outcome(this["outcome"]);
+        /// <summary>The event of a move, which is the same when it is tentative, final or withdrawn.</summary>
+        public string Event => (string)this["event"];
         /// <summary>Who moved, joined or left.</summary>
         public string Account => (string)this["account"];
         /// <summary>The position of the move, or of the state that was loaded.</summary>
@@ -82,6 +84,9 @@ namespace Murmuration.Games
         public Game StateOfAnyVersion => shell.States[0];
         /// <summary>The predicted state, in the class of the world's present version.</summary>
         public Game PredictedOfAnyVersion => shell.States[(bool)Ask("call", "predict") ? 1 : 0];
+
+        /// <summary>Predicts other players' moves too, from when they arrive.</summary>
+        public void ShowTentative(bool isWanted = true) => Ask("call", new { show_tentative = isWanted });
 
         /// <summary>Puts a move in the outbox. It has exactly one turn, after the player's earlier moves.</summary>
         /// <returns>The task completes in <see cref="Update"/>, so never block the frame loop on it.</returns>

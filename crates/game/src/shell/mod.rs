@@ -31,6 +31,7 @@ use crate::signal::Signal;
 enum Request {
     Update,
     Predict,
+    ShowTentative(bool),
     Play(Box<RawValue>),
     Commit(String, Box<RawValue>),
     /// The path of the owner's key.
@@ -159,6 +160,10 @@ impl Table {
                 return Ok(serde_json::to_string(&update).expect("news is plain data"));
             }
             Request::Predict => json!(engine.predict(host)?),
+            Request::ShowTentative(is_wanted) => {
+                engine.show_tentative(is_wanted);
+                json!(true)
+            }
             Request::Play(json) => json!(engine.play(bytes(json))?),
             Request::Commit(name, value) => {
                 json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)

@@ -29,9 +29,18 @@ pub(super) struct OutcomeReport<'a> {
 pub(super) enum NewsReport<'a> {
     Move {
         position: u64,
+        event: String,
         account: &'a str,
         value: Option<&'a RawValue>,
         outcome: OutcomeReport<'a>,
+    },
+    Tentative {
+        event: String,
+        account: &'a str,
+        value: Option<&'a RawValue>,
+    },
+    Withdrawn {
+        event: String,
     },
     Settled {
         id: MoveId,
@@ -73,12 +82,17 @@ impl<'a> From<&'a Outcome> for OutcomeReport<'a> {
 impl<'a> From<&'a News> for NewsReport<'a> {
     fn from(news: &'a News) -> Self {
         match news {
-            News::Move { position, account, json, outcome, .. } => Self::Move {
+            News::Move { position, account, json, outcome, event } => Self::Move {
                 position: position.0,
+                event: event.to_string(),
                 account,
                 value: vetted(json),
                 outcome: outcome.into(),
             },
+            News::Tentative { event, account, json } => {
+                Self::Tentative { event: event.to_string(), account, value: vetted(json) }
+            }
+            News::Withdrawn(event) => Self::Withdrawn { event: event.to_string() },
             News::Settled { id, json, outcome } => {
                 Self::Settled { id: *id, value: vetted(json), outcome: outcome.into() }
             }

@@ -82,3 +82,40 @@ fn a_players_own_moves_are_predicted_at_once_and_each_only_once() {
     until!(ann, bob => ann.game.unsettled() == 0 && ann.game.state().payments() == 200);
     assert_eq!(ann.game.predicted().clone(), *ann.game.state());
 }
+
+/// The tentative moves that are still open, and how many were withdrawn. Each must end at most once.
+fn tally(news: &[News]) -> (usize, usize) {
+    let (mut open, mut withdrawn) = (std::collections::BTreeSet::new(), 0);
+    for news in news {
+        match news {
+            News::Tentative { event, .. } => assert!(open.insert(event)),
+            News::Move { event, .. } => _ = open.remove(event),
+            News::Withdrawn(event) => {
+                assert!(open.remove(event));
+                withdrawn += 1;
+            }
+            _ => {}
+        }
+    }
+    (open.len(), withdrawn)
+}
+
+#[test]
+fn others_moves_are_predicted_as_they_arrive_and_only_for_a_game_that_asks() {
+    let mut world = World::new();
+    world.file.world.round_ms = 100;
+    let (mut ann, mut bob) = two(&world);
+    ann.game.show_tentative(true);
+    let (account, mut coins, mut early) = (bob.account(), 0.., 0);
+    until!(ann, bob => {
+        bob.pay(coins.next());
+        ann.pay([7]);
+        let predicted = ann.game.predicted().paid.get(&account).cloned().unwrap_or_default();
+        assert!(predicted.iter().copied().eq(0..predicted.len() as u32));
+        early += usize::from(predicted.len() > ann.game.state().paid.get(&account).map_or(0, Vec::len));
+        early > 200
+    });
+    until!(ann, bob => ann.game.state().payments() == 2 * coins.start as usize && tally(&ann.news).0 == 0);
+    assert_eq!(ann.game.predicted().clone(), *ann.game.state());
+    assert!(!bob.news.iter().any(|it| matches!(it, News::Tentative { .. })));
+}
