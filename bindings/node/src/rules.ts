@@ -40,7 +40,7 @@ export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game,
 
 /** The result of a showdown that the rules opened. */
 export interface Reveal {
-  /** What each player committed to. Check it as you would a move. */
+  /** What each account committed to. Check it as you would a move. */
   values: Record<string, unknown>;
   /** Those who committed and did not reveal. Make that no better than losing. */
   withheld: string[];

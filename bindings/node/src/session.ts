@@ -66,10 +66,10 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
     game: GameClass<G>,
   ) {
     super();
-    [this.#shell, this.#call, this.account] = [new Shell(game), internals(peer).call, peer.id];
+    [this.#shell, this.#call] = [new Shell(game), internals(peer).call];
     const names = [...this.#shell.classes.values()].flatMap((it) => Object.keys(it.moves));
     this.moves = Object.fromEntries(names.map((name) => [name, this.play.bind(this, name)])) as Moves<G>;
-    this.unsettled = this.#ask("open", this.#shell.versions);
+    [this.account, this.unsettled] = this.#ask("open", this.#shell.versions);
     setImmediate(() => this.#follow());
   }
 

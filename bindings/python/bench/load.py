@@ -11,7 +11,9 @@ PLOTS, PREDICTS = int(sys.argv[1]), sys.argv[2] == "predicted"
 
 class Land(Game):
     def start(self, ctx: Context) -> None:
-        self.plots: dict[int, dict[str, int | str]] = {it: {"owner": "nobody", "price": 0} for it in range(PLOTS)}
+        self.plots: dict[int, dict[str, int | str]] = {
+            it: {"owner": "nobody", "price": 0} for it in range(PLOTS)
+        }
 
     @move
     def buy(self, ctx: Context, plot: int, is_bad: bool) -> None:
@@ -21,7 +23,10 @@ class Land(Game):
             raise Illegal("no")
 
 
-with tempfile.TemporaryDirectory() as folder, Session(Peer.host(folder, listen="127.0.0.1:0"), Land) as game:
+with (
+    tempfile.TemporaryDirectory() as folder,
+    Session(Peer.host(folder, listen="127.0.0.1:0"), Land) as game,
+):
     game.wait_until(lambda: game.is_ready and (not PREDICTS or game.predicted))
     start, made, frames = time.monotonic(), 0, []
     while made < 20_000 or game.unsettled:
@@ -35,4 +40,6 @@ with tempfile.TemporaryDirectory() as folder, Session(Peer.host(folder, listen="
         time.sleep(max(0, 16 - frames[-1]) / 1000)
     assert sum(int(it["price"]) for it in game.state.plots.values()) == 18_000
     p99, seconds = sorted(frames)[len(frames) * 99 // 100], time.monotonic() - start
-    print(f"{sum(frames) / 20:.0f} us a move, frames p99 {p99:.0f} ms, max {max(frames):.0f} ms, {seconds:.1f} s")
+    print(
+        f"{sum(frames) / 20:.0f} us a move, frames p99 {p99:.0f} ms, max {max(frames):.0f} ms, {seconds:.1f} s"
+    )

@@ -72,7 +72,7 @@ class Reveal:
     """The result of a showdown that the rules opened."""
 
     values: dict[str, Any]
-    """What each player committed to. Check it as you would a move."""
+    """What each account committed to. Check it as you would a move."""
     withheld: list[str]
     """Those who committed and did not reveal. Make that no better than losing."""
     seed: str | None

@@ -45,7 +45,17 @@ class News:
     """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
 
     type: Literal[
-        "move", "tentative", "withdrawn", "settled", "joined", "left", "told", "patched", "loaded", "waiting", "ready"
+        "move",
+        "tentative",
+        "withdrawn",
+        "settled",
+        "joined",
+        "left",
+        "told",
+        "patched",
+        "loaded",
+        "waiting",
+        "ready",
     ]
     value: Any = None
     outcome: Outcome | None = None
@@ -106,8 +116,6 @@ class Session(Generic[G]):
 
     def __init__(self, peer: Peer, game: type[G]) -> None:
         self.peer = peer
-        self.account = peer.id
-        """This player's `ctx.account`."""
         self.moves = Moves(self)
         self.lock = threading.RLock()
         self.position = 0
@@ -119,7 +127,10 @@ class Session(Generic[G]):
         self._news: deque[News] = deque(maxlen=_NEWS_KEPT)
         self._open: dict[int, Move] = {}
         self._is_closed = False
-        self.unsettled: int = self._ask("open", self._shell.versions)
+        account, unsettled = self._ask("open", self._shell.versions)
+        self.account: str = account
+        """This player's `ctx.account`."""
+        self.unsettled: int = unsettled
         """How many moves are in the outbox."""
 
     @property

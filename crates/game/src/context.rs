@@ -1,6 +1,6 @@
 //! What a rule is told, and what it can ask for besides changing the state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use murmuration::{PeerId, Position, Revealed};
@@ -32,6 +32,8 @@ pub struct Context<T = ()> {
     pub position: Position,
     /// The result of a showdown, in the timer that ends it.
     pub revealed: Option<Revealed>,
+    /// The account of each key in that result.
+    pub accounts: BTreeMap<PeerId, String>,
     pub(crate) timers: Vec<(Wish, T)>,
     pub(crate) told: Vec<Box<RawValue>>,
 }
@@ -61,7 +63,16 @@ impl<T> Context<T> {
     pub fn new(player: Option<PeerId>, now: Duration, position: Position) -> Self {
         let account = player.map(|it| it.to_string()).unwrap_or_default();
         let (player, timers, told) = (player.unwrap_or(PeerId([0; 32])), Vec::new(), Vec::new());
-        Self { account, player, now, position, revealed: None, timers, told }
+        Self {
+            account,
+            player,
+            now,
+            position,
+            revealed: None,
+            accounts: BTreeMap::new(),
+            timers,
+            told,
+        }
     }
 
     /// Fires `timer` after `delay` of world time, which counts in milliseconds and is at least one.
@@ -98,6 +109,7 @@ impl<T> Context<T> {
             account: self.account.clone(),
             player: self.player,
             revealed: self.revealed.clone(),
+            accounts: self.accounts.clone(),
             ..Context::new(None, self.now, self.position)
         }
     }

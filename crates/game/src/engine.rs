@@ -18,7 +18,7 @@ use murmuration::{
 use crate::context::millis;
 use crate::envelope::{Body, MAX_MOVE_BYTES};
 use crate::host::{Call, Host};
-use crate::outbox::Outbox;
+use crate::outbox::{MAX_WAITING, Outbox};
 use crate::prediction::Prediction;
 use crate::record::TimerId;
 use crate::replica::{Replica, first_version, migration_failed};
@@ -39,6 +39,7 @@ type Progress = Poll<Result<(), GameError>>;
 
 pub(crate) struct Engine {
     pub node: Node,
+    pub account: String,
     pub signal: Arc<Signal>,
     waker: Waker,
     replica: Replica,
@@ -75,8 +76,13 @@ fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
 impl Engine {
     pub fn new(node: Node) -> Result<Self, GameError> {
         let signal = Arc::<Signal>::default();
+        let (mut outbox, proof) =
+            (Outbox::open(&node.options().data_dir, node.id())?, node.account_proof());
+        let name = proof.as_ref().and_then(|it| it.account_of(node.world(), node.id()));
+        proof.map(|it| outbox.push(Body::Account(it.into()))).transpose()?;
         Ok(Self {
-            outbox: Outbox::open(&node.options().data_dir, node.id())?,
+            account: name.map_or_else(|| node.id().to_string(), Into::into),
+            outbox,
             replica: Replica::new(node.world().clone()),
             source: Source::Restoring(restore::newest(node.clone()).boxed()),
             saver: Saver::default(),
@@ -125,6 +131,8 @@ impl Engine {
     pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
         if json.len() > MAX_MOVE_BYTES {
             return Err(GameError::TooLarge);
+        } else if self.unsettled() >= MAX_WAITING {
+            return Err(GameError::OutboxFull);
         }
         self.post(Body::Move(json))
     }
@@ -170,7 +178,8 @@ impl Engine {
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
     pub fn predict(&mut self, host: &mut dyn Host) -> Result<bool, GameError> {
-        let (present, moves) = ((self.node.id(), self.time()), (&self.outbox, &self.others));
+        let (present, moves) =
+            ((self.node.id(), &*self.account, self.time()), (&self.outbox, &self.others));
         let has_state = self.version() > 0;
         Ok(has_state && self.prediction.refresh(host, &self.replica, moves, present)?)
     }

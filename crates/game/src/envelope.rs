@@ -1,6 +1,8 @@
 //! A move as an event's payload. `docs/wire.md` has the format.
 
-use murmuration::{Bytes, MAX_PAYLOAD_BYTES, OwnerKey, SHOWDOWN_PREFIX, Signature, World};
+use murmuration::{
+    AccountProof, Bytes, MAX_PAYLOAD_BYTES, OwnerKey, SHOWDOWN_PREFIX, Signature, World,
+};
 use serde::{Deserialize, Serialize};
 
 /// The first byte occurs in no UTF-8 text, and the second is the format.
@@ -13,6 +15,8 @@ pub(crate) enum Body {
     Move(Bytes),
     /// The owner's word that the world plays by this version from here on.
     Activation(u32, Signature),
+    /// The account that the player's certificate names, for its later moves.
+    Account(Box<AccountProof>),
 }
 
 /// A move's place among its player's moves.
@@ -41,7 +45,7 @@ impl Body {
     pub fn json(&self) -> Bytes {
         match self {
             Self::Move(json) => json.clone(),
-            Self::Activation(..) => Bytes::from_static(b"null"),
+            Self::Activation(..) | Self::Account(_) => Bytes::from_static(b"null"),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a session tells its game's screen.
 
-use murmuration::{Bytes, EventId, PeerId, Position};
+use murmuration::{Bytes, EventId, Position};
 use serde::Serialize;
 
 /// Names one of the player's own moves, within one session.
@@ -77,8 +77,8 @@ pub enum News {
     },
     /// A player has joined or left, in a world with presence.
     Presence {
-        /// Its key.
-        player: PeerId,
+        /// Its account.
+        account: String,
         /// False for a leave.
         joined: bool,
     },

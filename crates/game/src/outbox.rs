@@ -100,9 +100,6 @@ impl Outbox {
     }
 
     pub fn push(&mut self, body: Body) -> Result<MoveId, GameError> {
-        if self.moves.len() >= MAX_WAITING {
-            return Err(GameError::OutboxFull);
-        }
         let number = self.next_number.unwrap_or(0);
         self.append(&Entry::Move(number, body.clone()))?;
         self.next_number = self.next_number.map(|it| it + 1);
@@ -135,7 +132,9 @@ impl Outbox {
         while let Some(Waiting { id, number: number @ 1.., body }) = self.moves.front()
             && let Some(outcome) = turns.outcome(*number)
         {
-            news.push_back(News::Settled { id: *id, json: body.json(), outcome });
+            if !matches!(body, Body::Account(_)) {
+                news.push_back(News::Settled { id: *id, json: body.json(), outcome });
+            }
             self.settled = *number;
             self.moves.pop_front();
         }

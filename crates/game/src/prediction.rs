@@ -38,7 +38,7 @@ impl Prediction {
         host: &mut dyn Host,
         replica: &Replica,
         (outbox, others): (&Outbox, &Guesses),
-        (me, now): (PeerId, Duration),
+        (me, my_account, now): (PeerId, &str, Duration),
     ) -> Result<bool, GameError> {
         if outbox.moves.is_empty() && others.open.is_empty() && !host.follows_cheaply() {
             return Ok(false);
@@ -51,6 +51,9 @@ impl Prediction {
             self.moves += 1;
             let position = replica.record.position + self.moves;
             let mut at = Occasion { now, position, ..replica.occasion(Some(player)) };
+            if player == me {
+                at.account = my_account.into();
+            }
             host.guess(&mut at, &Call::Move(json.clone()))
         };
         for (id, it) in others.open.iter().filter(|(_, it)| it.serial > self.others) {

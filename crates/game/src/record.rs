@@ -39,6 +39,8 @@ pub(crate) struct Record {
     pub timers: BTreeMap<TimerId, Timer>,
     timers_set: u64,
     pub players: BTreeMap<PeerId, Turns>,
+    /// The keys whose accounts have names.
+    pub accounts: BTreeMap<PeerId, String>,
     #[serde(skip)]
     since_snapshot: SinceSnapshot,
 }
@@ -76,6 +78,10 @@ impl Record {
         assert_eq!(position, self.position + 1, "a stream has no holes");
         (self.position, self.time_ms) = (position, time_ms);
         self.since_snapshot.log_bytes += EVENT_BYTES + payload_bytes as u64;
+    }
+
+    pub fn account(&self, player: PeerId) -> String {
+        self.accounts.get(&player).cloned().unwrap_or_else(|| player.to_string())
     }
 
     /// The number of a player's last move, or zero.
@@ -233,7 +239,8 @@ mod tests {
         turns.admit(turn(9, 0, 8));
         turns.refuse("no");
         let timer = b"\x02\x01\x05\x01\x0c\x00\x017\x01\x01a\x04\x00\x01\x01\x01";
-        let pinned = [PREFIX, timer, &[1; 32], b"\x09\x08\x01\x09\x01\x02no", b"state"].concat();
+        let pinned =
+            [PREFIX, timer, &[1; 32], b"\x09\x08\x01\x09\x01\x02no\x00", b"state"].concat();
         assert_eq!(record.snapshot(b"state"), pinned);
         let (mut read, state) = Record::restore(&pinned).unwrap();
         assert_eq!(read.snapshot(state), pinned);

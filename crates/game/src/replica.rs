@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use murmuration::{Bytes, Event, PeerId, Position, Presence, Revealed, Signature, World};
+use murmuration::{
+    AccountProof, Bytes, Event, PeerId, Position, Presence, Revealed, Signature, World,
+};
 
 use crate::envelope::{Body, activation_text, unwrap};
 use crate::host::{Call, Host, Occasion, Refusal};
@@ -72,8 +74,14 @@ impl Replica {
     ) -> Result<(), GameError> {
         let (id, timer) = self.record.timers.pop_first().expect("a timer is due");
         self.record.time_ms = id.0;
-        self.run(host, Occasion { revealed, ..self.occasion(None) }, &Call::Timer(timer.json))
-            .map(drop)
+        let players = revealed.iter().flat_map(|it| it.values.keys().chain(&it.withheld));
+        let accounts = players.map(|&it| (it, self.record.account(it))).collect();
+        self.run(
+            host,
+            Occasion { revealed, accounts, ..self.occasion(None) },
+            &Call::Timer(timer.json),
+        )
+        .map(drop)
     }
 
     pub fn presence(
@@ -83,9 +91,7 @@ impl Replica {
         it: Presence,
     ) -> Result<(), GameError> {
         self.record.pass(it.position, time_ms, 0);
-        self.news.push_back(News::Presence { player: it.peer, joined: it.joined });
-        let call = if it.joined { Call::Joined } else { Call::Left };
-        self.run(host, self.occasion(Some(it.peer)), &call)?;
+        self.greet(host, it.peer, it.joined)?;
         self.take_snapshot(host, false)
     }
 
@@ -102,6 +108,7 @@ impl Replica {
         {
             let outcome = match body {
                 Body::Move(json) => self.play(host, event, json)?,
+                Body::Account(proof) => self.name(host, player, &proof)?,
                 Body::Activation(version, signature) => self.activate(host, version, &signature)?,
             };
             if let (Some(_), Outcome::Illegal(reason)) = (turn, outcome) {
@@ -134,6 +141,38 @@ impl Replica {
         Ok(outcome)
     }
 
+    fn greet(
+        &mut self,
+        host: &mut dyn Host,
+        player: PeerId,
+        joined: bool,
+    ) -> Result<(), GameError> {
+        self.news.push_back(News::Presence { account: self.record.account(player), joined });
+        let call = if joined { Call::Joined } else { Call::Left };
+        self.run(host, self.occasion(Some(player)), &call).map(drop)
+    }
+
+    /// A key joins before it can show its account. So the rules see the old account leave, and the new one join.
+    fn name(
+        &mut self,
+        host: &mut dyn Host,
+        player: PeerId,
+        proof: &AccountProof,
+    ) -> Result<Outcome, GameError> {
+        let Some(name) = proof.account_of(&self.world, player) else {
+            return Ok(Outcome::Illegal("the owner has not named that account".into()));
+        };
+        let has_news = self.world.presence && name != self.record.account(player);
+        if has_news {
+            self.greet(host, player, false)?;
+        }
+        self.record.accounts.insert(player, name.into());
+        if has_news {
+            self.greet(host, player, true)?;
+        }
+        Ok(Outcome::Taken)
+    }
+
     /// A migration that fails stops the game. Were it skipped, a mended game would replay this differently.
     fn activate(
         &mut self,
@@ -159,7 +198,12 @@ impl Replica {
     }
 
     pub fn occasion(&self, player: Option<PeerId>) -> Occasion {
-        Occasion::new(player, Duration::from_millis(self.record.time_ms), self.record.position)
+        let mut at =
+            Occasion::new(None, Duration::from_millis(self.record.time_ms), self.record.position);
+        if let Some(player) = player {
+            (at.player, at.account) = (player, self.record.account(player));
+        }
+        at
     }
 
     fn run(

@@ -108,6 +108,11 @@ impl<G: Versions> Session<G> {
         &self.engine.node
     }
 
+    /// This player's [account](crate::Context::account).
+    pub fn account(&self) -> &str {
+        &self.engine.account
+    }
+
     /// The last position that the state includes.
     pub fn position(&self) -> Position {
         self.engine.position()

@@ -77,7 +77,7 @@ impl Guesses {
                     event,
                     Guess { serial: self.shown, json: json.clone(), number, due: None },
                 );
-                let account = replica.occasion(Some(player)).account;
+                let account = replica.record.account(player);
                 replica.news.push_back(News::Tentative { event, account, json });
             }
         }

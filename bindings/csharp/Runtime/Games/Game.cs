@@ -82,7 +82,7 @@ namespace Murmuration.Games
         /// <summary>At the end of a showdown: those who committed and did not reveal. Make that no better than losing.</summary>
         public IEnumerable<string> Withheld => ((List<object>)Result["withheld"]).Cast<string>();
 
-        /// <summary>At the end of a showdown: what each player committed to, or the fallback where that is of another type.</summary>
+        /// <summary>At the end of a showdown: what each account committed to, or the fallback where that is of another type.</summary>
         public Table<string, T> Revealed<T>(T fallback)
         {
             var values = new Table<string, T>();

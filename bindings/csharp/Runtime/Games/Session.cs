@@ -56,8 +56,9 @@ namespace Murmuration.Games
         public Session(Peer peer)
         {
             Peer = peer;
-            Account = peer.Status.Id;
-            Unsettled = (long)Ask("open", shell.Versions);
+            var answer = (List<object>)Ask("open", shell.Versions);
+            Account = (string)answer[0];
+            Unsettled = (long)answer[1];
         }
 
         /// <summary>Raised by <see cref="Update"/> when a rule has thrown anything but <see cref="IllegalException"/>. The rule was undone.</summary>

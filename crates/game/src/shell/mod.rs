@@ -90,7 +90,7 @@ impl Slot {
     ///
     /// | Verb | Request | Answer |
     /// |---|---|---|
-    /// | `open` | The game's oldest and newest version | How many moves are in the outbox |
+    /// | `open` | The game's oldest and newest version | The player's account, and how many moves are in the outbox |
     /// | `call` | A `Request` of this file | The `Update` of `report.rs`, a move's ID, or true or false |
     /// | `close` | | |
     /// | `check` | The versions and a script | The `outcomes` and the `digest` |
@@ -111,10 +111,11 @@ impl Slot {
             "check" => check_script(parse(request)?, shell),
             "open" => {
                 let engine = Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?)?;
-                let (signal, unsettled) = (engine.signal.clone(), engine.unsettled());
+                let (signal, answer) =
+                    (engine.signal.clone(), json!([engine.account, engine.unsettled()]));
                 *table = Some(Table { engine, versions: parse(request)?, second: None });
                 *lock(&self.signal) = Some(signal);
-                Ok(unsettled.to_string())
+                Ok(answer.to_string())
             }
             "call" => {
                 let table = table.as_mut().ok_or(Stopped::Shutdown)?;

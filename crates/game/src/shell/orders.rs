@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use murmuration::{PeerId, Revealed};
+use murmuration::PeerId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -51,8 +51,8 @@ enum Ran {
 
 #[derive(Serialize)]
 struct RevealedReport<'a> {
-    values: BTreeMap<Hex, &'a RawValue>,
-    withheld: Vec<Hex>,
+    values: BTreeMap<&'a str, &'a RawValue>,
+    withheld: Vec<&'a str>,
     seed: Option<Hex>,
 }
 
@@ -68,19 +68,14 @@ pub(super) fn vetted(json: &[u8]) -> Option<&RawValue> {
 }
 
 /// A value that is not JSON counts as withheld. The seed is written in hex, as a key is.
-impl<'a> From<&'a Revealed> for RevealedReport<'a> {
-    fn from(it: &'a Revealed) -> Self {
-        let values = BTreeMap::from_iter(
-            it.values.iter().filter_map(|(&id, json)| Some((Hex(id), vetted(json)?))),
-        );
-        let withheld = it
-            .withheld
-            .iter()
-            .chain(it.values.keys())
-            .map(|&id| Hex(id))
-            .filter(|id| !values.contains_key(id));
-        Self { withheld: withheld.collect(), values, seed: it.seed.map(PeerId).map(Hex) }
-    }
+fn report_revealed(at: &Occasion) -> Option<RevealedReport<'_>> {
+    let (it, account) = (at.revealed.as_ref()?, |key| at.accounts[key].as_str());
+    let values = BTreeMap::from_iter(
+        it.values.iter().filter_map(|(key, json)| Some((account(key), vetted(json)?))),
+    );
+    let unreadable = it.values.keys().filter(|key| vetted(&it.values[key]).is_none());
+    let withheld = it.withheld.iter().chain(unreadable).map(account).collect();
+    Some(RevealedReport { values, withheld, seed: it.seed.map(PeerId).map(Hex) })
 }
 
 /// The end of an order to run a rule, unless the call is malformed.
@@ -93,7 +88,7 @@ fn describe(at: &Occasion, call: &Call) -> Option<String> {
         Call::Left => ("left", None),
         Call::Migrate => ("migrate", None),
     };
-    let revealed = at.revealed.as_ref().map(RevealedReport::from);
+    let revealed = report_revealed(at);
     let context = (&at.account, Hex(at.player), millis(at.now), at.position, revealed);
     Some(
         serde_json::to_string(&(rule, json, context)).expect("an order is plain data").split_off(1),

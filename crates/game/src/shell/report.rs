@@ -48,10 +48,10 @@ pub(super) enum NewsReport<'a> {
         outcome: OutcomeReport<'a>,
     },
     Joined {
-        account: String,
+        account: &'a str,
     },
     Left {
-        account: String,
+        account: &'a str,
     },
     Told {
         value: Option<&'a RawValue>,
@@ -96,8 +96,8 @@ impl<'a> From<&'a News> for NewsReport<'a> {
             News::Settled { id, json, outcome } => {
                 Self::Settled { id: *id, value: vetted(json), outcome: outcome.into() }
             }
-            News::Presence { player, joined: true } => Self::Joined { account: player.to_string() },
-            News::Presence { player, joined: false } => Self::Left { account: player.to_string() },
+            News::Presence { account, joined: true } => Self::Joined { account },
+            News::Presence { account, joined: false } => Self::Left { account },
             News::Told(json) => Self::Told { value: serde_json::from_slice(json).ok() },
             News::Patched(version) => Self::Patched { value: *version },
             News::Loaded(position) => Self::Loaded { position: position.0 },

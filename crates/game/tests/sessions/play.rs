@@ -119,3 +119,17 @@ fn others_moves_are_predicted_as_they_arrive_and_only_for_a_game_that_asks() {
     assert_eq!(ann.game.predicted().clone(), *ann.game.state());
     assert!(!bob.news.iter().any(|it| matches!(it, News::Tentative { .. })));
 }
+
+#[test]
+fn two_devices_play_as_the_account_that_their_certificates_name() {
+    let mut world = World::new();
+    (world.file.world.certified, world.file.world.presence) = (true, true);
+    let (mut desk, mut lap) = two(&world);
+    desk.pay([1]);
+    lap.pay([1]);
+    until!(desk, lap => desk.game.state().payments() == 2 && lap.game.unsettled() == 0);
+    assert_eq!(desk.game.state().paid, [("Ann".into(), vec![1, 1])].into());
+    assert_eq!((lap.game.account(), lap.outcomes()), ("Ann", vec![Outcome::Taken]));
+    let joined = News::Presence { account: "Ann".into(), joined: true };
+    assert_eq!(desk.news.iter().filter(|&it| *it == joined).count(), 2);
+}

@@ -36,12 +36,18 @@ impl World {
         world
     }
 
-    /// Ann is the founder.
+    /// Ann is the founder. In a certified world, every peer is a device of hers.
     pub fn start<G: Versions>(&self, name: &str, contact: Option<&Node>) -> Player<G> {
         let mut options = Options::new(self.file.clone(), self.dir.path().join(name));
         (options.listen, options.no_port_mapping) = (([127, 0, 0, 1], 0).into(), true);
         (options.found, options.retention_bytes) = (name == "ann", 4 << 20);
         options.join.extend(contact.map(|it| it.status().contact.into()));
+        if self.file.world.certified {
+            let (key, life) =
+                (murmuration::peer_id(&options.data_dir).unwrap(), Duration::from_secs(3600));
+            options.certificate =
+                Some(self.owner.certify_account(&self.file.world, key, life, Some("Ann")).unwrap());
+        }
         let game = Session::new(Node::start(options).unwrap()).unwrap();
         Player { game, news: Vec::new(), error: None }
     }
