@@ -82,6 +82,8 @@ pub(crate) enum Request {
     GameChanged {
         seen: u64,
     },
+    Suspend,
+    Resume,
     Leave,
     Stop,
     Stopped,
