@@ -82,6 +82,10 @@ pub enum Change {
     Trusted,
     /// My program knows every version of the ledger up to this one.
     Speaks(LedgerVersion),
+    /// I am a trustee, and sign what this round has proposed.
+    Endorse(Box<(Round, VoteSignature)>),
+    /// I am leaving, so the trustees of this name and the next need not wait for me.
+    Resign(Box<(Hash, VoteSignature)>),
 }
 
 impl Change {
@@ -92,6 +96,7 @@ impl Change {
             Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
+            Endorse(_) | Resign(_) => LedgerVersion::V1,
         }
     }
 }
@@ -133,13 +138,15 @@ pub(crate) struct Work {
     publisher: Option<Slot>,
     joins: u32,
     others: u32,
+    /// The bytes of the round's parcels that hold only a trustee's signature, of all publishers.
+    pub trustees_bytes: u64,
 }
 
 impl Work {
     /// Charges for a change, and says whether it is within the budget. Publishers come one after another.
     pub fn allows(&mut self, publisher: Slot, change: &Change) -> bool {
         if self.publisher != Some(publisher) {
-            *self = Self { publisher: Some(publisher), ..Self::default() };
+            (self.publisher, self.joins, self.others) = (Some(publisher), 0, 0);
         }
         let (spent, cost) = match change {
             Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),

@@ -79,6 +79,10 @@ impl Succession {
         liars <= params::most_liars(candidates) || candidates + liars >= voters
     }
 
+    pub fn liars_percent(&self) -> u8 {
+        self.settings.liars_percent
+    }
+
     /// Whether there are more candidates than seats, so that each epoch has another council.
     pub fn is_by_lot(&self, roster: &Roster) -> bool {
         roster.candidates().nth(self.settings.seats.into()).is_some()

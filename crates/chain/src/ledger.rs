@@ -6,6 +6,7 @@
 
 mod accounts;
 mod encoding;
+mod handovers;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
+use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
@@ -78,7 +80,7 @@ pub struct Ledger {
     pub hurry_to: Round,
     /// The last round that had parcels, and room for more.
     pub heard: Round,
-    /// The bytes of all parcels ever sealed.
+    /// The bytes of all parcels ever sealed, but for those that hold only a trustee's signature.
     pub bytes: u64,
     /// `head`, `position` and `bytes` at the last checkpoint.
     pub checkpoint: (Round, Position, u64),
@@ -90,6 +92,7 @@ pub struct Ledger {
     /// Every recovery in this history, oldest first.
     pub recoveries: Arc<Vec<Enacted>>,
     pub small_councils: Arc<SmallCouncils>,
+    pub trusteeship: Arc<Trusteeship>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -148,6 +151,7 @@ impl Ledger {
             snapshots: Snapshots::default(),
             recoveries: Arc::default(),
             small_councils: Arc::new(small_councils),
+            trusteeship: Arc::default(),
             accounts: vec![Account::default(); founders.len()],
             chain: *seed,
             terms: [term.clone(), term],
@@ -156,6 +160,7 @@ impl Ledger {
             checkpoints: Arc::default(),
             base: Hash::default(),
         };
+        ledger.seat_first_trustees();
         ledger.base = ledger.fingerprint();
         ledger
     }
@@ -186,6 +191,7 @@ impl Ledger {
         self.index_councils()?;
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
             && self.checkpoints.len() <= MAX_CHECKPOINTS
+            && self.trusteeship.is_sound()
             && self.is_checkpoint();
         self.base = self.fingerprint();
         sound.then_some(self).ok_or(Malformed)
@@ -407,6 +413,7 @@ impl Ledger {
         self.keys.add(&block);
         self.position = block.through();
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
+        self.bytes -= work.trustees_bytes;
         self.snapshots.count(&self.terms[0].council, round, self.position);
 
         if is_milestone(round) && self.gate.is_certified() {
@@ -454,6 +461,7 @@ impl Ledger {
         roster.dismiss_all(round, goes);
         self.succession.forget_evictions(roster);
         Arc::make_mut(&mut self.small_councils).on_recovery();
+        self.seat_trustee_of(&recovery);
         self.index_councils().expect("every seat still has a vote key");
         Arc::make_mut(&mut self.recoveries).push(Enacted { recovery, dismissed });
     }
@@ -480,6 +488,7 @@ impl Ledger {
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
         self.terms[1] = Term { anchor, council };
+        self.propose_to_trustees();
         let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
         self.versions.end_term(self.head, &self.roster, councils);
     }
@@ -513,6 +522,7 @@ impl Ledger {
                 // A peer that has yet to be updated cannot read it.
                 Item::Change(change) if change.since() > self.version() => {}
                 Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
+                Item::Change(Change::Endorse(it)) => self.endorse(parcel, *it, scheme, work),
                 Item::Change(Change::Snapshot(report)) => {
                     self.snapshots.report(parcel.author, report)
                 }
@@ -581,6 +591,13 @@ impl Ledger {
         }
         if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {
             Arc::make_mut(&mut self.small_councils).on_abdication(member.contact.id, **abdication);
+        }
+        if let (Change::Resign(word), Some(member)) = (change, self.roster.member(author)) {
+            Arc::make_mut(&mut self.trusteeship).on_resignation(
+                (&self.world, scheme),
+                member,
+                **word,
+            )?;
         }
         // Members with no vote are outside the bound on liars, so they must not move the clock.
         if matches!(change, Change::LeaveSoon) && self.roster.has_vote_key(author) {

@@ -10,6 +10,7 @@
 //! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
 //! | [`version`] | Which release's rules a round follows, and when a world moves on to the next |
 //! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
+//! | [`descent`], [`handover`], [`trusteeship`], [`archive`] | The proof of the way from an old ticket to the present checkpoints |
 //! | [`roster`], [`change`], [`gate`] | Who is a member |
 //! | [`recovery`], [`histories`] | What the owner can overrule |
 //! | [`parcel`] | Signed events |
@@ -22,12 +23,15 @@
     reason = "much is public only for the core, and is named by its type's comment"
 )]
 
+pub mod archive;
 pub mod block;
 mod census;
 pub mod change;
 pub mod council;
+pub mod descent;
 pub mod draw;
 pub mod gate;
+pub mod handover;
 pub mod histories;
 pub mod keys;
 #[cfg(feature = "lab")]
@@ -45,6 +49,7 @@ pub mod shares;
 pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
+pub mod trusteeship;
 pub mod types;
 pub mod verifier;
 pub mod version;

@@ -35,13 +35,13 @@ const CHAIN: Levels = &[
     &["change", "census"],
     &["parcel", "roster"],
     &["sum", "recovery", "shares"],
-    &["council", "histories"],
-    &["proof", "draw", "small_councils", "snapshots", "version"],
+    &["council", "histories", "handover"],
+    &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],
     &["keys"],
     &["ledger"],
-    &["marks", "memo", "lab"],
-    &["verifier"],
+    &["marks", "memo", "lab", "descent"],
+    &["verifier", "archive"],
 ];
 
 const LAB: Levels = &[

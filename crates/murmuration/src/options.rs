@@ -53,6 +53,8 @@ pub struct Options {
     pub trust: Option<CheckpointId>,
     /// The [mark](crate::Ticket::mark) of the ticket that this checkpoint is from.
     pub mark: Option<crate::Mark>,
+    /// That mark is over 30 days old, so a proof from it counts only if a second peer confirms it, or the issuer.
+    pub expired: bool,
     /// Publish and deliver, but never sit on the council: for a weak line or machine. Such a peer
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
@@ -93,6 +95,7 @@ impl Options {
             join: Vec::new(),
             trust: None,
             mark: None,
+            expired: false,
             follow_only: false,
             upload_limit: None,
             trust_folder: false,

@@ -56,7 +56,7 @@ layout! {
     V0: nonce, limits, numbering, voters, head, position, time, hurry_to, heard, bytes, checkpoint,
         roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
         succession, council_since, checkpoints;
-    V1: ;
+    V1: trusteeship;
 }
 
 impl Serialize for Ledger {

@@ -7,6 +7,7 @@ mod contact;
 mod event;
 mod identity;
 mod key;
+mod mark;
 pub mod rng;
 mod roll;
 pub mod snapshot;
@@ -24,6 +25,7 @@ pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
 pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
 pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
+pub use self::mark::Mark;
 pub use self::roll::{Roll, Shortfall, Survivor};
 pub use self::snapshot::{Desync, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Snapshot};
 pub use self::status::{

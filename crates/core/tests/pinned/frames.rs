@@ -71,8 +71,7 @@ fn of_catching_up() -> Vec<Message> {
         Message::Missing(Object::Snapshot([8; 8], 1)),
         Message::AskWitness(Box::new(asked)),
         Message::Testimony(Box::new((asked, id, SIGNATURE))),
-        Message::AskSeat(9),
-        Message::Seat(VoteSignature([[7; 16]; 3])),
+        Message::Missing(Object::Handovers(ROUND)),
         Message::AskMark(Box::new(question)),
         Message::Mark(Box::new(MarkAnswer {
             question,

@@ -39,6 +39,7 @@ mod liars;
 mod lying_hubs;
 mod old_copies;
 mod old_councils;
+mod old_tickets;
 mod overruled;
 mod owner;
 mod presence;

@@ -6,6 +6,7 @@ use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
 use crate::forgery::tell;
+use crate::old_tickets::issue_ticket;
 use crate::steps::{
     STRETCH, assert_gets_on, forget_checkpoints, lost_gaps, recover, run_to, status,
 };
@@ -590,14 +591,6 @@ fn known_issue_a_lying_founder_that_issued_the_ticket_misleads_while_lasting_con
     village.run(10.0);
     village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
     assert_finds_the_true_history(&mut village, newcomer);
-}
-
-/// Gives `holder` the checkpoint and the mark of a ticket that `issuer` makes now.
-fn issue_ticket(village: &mut Village, issuer: usize, holder: usize) {
-    let (checkpoint, mark) =
-        village.with(issuer, |peer, _| (peer.newcomers_checkpoint(Round(0)), peer.present_mark()));
-    village.trusts.insert(holder, checkpoint.unwrap());
-    village.marks.insert(holder, mark.unwrap());
 }
 
 #[test]

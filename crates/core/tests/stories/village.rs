@@ -22,6 +22,8 @@ pub struct House {
     /// What is synced.
     pub disk: Vec<Record>,
     unsynced: Vec<Record>,
+    /// What it keeps beside the log.
+    pub handovers: BTreeMap<Round, Bytes>,
     appended: u64,
     sync_at: Option<Time>,
     /// Its syncs hang.
@@ -69,6 +71,8 @@ pub struct Village {
     pub trusts: BTreeMap<usize, CheckpointId>,
     /// The mark that comes with that.
     pub marks: BTreeMap<usize, Mark>,
+    /// The period of trust has passed since then.
+    pub is_expired: bool,
     /// The peers that the world file lists as lasting contacts.
     pub lasting_contacts: Vec<usize>,
     /// Pairs of a sender and a receiver whose datagrams are lost.
@@ -134,6 +138,7 @@ impl Village {
             certificates: BTreeMap::new(),
             trusts: BTreeMap::new(),
             marks: BTreeMap::new(),
+            is_expired: false,
             lasting_contacts: Vec::new(),
             cut: BTreeSet::new(),
             censor: None,
@@ -236,6 +241,9 @@ impl Village {
         }
         // Certificates in these stories are issued at about second 1,000.
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
+        if let Some(peer) = &mut house.peer {
+            house.handovers.values().for_each(|it| peer.recall_handover(it));
+        }
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);
@@ -246,6 +254,7 @@ impl Village {
         let contact = |&it: &usize| contact(it, &self.moved);
         Roots {
             nearby: Vec::new(),
+            is_expired: self.is_expired,
             checkpoint: self.trusts.get(&index).copied(),
             mark: self.marks.get(&index).copied(),
             lasting_contacts: self.lasting_contacts.iter().map(contact).collect(),
@@ -410,6 +419,9 @@ impl Village {
     fn drain(&mut self, index: usize) {
         let now = self.time_at(index);
         let house = &mut self.houses[index];
+        if let Some(peer) = &mut house.peer {
+            house.handovers.extend(peer.take_handovers().0);
+        }
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
                 Output::Send { to, route, mut datagram } => {

@@ -158,7 +158,10 @@ impl SwarmArgs {
     }
 
     fn settle(&self) -> anyhow::Result<Setting> {
-        let schedule = Schedule::new(&self.run.scenario()?);
+        let mut scenario = self.run.scenario()?;
+        // Real peers are given no tickets, without which stale contacts need lasting ones.
+        scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);
+        let schedule = Schedule::new(&scenario);
         let notes = limits::review(&schedule, self.program.is_some(), self.network)?;
         notes.iter().for_each(|note| eprintln!("swarm: {note}"));
         if let Some(program) = &self.program {

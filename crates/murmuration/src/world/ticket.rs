@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use data_encoding::BASE32_DNSSEC as BASE32;
-use murmuration_core::{Founding, RecoverError};
+use murmuration_core::{Date, Founding, RecoverError};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
@@ -27,6 +27,8 @@ const CHECKSUM_BYTES: usize = 4;
 const MOST_WORDS_AFTER: usize = 100;
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
 const OTHER_CONTACTS: usize = 3;
+/// The period of trust: past trustees are assumed to keep their vote keys from liars for this long.
+const TRUST_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The world's file, in the data directory of a peer that hosts or has joined with a ticket.
 pub const WORLD_FILE: &str = "world.toml";
 /// What a host relays for guests behind routers: 20 Mbit/s.
@@ -41,12 +43,14 @@ const RENEW_BEFORE: Duration = Duration::from_secs(30 * 24 * 3600);
 pub struct Ticket {
     /// The world, with its lasting contacts.
     pub world: WorldFile,
-    /// Where to start. With it, the issuer or most of the contacts are enough to get in.
+    /// Where to start, for as long as peers retain that.
     pub checkpoint: Option<CheckpointId>,
     /// Members to join through, the issuer first.
     pub contacts: Vec<NamedContact>,
-    /// Where the issuer's history stood. It confirms a replay in the issuer's stead, if that has gone.
+    /// The name of the trustees who sat then. From there any peer can prove the way to the present.
     pub mark: Option<Mark>,
+    /// When it was made. After 30 days, one contact's proof is no longer enough, unless that is the issuer.
+    pub issued: Option<Date>,
 }
 
 /// Why some text is no ticket.
@@ -72,6 +76,11 @@ struct Layout {
     founding: Option<Founding>,
 }
 
+/// Whether the period of trust has passed since then.
+pub(crate) fn is_expired(then: Option<Date>) -> bool {
+    then.is_some_and(|then| then + TRUST_PERIOD < today())
+}
+
 fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
@@ -89,9 +98,9 @@ impl fmt::Display for Ticket {
             contacts: parts(&self.contacts),
             founding: self.world.founding,
         };
-        // The mark comes last, where earlier versions have nothing and ignore what there is.
-        let mut bytes =
-            postcard::to_stdvec(&(layout, self.mark)).expect("plain data always encodes");
+        // The mark and the date come last, where earlier versions have nothing and ignore what there is.
+        let mut bytes = postcard::to_stdvec(&(layout, self.mark, self.issued))
+            .expect("plain data always encodes");
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", BASE32.encode(&bytes))
     }
@@ -117,12 +126,14 @@ impl FromStr for Ticket {
         let checked = checked.ok_or(TicketError::Damaged)?;
         let parts = postcard::take_from_bytes(&checked);
         let (layout, rest) = parts.map_err(|_| TicketError::OtherFormat)?;
-        Self::of(layout, postcard::from_bytes(rest).unwrap_or(None)).ok_or(TicketError::Damaged)
+        let (mark, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Self::of(layout, mark, postcard::from_bytes(rest).unwrap_or(None))
+            .ok_or(TicketError::Damaged)
     }
 }
 
 impl Ticket {
-    fn of(layout: Layout, mark: Option<Mark>) -> Option<Self> {
+    fn of(layout: Layout, mark: Option<Mark>, issued: Option<Date>) -> Option<Self> {
         let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding } = layout;
         let named = |list: Vec<_>| {
             let all = list.into_iter().map(|(contact, name)| NamedContact { contact, name });
@@ -134,7 +145,7 @@ impl Ticket {
         file.founding = founding;
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
-        Some(Self { world, checkpoint, contacts: named(contacts)?, mark })
+        Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued })
     }
 
     /// What to give a peer of this world that is running already, with [`Node::set_roots`].
@@ -142,6 +153,7 @@ impl Ticket {
         NewRoots {
             trust: self.checkpoint,
             mark: self.mark,
+            expired: is_expired(self.issued),
             join: Some(self.contacts.clone()),
             lasting_contacts: Some(self.world.lasting_contacts.clone()),
         }
@@ -149,8 +161,8 @@ impl Ticket {
 }
 
 impl State {
-    /// The checkpoint that a newcomer should start from, and some members that this peer hears from.
-    pub fn way_in(&self) -> (Option<CheckpointId>, Vec<Contact>) {
+    /// The checkpoint that a newcomer should start from, and up to `count` members that this peer hears from.
+    pub fn way_in(&self, count: usize) -> (Option<CheckpointId>, Vec<Contact>) {
         let (now, oldest) = (self.now(), self.disk.stats().oldest_checkpoint);
         let peer = lock(&self.peer);
         let (links, players) = (peer.status(now).links, peer.players().unwrap_or_default().1);
@@ -158,7 +170,7 @@ impl State {
         let mut others = Vec::from_iter(players.into_iter().filter(is_heard));
         // Those that can be dialled directly come first.
         others.sort_by_key(|it| it.relay.is_some_and(|relay| relay != it.addr));
-        others.truncate(OTHER_CONTACTS);
+        others.truncate(count);
         (peer.newcomers_checkpoint(oldest), others)
     }
 }
@@ -167,11 +179,10 @@ impl Node {
     /// A ticket for this peer's world, which names this peer and some that it hears from.
     /// [`Node::reach`] says from where it can be used.
     ///
-    /// The world's founder lists itself as the lasting contact, if the world has none. Its guests then get in
-    /// even when the ticket's checkpoint is no longer kept, as long as this peer runs.
+    /// The world's founder lists itself as the lasting contact, if the world has none.
     pub fn ticket(&self) -> Ticket {
         let status = self.status();
-        let (checkpoint, others) = self.state.way_in();
+        let (checkpoint, others) = self.state.way_in(OTHER_CONTACTS);
         let me = match self.state.public_name.clone() {
             Some(host) => NamedContact {
                 contact: Contact::unresolved(self.id()),
@@ -186,7 +197,8 @@ impl Node {
             world.lasting_contacts.push(me.clone());
         }
         let contacts = [me].into_iter().chain(others.into_iter().map(Into::into)).collect();
-        Ticket { world, checkpoint, contacts, mark: lock(&self.state.peer).present_mark() }
+        let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
+        Ticket { world, checkpoint, contacts, mark, issued }
     }
 }
 
@@ -243,6 +255,7 @@ impl Options {
         }
         let (join, trust, mark) = (ticket.contacts.clone(), ticket.checkpoint, ticket.mark);
         let mut options = Self { join, trust, mark, found: false, ..Self::resume(data_dir)? };
+        options.expired = is_expired(ticket.issued);
         options.world.founding = options.world.founding.or(world.founding);
         Ok(options)
     }
@@ -295,17 +308,33 @@ mod tests {
             ("chess 2".into(), vec![contact("a.example:1")]);
         let contacts = vec![contact("[::1]:7700"), contact("10.0.0.1:1~10.0.0.2:2")];
         let mark = Some(Mark { round: crate::Round(7), hash: [7; 32] });
-        Ticket { world, checkpoint: Some(CheckpointId::default()), contacts, mark }
+        Ticket {
+            world,
+            checkpoint: Some(CheckpointId::default()),
+            contacts,
+            mark,
+            issued: Some(Date(7)),
+        }
     }
 
     #[test]
     fn a_ticket_from_before_marks_is_read() {
-        let text = Ticket { mark: None, ..ticket() }.to_string();
+        let text = Ticket { mark: None, issued: None, ..ticket() }.to_string();
         let mut bytes = BASE32.decode(&text.as_bytes()[PREFIX.len()..]).unwrap();
-        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 1);
+        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 2);
         bytes.extend(checksum(&bytes));
         let got: Ticket = format!("{PREFIX}{}", BASE32.encode(&bytes)).parse().unwrap();
         assert_eq!((got.contacts, got.mark), (ticket().contacts, None));
+    }
+
+    #[test]
+    fn a_ticket_says_when_the_period_of_trust_has_passed() {
+        let expired = [29, 31].map(|days| {
+            let issued =
+                Some(Date(today().0 - (Date(0) + Duration::from_secs(days * 24 * 3600)).0));
+            Ticket { issued, ..ticket() }.to_string().parse::<Ticket>().unwrap().roots().expired
+        });
+        assert_eq!(expired, [false, true]);
     }
 
     #[test]

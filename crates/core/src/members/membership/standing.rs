@@ -89,7 +89,33 @@ impl Membership {
         if live || cause == Cause::Rejoining {
             changes.extend(self.own_change(net, ledger, certificate));
         }
+        changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
         changes
+    }
+
+    /// The signature that it owes as a trustee, and its resignation if it leaves with these `changes`.
+    fn sign_as_trustee(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        live: bool,
+        changes: &[Change],
+    ) -> Vec<Change> {
+        let secret = cx.identity.vote_secret().filter(|_| live && self.has_its_key(ledger));
+        let Some((secret, (_, me))) = secret.zip(ledger.roster.find(cx.me)) else {
+            return Vec::new();
+        };
+        let (rules, trusteeship) = ((&ledger.world, cx.notary.scheme), &ledger.trusteeship);
+        let is_due = cx.net.now >= self.endorse_at;
+        let owed =
+            is_due.then(|| trusteeship.endorsement(rules, (me, secret), ledger.head)).flatten();
+        if owed.is_some() {
+            self.endorse_at = cx.net.now + cx.net.time_to_seal();
+        }
+        let leaves = changes.iter().any(|it| matches!(it, Change::Leave | Change::LeaveSoon));
+        owed.into_iter()
+            .chain(leaves.then(|| trusteeship.resignation(rules, secret)).flatten())
+            .collect()
     }
 
     /// Signs a hello if one is due, once this peer knows which rounds are open.
