@@ -120,10 +120,14 @@ impl Archive {
         (new.collect(), self.entries.keys().next().copied().unwrap_or_default())
     }
 
-    /// The latest trustees whose warrant it lacks, and the last before them that it knows.
+    /// The latest trustees to whom it cannot show the way, and the last before them that it knows.
     pub fn gap(&self) -> Option<(Mark, Option<Mark>)> {
-        let mut entries = self.entries.values().rev().skip_while(|it| it.is_warranted);
-        Some((entries.next()?.mark, entries.next().map(|it| it.mark)))
+        let latest_first = self.entries.values().rev();
+        let earlier = latest_first.clone().skip(1).map(|it| Some(it.mark)).chain([None]);
+        let (entry, earlier) = latest_first.zip(earlier).find(|(it, earlier)| {
+            !it.is_warranted || (it.after.is_some() && it.after != earlier.map(|it| it.hash))
+        })?;
+        Some((entry.mark, earlier))
     }
 
     /// The way from the trustees of a round toward those of the peer's own ledger, if it knows the former.

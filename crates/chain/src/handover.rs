@@ -52,6 +52,11 @@ pub fn hash_of(checkpoints: &[CheckpointId]) -> Hash {
     blake3::hash(&pack(&("checkpoints", checkpoints))).into()
 }
 
+/// Whether the trustees of this name are one peer, which can sign a second way by itself.
+pub fn is_lone(trustees: Mark) -> bool {
+    trustees.hash[0] & 1 == 1
+}
+
 impl Trustees {
     /// Those who follow nobody, and have vouched for no checkpoint.
     pub(crate) fn first(
@@ -77,9 +82,11 @@ impl Trustees {
         Some(Self::first(terms.after + 1, terms.history, recovery.parcel.hash, members))
     }
 
-    /// Their name, which a ticket carries.
+    /// Their name, which a ticket carries. Its first bit says whether they are [a lone seat](is_lone).
     pub fn mark(&self) -> Mark {
-        Mark { round: self.since, hash: blake3::hash(&pack(&("trustees", self))).into() }
+        let mut hash: Hash = blake3::hash(&pack(&("trustees", self))).into();
+        hash[0] = hash[0] & !1 | u8::from(self.members.len() == 1);
+        Mark { round: self.since, hash }
     }
 
     /// Whether those who have resigned need not sign. Most of a few friends may quit in one moment. A larger

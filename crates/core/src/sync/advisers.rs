@@ -19,7 +19,7 @@ const MAX_NAMED: usize = 8;
 /// A replay of a long history is slow, so it turns to the founding only after this long with no proof. A guess.
 pub(super) const BEFORE_FOUNDING: Duration = Duration::from_secs(5);
 /// A skip loses events. Lasting contacts may retain more than others do, so they have the first of these to answer.
-/// Advisers that do not say that they lack the next round have the second to serve it, unless they are few.
+/// Advisers that do not say that they lack the next round have the second to serve it, unless they are a few whom nobody named.
 const BEFORE_LOSS: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(60));
 
 #[derive(Default)]
@@ -166,9 +166,12 @@ impl Advisers {
 
     /// How long a member waits for the rounds that a skip would lose.
     fn wait_for_rounds(&self, rule: Rule) -> Duration {
+        let mut able = self.all.iter().filter(|it| !it.lacks_next);
         match self.next {
             None => Duration::ZERO,
-            _ if 2 * self.all.iter().filter(|it| it.lacks_next).count() <= self.all.len() => {
+            _ if 2 * able.clone().count() >= self.all.len()
+                || able.any(|it| rule.roots.names(it.contact.id)) =>
+            {
                 BEFORE_LOSS.1
             }
             _ if !rule.roots.lasting_contacts.is_empty() => BEFORE_LOSS.0,

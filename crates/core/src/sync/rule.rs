@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::chain::council::Council;
 use crate::chain::descent::{Descent, FIRM_KEYS, Pin};
+use crate::chain::handover::is_lone;
 use crate::chain::ledger::Ledger;
 use crate::sync::trust::{Origin, Roots};
 use crate::types::{Contact, PeerId};
@@ -95,9 +96,9 @@ impl<'a> Rule<'a> {
     }
 
     /// How many peers it must take to mislead this one. A lone seat can sign a second history by itself, so that is
-    /// more than one if the owner has promised witnesses, or if nobody chose the pin.
+    /// more than one if the owner has promised witnesses, or if the pin leaves the founder's time alone open.
     fn keys_needed(self) -> usize {
-        let is_unpinned = self.roots.mark.is_none() && !self.witnesses().is_empty();
+        let is_unpinned = self.roots.mark.is_none_or(is_lone) && !self.witnesses().is_empty();
         1 + usize::from(self.roots.lists_contacts_that_stay(self.origin))
             + usize::from(is_unpinned || self.roots.is_expired)
     }

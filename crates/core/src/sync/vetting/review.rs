@@ -20,17 +20,14 @@ struct Evidence<'a> {
 
 impl<'a> Evidence<'a> {
     /// The signatures behind something that a `council` has sealed after the `believed` round. They count only past
-    /// the ticket's mark, and past what handovers prove unless that `is_out_of_reach`.
-    fn backing(
-        self,
-        (believed, is_out_of_reach): (Round, bool),
-        council: &'a Council,
-    ) -> Backing<'a> {
+    /// the ticket's mark, and past what handovers prove. It `is_excused` from that if they prove it too,
+    /// or if the peer cannot get that far.
+    fn backing(self, (believed, is_excused): (Round, bool), council: &'a Council) -> Backing<'a> {
         let is_passed = |it: Mark| it.round <= believed;
         let counts = self.rule.roots.mark.is_none_or(is_passed)
             && !self.descents.has_rivals()
-            && (is_out_of_reach || self.descents.best().is_none_or(|it| it.marks().all(is_passed)));
-        let is_unrivalled = self.descents.is_settled(self.now) && !is_out_of_reach;
+            && (is_excused || self.descents.best().is_none_or(|it| it.marks().all(is_passed)));
+        let is_unrivalled = self.descents.is_settled(self.now) && !is_excused;
         Backing { descent: None, council: counts.then_some(council), is_unrivalled }
     }
 
@@ -195,7 +192,10 @@ impl Vetting {
         let mut last = self.confirmed.max(run.first() - 1).max(pinned.unwrap_or_default());
         while last < run.tip.head {
             let council = &run.councils[(last + 1).since(run.first()) as usize];
-            let backing = evidence.backing((last, run.is_stuck && proved.is_some()), council);
+            let backing = evidence.backing(
+                (last, proved > Some(last) || (run.is_stuck && proved.is_some())),
+                council,
+            );
             let backing = evidence.with_descent(backing, proved > Some(last));
             if !self.believes(evidence, backing, |it| it.agrees > last) {
                 break;
