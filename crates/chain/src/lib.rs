@@ -33,6 +33,7 @@ pub mod draw;
 pub mod gate;
 pub mod handover;
 pub mod histories;
+mod hub_lot;
 pub mod keys;
 #[cfg(feature = "lab")]
 mod lab;

@@ -28,7 +28,7 @@ impl Ledger {
             chain: self.chain,
             roster: &self.roster,
             council: (!self.succession.is_by_lot(&self.roster)).then_some(&self.terms[1].council),
-            liars_percent: self.succession.liars_percent(),
+            liars_percent: self.succession.settings().liars_percent,
         })
     }
 

@@ -26,6 +26,8 @@ const BEFORE_LOSS: (Duration, Duration) = (Duration::from_secs(20), Duration::fr
 pub(super) struct Advisers {
     /// The round after the peer's head, if it has a history.
     next: Option<Round>,
+    /// The checkpoint that its player gave, if that is of use.
+    given: Option<CheckpointId>,
     all: Vec<Adviser>,
     /// When the first of them answered.
     since: Option<Time>,
@@ -42,6 +44,7 @@ struct Adviser {
     /// What it has named, the latest first, and whether that was its advice.
     named: Vec<(CheckpointId, bool)>,
     lacks_next: bool,
+    has_given: Option<bool>,
     /// How often its advice could not be fetched.
     failures: u32,
 }
@@ -53,8 +56,21 @@ impl Adviser {
 }
 
 impl Advisers {
-    pub fn new(head: Option<Round>) -> Self {
-        Self { next: head.map(|it| it + 1), ..Self::default() }
+    pub fn new(head: Option<Round>, given: Option<CheckpointId>) -> Self {
+        let given = given.filter(|it| Some(it.round) > head);
+        Self { next: head.map(|it| it + 1), given, ..Self::default() }
+    }
+
+    /// The player's checkpoint, if all of them lack it. In a large world there is always another stranger to try.
+    pub fn lacked(&self) -> Option<CheckpointId> {
+        self.since.and(self.given).filter(|_| self.all.iter().all(|it| it.has_given == Some(false)))
+    }
+
+    pub fn ask_about_given(&self) -> impl Iterator<Item = (Contact, Message)> {
+        let unasked = self.all.iter().filter(|it| it.has_given.is_none());
+        unasked.filter_map(|it| {
+            Some((it.contact, Message::Fetch(Object::Checkpoint(self.given?.round, 0), 0, 1)))
+        })
     }
 
     /// Takes on those who have answered. Call this from the start, so that the time for objections runs.
@@ -72,6 +88,7 @@ impl Advisers {
                     least,
                     named: Vec::new(),
                     lacks_next,
+                    has_given: None,
                     failures: 0,
                 });
                 self.since.get_or_insert(now);
@@ -82,6 +99,16 @@ impl Advisers {
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
         let Some(adviser) = self.all.iter_mut().find(|it| it.contact.id == from) else { return };
         let next = self.next.map(|it| Object::Sets(it, 1));
+        if let Some(given) = self.given {
+            let object = Object::Checkpoint(given.round, 0);
+            match message {
+                Message::Missing(it) if *it == object => adviser.has_given = Some(false),
+                Message::Chunk(it) if it.object == object => {
+                    adviser.has_given = Some(given.hash.starts_with(&it.version))
+                }
+                _ => {}
+            }
+        }
         match *message {
             Message::Checkpoint(asked, id) if id.round >= adviser.least => {
                 let entry = (id, asked == adviser.least);

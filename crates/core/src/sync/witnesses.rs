@@ -43,8 +43,6 @@ pub(super) struct Search {
     advisers: Advisers,
     /// It has turned to those.
     pub wants_proof: bool,
-    /// Some server lacks the checkpoint that it was given.
-    is_given_doubtful: bool,
     /// The nonces are made from this, so that no carrier can make one for a question of its own.
     secret: u64,
     /// The questions that have been sent since the last pause ended.
@@ -65,7 +63,7 @@ impl Search {
         head: Option<Round>,
     ) -> Self {
         let (main, secret) = (Inquiry::new(roots, is_new, head), net.rng.u64(..));
-        let (second, wants_proof, is_given_doubtful, asked, backoff, failures) = Default::default();
+        let (second, wants_proof, asked, backoff, failures) = Default::default();
         let mut search = Self {
             head,
             began: net.now,
@@ -73,9 +71,8 @@ impl Search {
             origin,
             main,
             second,
-            advisers: Advisers::new(head),
+            advisers: Advisers::new(head, roots.checkpoint),
             wants_proof,
-            is_given_doubtful,
             secret,
             asked,
             backoff,
@@ -110,7 +107,8 @@ impl Search {
     /// Each checkpoint that it may skip to, and whether that could not be fetched.
     fn choices(&self) -> impl Iterator<Item = (CheckpointId, bool)> + Clone {
         let choice = |it: &Inquiry| Some((it.believed?, it.is_unavailable));
-        let main = choice(&self.main);
+        let lacked = self.advisers.lacked().filter(|_| self.advisers.choice.is_some());
+        let main = choice(&self.main).map(|(id, is_gone)| (id, is_gone || Some(id) == lacked));
         let second = self.second.as_ref().and_then(|it| choice(&it.0)).filter(|&(id, _)| {
             main.is_some_and(|(other, is_gone)| match is_gone {
                 true => id.round <= other.round && id != other,
@@ -187,8 +185,8 @@ impl Search {
         let is_slow = now.since(self.began) >= HEAD_START
             || witnesses.is_empty()
             || self.doubted(roots).is_some();
-        self.wants_proof =
-            (is_stuck && is_slow) || (is_given && (own.is_some() || self.is_given_doubtful));
+        self.wants_proof = (is_stuck && is_slow)
+            || (is_given && (own.is_some() || self.advisers.lacked().is_some()));
     }
 
     fn nonce(&self, witness: PeerId, rounds: (Round, Round), lacks: Option<Object>) -> u64 {
@@ -223,6 +221,8 @@ impl Search {
             let more = self.advisers.consult(net.now, rule, descents);
             questions.extend(more.into_iter().map(|(to, question)| (to, question, None)));
         }
+        questions
+            .extend(self.advisers.ask_about_given().map(|(to, question)| (to, question, None)));
         for (witness, message, least) in questions {
             let question = (witness.id, message);
             if self.asked.len() >= MAX_QUESTIONS || self.asked.contains(&question) {
@@ -249,9 +249,6 @@ impl Search {
     }
 
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
-        if let Message::Missing(Object::Checkpoint(round, _)) = *message {
-            self.is_given_doubtful |= self.main.believed.is_some_and(|it| it.round == round);
-        }
         if matches!(message, Message::Checkpoint(..)) && self.main.is_witness(from) {
             self.heard.insert(from, self.asked_at);
         }

@@ -132,7 +132,7 @@ impl Vetting {
         let waited = now.since(self.progress.get_or_insert((own.head, now)).1);
         let are_ready = self.is_majority(|it| it.is_ready(now));
         self.was_late |= !are_ready && waited > PATIENCE.0;
-        self.is_wanting = waited > PATIENCE.0
+        self.is_wanting = waited > 2 * HEAD_START
             || (!are_ready && self.began.is_some_and(|it| now.since(it) >= HEAD_START));
         let are_fresh = self.is_majority(|it| it.is_fresh(now));
         self.is_answered =
