@@ -571,6 +571,7 @@ paths:
               properties:
                 trust: { type: [string, "null"], description: "A `checkpoint` from the status of a peer that you trust." }
                 mark: { type: [string, "null"], description: "The mark of the ticket that `trust` is from. `murmuration roots --ticket` sends it." }
+                expired: { type: boolean, description: "That ticket is over 30 days old, which is the period of trust." }
                 join: { type: [array, "null"], items: { type: string } }
                 lasting_contacts: { type: [array, "null"], items: { type: string } }
       responses:

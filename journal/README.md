@@ -77,6 +77,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
 | [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 | [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
+| [1260](1260-trustees-and-handovers.md) | One peer and a ticket: trustees and their handovers | Yes |
+| [1261](1261-a-replay-that-idled.md) | A replay that idled, and advice that nobody retained | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
 | [1283](1283-migrating-old-folders.md) | Migrating folders of log formats 3, 5 and 6 | Yes |

@@ -60,7 +60,7 @@
 //!     council of the term after next, from the members that have said that they can vote
 //!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
-//!     nobody retains them, skip to a checkpoint that one of its [`Roots`] names (`sync/trust.rs`) and
+//!     nobody retains them, skip to a checkpoint that its [`Roots`] vouch for (`sync/rule.rs`) and
 //!     report a lost [`Gap`]. With no root, wait and say so. A newcomer first has its witnesses confirm
 //!     what small councils have sealed.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote

@@ -95,6 +95,16 @@ fn a_member_that_has_skipped_can_show_the_handovers_of_its_absence() {
     assert_eq!(lost_gaps(&village, HOLDER).len(), 1);
 }
 
+/// As after most trustees have vanished at once.
+#[test]
+#[should_panic(expected = "give it a fresh one")]
+fn known_issue_a_ticket_works_although_nobody_has_the_handovers() {
+    let mut village = much_later();
+    withhold_handovers(&mut village);
+    use_the_ticket(&mut village);
+    assert_gets_on(&mut village, HOLDER, 5, 60.0);
+}
+
 #[test]
 fn past_the_period_of_trust_a_ticket_needs_a_second_peer() {
     let mut village = much_later();
