@@ -18,7 +18,7 @@ const MAX_UNNAMED: usize = 4;
 const MAX_NAMED: usize = 8;
 /// A replay of a long history is slow, so it turns to the founding only after this long with no proof. A guess.
 pub(super) const BEFORE_FOUNDING: Duration = Duration::from_secs(5);
-/// A skip loses events. Lasting contacts may retain more than others do, so they have the first of these to answer.
+/// A skip loses events. Lasting contacts, and members while few have answered, have the first of these to answer.
 /// Advisers that do not say that they lack the next round have the second to serve it, unless they are a few whom nobody named.
 const BEFORE_LOSS: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(60));
 
@@ -29,6 +29,8 @@ pub(super) struct Advisers {
     /// The checkpoint that its player gave, if that is of use.
     given: Option<CheckpointId>,
     all: Vec<Adviser>,
+    /// With fewer than this, others may yet answer that have the next round.
+    enough: usize,
     /// When the first of them answered.
     since: Option<Time>,
     /// The checkpoint to skip to, and whether that could not be fetched.
@@ -75,6 +77,7 @@ impl Advisers {
 
     /// Takes on those who have answered. Call this from the start, so that the time for objections runs.
     pub fn enlist(&mut self, now: Time, rule: Rule, own: Option<&Ledger>, way: &Bootstrap) {
+        self.enough = own.map_or(0, |it| it.members().saturating_sub(1).min(MAX_UNNAMED));
         for &(contact, head) in way.answers.iter().filter(|it| Some(it.1) >= self.next) {
             let unnamed = self.all.iter().filter(|it| !rule.roots.names(it.contact.id)).count();
             let is_known = own.is_some_and(|it| it.roster.address(contact.id).is_some());
@@ -201,7 +204,9 @@ impl Advisers {
             {
                 BEFORE_LOSS.1
             }
-            _ if !rule.roots.lasting_contacts.is_empty() => BEFORE_LOSS.0,
+            _ if !rule.roots.lasting_contacts.is_empty() || self.all.len() < self.enough => {
+                BEFORE_LOSS.0
+            }
             _ => Duration::ZERO,
         }
     }

@@ -177,7 +177,11 @@ fn newcomers_and_skewed_clocks_get_their_grace() {
 
 #[test]
 fn dead_links_take_up_to_two_of_a_newcomers_three_contacts() {
-    let schedule = quiet(&(fault(0, "do.dead_links = 0.25") + &fault(1, "do.join = 500")));
+    let schedule = quiet(
+        &("churn.stale_contacts = 0\n".to_owned()
+            + &fault(0, "do.dead_links = 0.25")
+            + &fault(1, "do.join = 500")),
+    );
     let (mut in_force, mut counts) = (InForce::default(), [0; 4]);
     for step in &schedule.steps {
         in_force.apply(&step.action);
