@@ -217,7 +217,10 @@ impl Membership {
     fn lingers(&mut self, cx: &Context) -> bool {
         let dismissed = *self.dismissed.get_or_insert(cx.net.now);
         let waits = |(_, link): (_, &Link)| {
-            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.serving
+            // A leaver stays until a heartbeat has told it that the last one out has its rounds.
+            let is_untold = self.exit == Exit::Stay && link.heartbeat_sent_at <= Some(dismissed);
+            let flags = link.heartbeat.flags;
+            link.alive && ((flags.needs_you && flags.serving) || (flags.leaving && is_untold))
         };
         cx.net.now.since(dismissed) < cx.net.duration(timeouts::LINGER) && cx.net.links().any(waits)
     }

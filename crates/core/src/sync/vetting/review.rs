@@ -83,6 +83,8 @@ impl Vetting {
         backing: Backing,
         says_yes: impl Fn(&Witness) -> bool,
     ) -> bool {
+        // Seats that have all gone back to old disks would vouch for each other, and a recheck has its own timeout.
+        let backing = if self.is_recheck { Backing::default() } else { backing };
         self.is_majority(&says_yes)
             || (self.is_wanting
                 && evidence.rule.believes(&self.words(evidence.now, says_yes), backing))
