@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::council::Notary;
-use crate::handover::{Claim, ShortId, Signed, Trustees, hash_of};
+use crate::handover::{Attestation, Claim, ShortId, Signed, Trustees, hash_of};
 use crate::ledger::{Ledger, MAX_CHECKPOINTS};
 use crate::params::check_us;
 use crate::recovery::Countersigned;
@@ -64,7 +64,7 @@ pub struct Page {
     /// The first has the trustees that the asker knows.
     pub steps: Vec<Step>,
     /// If the last are those who sit: the checkpoints that they vouch for, by their signatures or else by their name.
-    pub end: Option<(Option<(Claim, Signed)>, Vec<CheckpointId>)>,
+    pub end: Option<(Option<Attestation>, Vec<CheckpointId>)>,
 }
 
 #[derive(Clone)]

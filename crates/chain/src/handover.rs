@@ -161,6 +161,9 @@ impl Claim {
     }
 }
 
+/// A claim about checkpoints, with its signatures.
+pub type Attestation = (Claim, Signed);
+
 /// What a leaver signs. It counts among the trustees of this name, and among the next, who may be drawn already.
 pub fn resignation(world: &Hash, trustees: &Hash) -> Vec<u8> {
     pack(&("resignation", world, trustees))

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
 use crate::council::{Council, rank};
-use crate::handover::{Claim, ShortId, Signed, Trustee, Trustees, hash_of, resignation};
+use crate::handover::{
+    Attestation, Claim, ShortId, Signed, Trustee, Trustees, hash_of, resignation,
+};
 use crate::params::WINDOW;
 use crate::recovery::Countersigned;
 use crate::roster::{FalseKey, Member, Roster};
@@ -42,7 +44,7 @@ pub struct Trusteeship {
     /// Their predecessors' signatures, unless the founding, a recovery or a lapse has seated them.
     seated_by: Option<Signed>,
     /// The last checkpoints that they have signed themselves.
-    attestation: Option<(Claim, Signed)>,
+    attestation: Option<Attestation>,
     /// The newest checkpoint of the last proposal that has not lapsed.
     newest: (Round, Position),
     proposal: Option<Proposal>,
@@ -137,7 +139,7 @@ impl Trusteeship {
         self.seated_by.as_ref()
     }
 
-    pub fn attestation(&self) -> Option<&(Claim, Signed)> {
+    pub fn attestation(&self) -> Option<&Attestation> {
         self.attestation.as_ref()
     }
 

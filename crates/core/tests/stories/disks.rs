@@ -135,7 +135,7 @@ fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both()
     village.cut.clear();
     // Otherwise the other two may be the first to stop, and then show nothing.
     village.censor = Some(Box::new(|_, to, datagram| {
-        let is_proof = |it| matches!(it, Frame::Message(Message::Proof(_)));
+        let is_proof = |it| matches!(it, Frame::Message(Message::Proof(_) | Message::Rival(_)));
         to != 0 && Frame::parse(datagram).flatten().any(is_proof)
     }));
     village.run(20.0);
