@@ -26,6 +26,7 @@
 //!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
 //!    a few listeners (`spread/parcels.rs`).
 //! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
+//!    Ask the parent again for any *batch* whose number is missing (`gossip/batches.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
 //! precommit to its log before it sends it. Hubs add the votes up (`council/exchange.rs`).
@@ -171,6 +172,7 @@ pub use peer::Peer;
 pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
+pub use peer::tentative::Tentative;
 pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;

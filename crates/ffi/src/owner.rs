@@ -60,7 +60,7 @@ pub unsafe extern "C" fn murmuration_ban(
     guard(|| unsafe {
         let (peer, player) =
             (required(peer, "peer")?.as_ref(), parse(text(player, "player")?, "player")?);
-        peer.await_command(peer.node.ban(&owner_key(owner_key_file)?, player), tag);
+        peer.await_command(peer.node().ban(&owner_key(owner_key_file)?, player), tag);
         Ok(Code::Ok)
     })
 }
@@ -70,7 +70,7 @@ pub unsafe extern "C" fn murmuration_ban(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_settings(peer: *mut Peer, json: *mut *const c_char) -> Code {
     guard(|| unsafe {
-        let settings = serde_json::json!(required(peer, "peer")?.as_ref().node.settings());
+        let settings = serde_json::json!(required(peer, "peer")?.as_ref().node().settings());
         required(json, "json")?.write(lend(&settings.to_string()));
         Ok(Code::Ok)
     })
@@ -87,7 +87,7 @@ pub unsafe extern "C" fn murmuration_change_settings(
     guard(|| unsafe {
         let change = settings_change(parse(text(json, "json")?, "json")?).map_err(failure)?;
         let peer = required(peer, "peer")?.as_ref();
-        peer.await_command(peer.node.change_settings(&owner_key(owner_key_file)?, change), tag);
+        peer.await_command(peer.node().change_settings(&owner_key(owner_key_file)?, change), tag);
         Ok(Code::Ok)
     })
 }

@@ -261,7 +261,7 @@ fn trustees_that_sign_on_after_their_handover_make_a_rival() {
 
 #[test]
 #[ignore = "a measurement"]
-#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it measures real time")]
+#[expect(clippy::disallowed_methods, reason = "it measures real time")]
 fn print_what_a_handover_of_a_large_world_takes() {
     let mut town = Town::of(200, Scheme::Bls);
     let pin = town.pin();

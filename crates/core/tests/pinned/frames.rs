@@ -48,6 +48,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::Admitted(Report::of(ROUND, vec![(NAME, [8; 32])])),
         Message::CheckSums,
         Message::Split(ROUND, 1),
+        Message::Surge(170),
         Message::Draft(list),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
@@ -124,6 +125,8 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         Frame::Ball(200, b"parcel"),
         Frame::Have(ROUND, vec![NAME]),
         Frame::Want(ROUND, vec![NAME]),
+        Frame::Batch(300),
+        Frame::Resend(300),
         Frame::Probe(1, 4),
         Frame::ProbeAck(1, 0x1234),
     ]
