@@ -6,6 +6,7 @@
 
 mod orders;
 mod report;
+mod vetting;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

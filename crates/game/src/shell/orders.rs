@@ -17,6 +17,7 @@ use murmuration::PeerId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::vetting::vetted;
 use super::{Hex, bytes};
 use crate::GameError;
 use crate::context::{Wish, millis};
@@ -25,8 +26,6 @@ use crate::host::{Call, Host, Occasion, Refusal};
 /// Carries out one order. An error ends the session.
 pub type Shell<'a> = &'a mut dyn FnMut(&str) -> Result<String, String>;
 
-/// How deep a move may nest. Languages differ in what they can parse, so the limit is set here.
-const MAX_DEPTH: usize = 32;
 /// A second state that lacks this many rules is dropped. It is half a minute of a full world.
 const MAX_LAG: usize = 65_536;
 
@@ -54,17 +53,6 @@ struct RevealedReport<'a> {
     values: BTreeMap<&'a str, &'a RawValue>,
     withheld: Vec<&'a str>,
     seed: Option<Hex>,
-}
-
-/// Bytes from any peer, if they are JSON that every language reads.
-pub(super) fn vetted(json: &[u8]) -> Option<&RawValue> {
-    fn depth(value: &serde_json::Value) -> usize {
-        let items = value.as_array().into_iter().flatten();
-        let fields = value.as_object().into_iter().flat_map(|it| it.values());
-        1 + items.chain(fields).map(depth).max().unwrap_or(0)
-    }
-    serde_json::from_slice(json).ok().filter(|it| depth(it) <= MAX_DEPTH)?;
-    serde_json::from_slice(json).ok()
 }
 
 /// A value that is not JSON counts as withheld. The seed is written in hex, as a key is.

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::orders::vetted;
+use super::vetting::vetted;
 use crate::{MoveId, News, Outcome, Wait};
 
 #[derive(Serialize)]
