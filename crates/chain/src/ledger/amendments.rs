@@ -11,6 +11,14 @@ impl Ledger {
         self.amendment.as_ref().map_or(0, |it| it.settings.revision)
     }
 
+    /// Whether a seat that cannot check its log must say so. Setting `rollbacks` ends that only once the councils
+    /// that are fixed bear that many.
+    pub fn doubts_logs(&self) -> bool {
+        let settings = self.succession.settings();
+        let borne = self.terms.iter().map(|it| it.council.thresholds().rollbacks).min();
+        settings.doubts_logs() || borne < Some(settings.rollbacks_borne().into())
+    }
+
     /// Takes an amendment that the round under way has sealed. The councils that are fixed stay as they are.
     pub(super) fn amend(&mut self, amendment: &Amendment) {
         let new = &amendment.settings;

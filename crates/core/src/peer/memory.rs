@@ -41,8 +41,8 @@ impl Peer {
 
     /// What its votes in a round say of its memory.
     pub(super) fn memory_in(&self, round: Round) -> Memory {
-        let memory = |settings| self.restart.fence().memory_in(round, settings);
-        self.ledger().map(|it| it.succession.settings()).map_or(Memory::Blank, memory)
+        let memory = |doubts| self.restart.fence().memory_in(round, doubts);
+        self.ledger().map(|it| it.doubts_logs()).map_or(Memory::Blank, memory)
     }
 
     /// Acts on a checked certificate that has a vote which this peer does not remember.

@@ -301,7 +301,7 @@ impl Voting {
             let anchor = ledger.term(round).anchor;
             let statement = Statement { round, span, attempt, step, digest, anchor };
             // Memory only improves from one round to the next, so the first round speaks for all.
-            let memory = fence.memory_in(round, ledger.succession.settings());
+            let memory = fence.memory_in(round, ledger.doubts_logs());
             let signer = Signer { memory, times: 1, seat };
             let vote = cx.notary.sign(secret, statement, signer);
             self.exchange.send_vote(net, ledger, seat, vote, resends);

@@ -148,3 +148,23 @@ fn a_ban_in_an_open_world_holds_until_the_owner_certifies_the_player() {
     village.settle();
     assert!(village.accepts(3, "back") && village.accepts(4, "new"));
 }
+
+/// Five of seven bear one old disk, which is less than the world asked for either before or after.
+#[test]
+fn seats_doubt_their_logs_until_a_council_bears_the_rollbacks_that_the_owner_has_set() {
+    let mut village = Village::of(7);
+    let amendment = signed(&mut village, OWNER, |it| it.rollbacks = Some(2));
+    enact(&mut village, 0, &OwnerCommand::Amend(amendment)).unwrap();
+    village.run(0.5);
+    let heads = (0..7).map(|index| village.with(index, |peer, now| peer.status(now).round));
+    let cut_at = heads.max().unwrap();
+    (0..7).for_each(|index| village.cut_power(index));
+    (0..5).for_each(|index| village.start(index, 0));
+    village.run(20.0);
+    assert_eq!(village.phase(0), Phase::Holding);
+    let stood_at = village.with(0, |peer, now| peer.status(now).round);
+    assert!(stood_at <= cut_at, "five seats sealed {cut_at} to {stood_at}");
+    (5..7).for_each(|index| village.start(index, 0));
+    village.settle();
+    assert!(village.accepts(0, "all are back"));
+}
