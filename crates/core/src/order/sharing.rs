@@ -9,7 +9,7 @@ use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Parcel;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
-use crate::net::pacer::{ANSWER_BACKLOG, Class, RELAY_BACKLOG};
+use crate::net::pacer::{Class, RELAY_BACKLOG};
 use crate::params::{FEEDER_COPIES, INGRESS_HUBS, LEAST_COPIES};
 use crate::types::{MAX_DATAGRAM_BYTES, Round};
 use crate::wire::Frame;
@@ -35,21 +35,22 @@ impl Share {
     }
 }
 
-/// Sends each feeder the parcels for which this hub's turn `is_due`.
+/// Sends each feeder the parcels for which this hub's turn `is_due`. However busy the uplink is, they go ahead of
+/// its report: a parcel that is drafted and does not come makes the round contested, which costs the hubs far more.
 fn send(
     net: &mut Net,
     (ledger, hubs): (&Ledger, &Hubs),
     (round, shares): (Round, &[Share]),
     is_due: impl Fn(usize) -> bool,
 ) {
-    if shares.is_empty() || net.backlog() >= ANSWER_BACKLOG {
+    if shares.is_empty() {
         return;
     }
     let feeders = ledger.term(round).council.feeders().enumerate();
     for (number, feeder) in feeders.filter(|&(_, id)| !hubs.is_dead(id)) {
         let ours = shares.iter().filter(|it| is_due(it.turn(number)));
         let balls = ours.map(|it| Frame::Ball(0, &it.parcel.bytes));
-        net.send_frames((feeder, ledger.roster.address(feeder)), Some(Class::Control), balls);
+        net.send_frames((feeder, ledger.roster.address(feeder)), Some(Class::Vote), balls);
     }
 }
 

@@ -84,6 +84,7 @@ impl Voting {
         }
         let hubs = usize::from(share.1).max(LEAST_COPIES);
         let reach = replica.ledger().roster.listed().div_ceil(params::GOSSIPED_ONE_IN * hubs);
+        let reach = if cx.net.uplink.is_overdrawn() { 0 } else { reach };
         spread.on_ball(cx, replica, from, (reach as u32, bytes), &[]);
         if let Some(open) = replica.open_mut(round)
             && let Some(parcel) = open.pool.spreadable(name).filter(|it| it.bytes == bytes)
@@ -193,7 +194,9 @@ impl Voting {
     pub(super) fn look_for_phantoms(&mut self, cx: &Context, replica: &mut Replica) {
         let (now, window) = (cx.net.now, replica.split().2);
         let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
-        for open in window.rounds_mut().filter(|it| it.is_stable(now, age)) {
+        for open in
+            window.rounds_mut().filter(|it| it.is_stable(now, age) && !it.pool.awaits_parent)
+        {
             let phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
                 self.exchange.give_up_draft(now, open.round);
