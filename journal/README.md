@@ -33,6 +33,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | **In part.** 123 extends the jump to eight seats, and keeps it out of world time |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 | [1120](1120-attacks-on-votes-of-several-rounds.md) | Attacks on votes of several rounds | Yes |
+| [1200](1200-checking-a-certificate.md) | Checking a certificate | Yes |
+| [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
+| [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
+| [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
 
 ## Gossip, load and cheaters
 
@@ -114,6 +118,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1121](1121-guests-that-overrule-a-running-game.md) | Guests that overrule a running game | Yes |
 | [1081](1081-the-chains-crate.md) | The chain's crate, and one definition of sealed | Yes |
 | [1082](1082-owners-for-the-peers-state.md) | Owners for the peer's state | Yes |
+| [1220](1220-datagrams-beside-quic.md) | Datagrams beside QUIC | Yes |
+| [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | Yes |
+| [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
 
 ## Testing and measuring
 

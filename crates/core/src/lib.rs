@@ -19,7 +19,7 @@
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
 //!    that names the round (`publish/publisher.rs`).
-//! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again if none admits it by
+//! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again unless two admit it by
 //!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
 //! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
@@ -36,8 +36,8 @@
 //!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
-//! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
-//!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
+//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
+//!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
