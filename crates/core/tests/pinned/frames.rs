@@ -119,6 +119,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         mean_uplink: 174,
         lag: 3,
         least_uplink: 150,
+        delay: 9,
     };
     vec![
         Frame::Heartbeat(heartbeat),

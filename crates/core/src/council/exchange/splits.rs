@@ -29,6 +29,10 @@ impl Exchange {
             {
                 let due = net.now + net.round + 2 * net.slack();
                 self.splits.insert(key, Some(due));
+                // The stragglers may yet make a quorum, and had better do so before the seats give up.
+                for (_, count) in self.counts.iter_mut().filter(|(it, _)| is_rival(it)) {
+                    count.send_at = count.send_at.and(Some(net.now));
+                }
             }
         }
     }
@@ -45,6 +49,7 @@ impl Exchange {
             |(&key, due): (_, &mut Option<Time>)| due.take_if(|it| *it <= now).map(|_| key);
         let splits = Vec::from_iter(self.splits.iter_mut().filter_map(is_due));
         for &(round, attempt) in &splits {
+            t!("splitmsg - {}", round.0); // TRACE
             let clients = self.clients.keys().filter(|&&id| id != self.me);
             self.mail.extend(clients.map(|&to| (to, Message::Split(round, attempt))));
         }
