@@ -31,7 +31,7 @@ const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
 
 /// Why a player is not let in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Barred {
     /// It has no certificate.
     #[error("this world admits only players with a certificate; ask its owner for one")]

@@ -53,6 +53,7 @@ mod whereabouts;
 mod world;
 
 pub use bytes::Bytes;
+pub use murmuration_client::{Address, BadPlace, Bookmark, Delivery, Link, Presence, TicketError};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -82,16 +83,14 @@ pub use seam::WireStats;
 pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
 pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
-pub use stream::bookmark::{BadPlace, Bookmark};
-pub use stream::feed::Delivery;
-pub use stream::presence::{Players, Presence};
+pub use stream::presence::Players;
 pub use stream::receipt::{KeyFate, Receipt};
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::owner::describe_recovery;
 pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
-pub use world::ticket::{Ticket, TicketError, WORLD_FILE};
+pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};
 
 #[cfg(doctest)]

@@ -49,6 +49,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::CheckSums,
         Message::Split(ROUND, 1),
         Message::Surge(170),
+        Message::Gateway("a.example:1".into()),
         Message::Draft(list),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),

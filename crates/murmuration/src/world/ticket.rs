@@ -5,26 +5,19 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use data_encoding::BASE32_DNSSEC as BASE32;
-use murmuration_core::{Date, Founding, RecoverError};
-use serde::{Deserialize, Serialize};
+use murmuration_client::ticket::Layout;
+use murmuration_core::{Date, RecoverError};
 
 use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
 use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
 use crate::node::State;
 use crate::world::owner::today;
-use crate::world::roots::Name;
 use crate::world::settings::check_same;
 use crate::{
-    CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots, Node,
-    Options, OwnerKey, PeerId, StartError, World, WorldFile, lock, peer_id,
+    Address, CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots,
+    Node, Options, OwnerKey, PeerId, StartError, TicketError, World, WorldFile, lock, peer_id,
 };
 
-/// The digit is the format's version.
-const PREFIX: &str = "murm1";
-const CHECKSUM_BYTES: usize = 4;
-/// It bounds the work of finding the end of a ticket in a long text.
-const MOST_WORDS_AFTER: usize = 100;
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
 const OTHER_CONTACTS: usize = 3;
 /// The period of trust: past trustees are assumed to keep their vote keys from liars for this long.
@@ -51,38 +44,13 @@ pub struct Ticket {
     pub mark: Option<Mark>,
     /// When it was made. After 30 days, one contact's proof is no longer enough, unless that is the issuer.
     pub issued: Option<Date>,
-}
-
-/// Why some text is no ticket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TicketError {
-    /// It is no ticket, or is one of another version.
-    #[error(
-        "this is no ticket of this version, whose tickets start with `{PREFIX}`; ask for one from the same version"
-    )]
-    OtherFormat,
-    /// It was cut short or changed.
-    #[error("the ticket is cut short or mistyped; copy the whole of it again")]
-    Damaged,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Layout {
-    world: World,
-    invite: [u8; 32],
-    checkpoint: Option<CheckpointId>,
-    lasting_contacts: Vec<(Contact, Option<Name>)>,
-    contacts: Vec<(Contact, Option<Name>)>,
-    founding: Option<Founding>,
+    /// Where a client can join. A member needs none of these.
+    pub gateways: Vec<Address>,
 }
 
 /// Whether the period of trust has passed since then.
 pub(crate) fn is_expired(then: Option<Date>) -> bool {
     then.is_some_and(|then| then + TRUST_PERIOD < today())
-}
-
-fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 /// Only small letters and digits, which no chat program changes.
@@ -97,44 +65,27 @@ impl fmt::Display for Ticket {
             lasting_contacts: parts(&self.world.lasting_contacts),
             contacts: parts(&self.contacts),
             founding: self.world.founding,
+            mark: self.mark,
+            issued: self.issued,
+            gateways: self.gateways.clone(),
         };
-        // The mark and the date come last, where earlier versions have nothing and ignore what there is.
-        let mut bytes = postcard::to_stdvec(&(layout, self.mark, self.issued))
-            .expect("plain data always encodes");
-        bytes.extend(checksum(&bytes));
-        write!(f, "{PREFIX}{}", BASE32.encode(&bytes))
+        layout.fmt(f)
     }
 }
 
-/// Chats, mail and phones break lines, quote, capitalise and add invisible characters, so only letters and digits
-/// count, in either case. There may be words around the ticket, whose checksum shows where it ends.
+/// Only letters and digits count, in either case, and there may be words around the ticket.
 impl FromStr for Ticket {
     type Err = TicketError;
 
     fn from_str(text: &str) -> Result<Self, TicketError> {
-        let (mut plain, mut word_ends) = (String::new(), Vec::new());
-        for word in text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty()) {
-            plain += &word.to_ascii_lowercase();
-            word_ends.push(plain.len());
-        }
-        let start = plain.find(PREFIX).ok_or(TicketError::OtherFormat)? + PREFIX.len();
-        let checked = word_ends.into_iter().rev().take(MOST_WORDS_AFTER + 1).find_map(|end| {
-            let bytes = BASE32.decode(plain.get(start..end)?.as_bytes()).ok()?;
-            let (body, sum) = bytes.split_last_chunk()?;
-            (checksum(body) == *sum).then(|| body.to_vec())
-        });
-        let checked = checked.ok_or(TicketError::Damaged)?;
-        let parts = postcard::take_from_bytes(&checked);
-        let (layout, rest) = parts.map_err(|_| TicketError::OtherFormat)?;
-        let (mark, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        Self::of(layout, mark, postcard::from_bytes(rest).unwrap_or(None))
-            .ok_or(TicketError::Damaged)
+        Self::of(text.parse()?).ok_or(TicketError::Damaged)
     }
 }
 
 impl Ticket {
-    fn of(layout: Layout, mark: Option<Mark>, issued: Option<Date>) -> Option<Self> {
-        let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding } = layout;
+    fn of(layout: Layout) -> Option<Self> {
+        let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding, .. } = layout;
+        let Layout { mark, issued, gateways, .. } = layout;
         let named = |list: Vec<_>| {
             let all = list.into_iter().map(|(contact, name)| NamedContact { contact, name });
             // A name gets the checks of one that is typed.
@@ -145,7 +96,7 @@ impl Ticket {
         file.founding = founding;
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
-        Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued })
+        Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued, gateways })
     }
 
     /// What to give a peer of this world that is running already, with [`Node::set_roots`].
@@ -198,7 +149,7 @@ impl Node {
         }
         let contacts = [me].into_iter().chain(others.into_iter().map(Into::into)).collect();
         let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
-        Ticket { world, checkpoint, contacts, mark, issued }
+        Ticket { world, checkpoint, contacts, mark, issued, gateways: Vec::new() }
     }
 }
 
@@ -299,6 +250,9 @@ fn world_path(data_dir: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use data_encoding::BASE32_DNSSEC as BASE32;
+    use murmuration_client::ticket::{CHECKSUM_BYTES, PREFIX, checksum};
+
     use super::*;
 
     fn ticket() -> Ticket {
@@ -314,6 +268,7 @@ mod tests {
             contacts,
             mark,
             issued: Some(Date(7)),
+            gateways: Vec::new(),
         }
     }
 
@@ -321,7 +276,7 @@ mod tests {
     fn a_ticket_from_before_marks_is_read() {
         let text = Ticket { mark: None, issued: None, ..ticket() }.to_string();
         let mut bytes = BASE32.decode(&text.as_bytes()[PREFIX.len()..]).unwrap();
-        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 2);
+        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 3);
         bytes.extend(checksum(&bytes));
         let got: Ticket = format!("{PREFIX}{}", BASE32.encode(&bytes)).parse().unwrap();
         assert_eq!((got.contacts, got.mark), (ticket().contacts, None));

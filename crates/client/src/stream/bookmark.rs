@@ -6,11 +6,11 @@
 use std::fmt;
 use std::str::FromStr;
 
-use murmuration_core::{Block, CheckpointId, HistoryId, Offer, Position};
+use murmuration_chain::block::Block;
+use murmuration_chain::types::{CheckpointId, HistoryId, Offer, Position};
 use serde::{Deserialize, Serialize};
 
-/// A place in the stream. Save it with the game's state, from
-/// [`Subscription::bookmark`](crate::Subscription::bookmark).
+/// A place in the stream. Save it with the game's state.
 ///
 /// As text, which `to_string` writes and `parse` reads, it is the `place` of every other language.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +46,9 @@ impl Bookmark {
         agrees.then_some(place).ok_or(BadPlace::Contradictory)
     }
 
-    pub(crate) fn normalized(self) -> Self {
+    /// The same place, without a checksum of zero.
+    #[doc(hidden)]
+    pub fn normalized(self) -> Self {
         Self { checksum: self.checksum.filter(|&it| it != 0), ..self }
     }
 }
@@ -95,23 +97,23 @@ impl FromStr for Bookmark {
 }
 
 /// The checksum of each position in a block.
-pub(crate) fn checksum_of_block(block: &Block) -> u32 {
+pub fn checksum_of_block(block: &Block) -> u32 {
     shorten(block.chain())
 }
 
 /// Another checksum of a checkpoint's position, for a peer whose log begins there and so lacks that block.
 /// It too is a hash of all history, and every ledger lists its checkpoints, so any peer can compare it.
-pub(crate) fn checksum_of_checkpoint(id: CheckpointId) -> u32 {
+pub fn checksum_of_checkpoint(id: CheckpointId) -> u32 {
     shorten(id.hash)
 }
 
 /// The checksum of a lost gap's end. Its reader knows that it lacks events, so any run of them may serve it.
-pub(crate) fn checksum_of_gap(through: Position) -> u32 {
+pub fn checksum_of_gap(through: Position) -> u32 {
     crc(through, [0; 32])
 }
 
 /// What release 97098353 handed out with a snapshot whose event its log lacked. Games have saved these.
-pub(crate) fn checksum_of_snapshot(snapshot: Offer) -> u32 {
+pub fn checksum_of_snapshot(snapshot: Offer) -> u32 {
     crc(snapshot.position, snapshot.hash)
 }
 

@@ -1,0 +1,350 @@
+//! Reading the whole stream: choosing a checkpoint, fetching it, and replaying from there to the present.
+
+use murmuration_chain::block::Block;
+use murmuration_chain::ledger::Ledger;
+use murmuration_chain::memo::Shared;
+use murmuration_chain::types::codec::unpack;
+use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position};
+
+use super::connections::Needs;
+use super::cursor::Cursor;
+use super::directory::Fault;
+use super::download::Download;
+use super::follower::Follower;
+use super::inbox::Inbox;
+use super::trust::Trust;
+use super::{Ended, Reading, Start, Trouble};
+use crate::stream::Moment;
+use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint};
+use crate::wire::{Object, Reply, Request, Standing};
+use crate::{Bookmark, ConnectionId, Delivery, Presence};
+
+/// Fewer empty rounds than this are replayed about as fast as a checkpoint is fetched.
+const JUMP_ROUNDS: u64 = 1024;
+/// One call checks about this much, by a native processor's time. That is a frame or two of a browser's.
+const SLICE_US: u64 = 4000;
+const PARTS_AT_ONCE: usize = 16;
+/// A snapshot is sealed within seconds. This is over a minute of the reference workload.
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+enum Stage {
+    /// It will choose a checkpoint once it knows the present ones.
+    Choosing,
+    Fetching(CheckpointId, Download),
+    Following,
+}
+
+/// A snapshot that a gateway has named. Items are held back until it has come, and the ledger has sealed it.
+struct Awaited {
+    offer: Offer,
+    download: Download,
+    is_sealed: bool,
+    /// The place of the checkpoint before the items.
+    first: Bookmark,
+    held_bytes: usize,
+}
+
+pub(super) struct Whole {
+    start: Start,
+    stage: Stage,
+    shared: Shared,
+    round_ms: u32,
+    follower: Option<Follower>,
+    /// The serving gateway lacks the follower's next round.
+    is_stranded: bool,
+    pub cursor: Cursor,
+    awaited: Option<Awaited>,
+    course: u64,
+}
+
+fn history_at(ledger: &Ledger, position: Position) -> HistoryId {
+    let mut recoveries = ledger.recoveries.iter().map(|it| &it.recovery.terms);
+    recoveries.rfind(|it| it.position < position).map_or(HistoryId::default(), |it| it.history)
+}
+
+impl Whole {
+    pub fn new(start: Start, shared: Shared, round_ms: u32) -> Self {
+        let (cursor, stage) = (Cursor::new(start.place(), round_ms), Stage::Choosing);
+        let (follower, is_stranded, awaited, course) = Default::default();
+        Self { start, stage, shared, round_ms, follower, is_stranded, cursor, awaited, course }
+    }
+
+    pub fn restart(&mut self, start: Start) {
+        *self =
+            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.follower.as_ref().map(|it| &*it.ledger)
+    }
+
+    fn following(&self) -> Option<&Follower> {
+        self.follower.as_ref().filter(|_| matches!(self.stage, Stage::Following))
+    }
+
+    pub fn needs(&self) -> Needs {
+        let mut objects = Vec::new();
+        if let Stage::Fetching(id, download) = &self.stage {
+            objects.extend(
+                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Checkpoint(id.round, it)),
+            );
+        } else if let Some(Awaited { offer, download, is_sealed: true, .. }) = &self.awaited {
+            objects.extend(
+                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Snapshot(*offer, it)),
+            );
+        }
+        let follower = self.following();
+        Needs {
+            objects,
+            follow: follower.map(|it| Request::Follow(it.next())),
+            course: self.course,
+            head: self.ledger().map(|it| it.head).unwrap_or_default(),
+            is_waiting: follower.is_none() || self.awaited.is_some(),
+            has_work: follower.is_some_and(Follower::has_work),
+            is_full: follower.is_some_and(Follower::is_full),
+        }
+    }
+
+    /// The ledger is of a history that was given up.
+    pub fn drop_ledger(&mut self) {
+        (self.follower, self.stage) = (None, Stage::Choosing);
+    }
+
+    /// Whether the reader has been handed anything, or has a place of its own.
+    pub fn has_place(&self) -> bool {
+        matches!(self.start, Start::After(_))
+    }
+
+    /// Another gateway serves it now, which need not have the snapshot that the last one named.
+    pub fn on_move(&mut self, standing: &Standing) {
+        if self
+            .awaited
+            .as_ref()
+            .is_some_and(|it| !it.is_sealed && Some(it.offer) != standing.snapshot)
+        {
+            self.restart(self.start);
+        }
+    }
+
+    /// Decides where to go on from, if that is open. It loses events only if no other gateway can help.
+    pub fn choose(
+        &mut self,
+        trust: &Trust,
+        standing: &Standing,
+        is_last_hope: bool,
+    ) -> Result<(), Trouble> {
+        if !matches!(self.stage, Stage::Choosing) {
+            return Ok(());
+        }
+        let is_stranded = std::mem::take(&mut self.is_stranded);
+        if !self.has_place() {
+            self.restart(self.start);
+        }
+        let target = match (self.start, standing.snapshot) {
+            (Start::After(_), _) => self.cursor.place.position,
+            (Start::Recent, _) => Position(u64::MAX),
+            (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
+                let (download, (is_sealed, first, held_bytes)) =
+                    (Download::new(offer.hash), Default::default());
+                self.awaited = Some(Awaited { offer, download, is_sealed, first, held_bytes });
+                offer.position
+            }
+            (Start::Snapshot(Position(0)), _) => Position(0),
+            (Start::Snapshot(_), _) => return Err(Fault::Lacks.into()),
+        };
+        let head = self.ledger().map(|it| it.head);
+        let is_of_use = |it: &&CheckpointId| it.round >= standing.oldest && Some(it.round) > head;
+        let mut retained = trust.checkpoints.iter().filter(is_of_use);
+        // A place is compared with the block that has its position.
+        let before =
+            retained.clone().rfind(|it| self.cursor.is_unconfirmed && it.position < target);
+        let best = before.or(retained.clone().rfind(|it| it.position <= target));
+        if !is_stranded
+            && head.is_some_and(|head| best.is_none_or(|it| it.round <= head + JUMP_ROUNDS))
+        {
+            (self.stage, self.course) = (Stage::Following, self.course + 1);
+        } else {
+            let id = *best.or(retained.next().filter(|_| is_last_hope)).ok_or(Fault::Lacks)?;
+            self.stage = Stage::Fetching(id, Download::new(id.hash));
+        }
+        Ok(())
+    }
+
+    /// Takes what the serving gateway has sent, or a round from any. Returns whether it was an object that it needed.
+    pub fn take(
+        &mut self,
+        trust: &mut Trust,
+        from: ConnectionId,
+        reply: Reply,
+    ) -> Result<bool, Trouble> {
+        let (download, part, bytes) = match (reply, &mut self.stage, &mut self.awaited) {
+            (Reply::Round(round), Stage::Following, _) => {
+                self.follower.as_mut().map(|it| it.take(from, round)).transpose()?;
+                return Ok(false);
+            }
+            (Reply::Lacks(round), Stage::Following, _)
+                if self.follower.iter().any(|it| it.next() == round) =>
+            {
+                self.is_stranded = true;
+                return Ok(false);
+            }
+            (Reply::Object(Object::Checkpoint(round, part), bytes), Stage::Fetching(id, it), _)
+                if id.round == round =>
+            {
+                (it, part, bytes)
+            }
+            (Reply::Object(Object::Snapshot(offer, part), bytes), _, Some(it))
+                if it.offer == offer =>
+            {
+                (&mut it.download, part, bytes)
+            }
+            _ => return Ok(false),
+        };
+        let Some(bytes) = bytes else {
+            self.stage = Stage::Choosing;
+            return Err(Fault::Lacks.into());
+        };
+        let is_new = download.take(part, bytes)?;
+        if let Stage::Fetching(_, download) = &self.stage
+            && let Some(bytes) = download.whole()
+        {
+            self.begin(trust, &bytes)?;
+        }
+        Ok(is_new)
+    }
+
+    /// Starts from a checkpoint whose hash is known to be true.
+    fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
+        if Ledger::version_needed(bytes) > LedgerVersion::NEWEST {
+            return Err(Ended::TooOld.into());
+        }
+        let ledger = unpack(bytes).and_then(Ledger::validated)?;
+        let (position, history) = (ledger.position, history_at(&ledger, ledger.position));
+        let mut checksums =
+            ledger.checkpoints().filter(|it| it.position == position).map(checksum_of_checkpoint);
+        if self.has_place() {
+            ledger.recoveries.iter().try_for_each(|it| self.cursor.survives(&it.recovery))?;
+        }
+        if self.start == Start::Recent || self.awaited.is_some() {
+            let checksum = checksums.next().filter(|_| position > Position(0));
+            self.cursor.place = Bookmark { checksum, ..Bookmark::new(position, history) };
+        }
+        drop(checksums);
+        // Nobody retains the rounds after the snapshot.
+        if self.awaited.take_if(|it| it.offer.position < position).is_some() {
+            self.cursor.place = Bookmark::default();
+        }
+        self.cursor.skip_to(position, history);
+        // A member whose log begins at a checkpoint hands out that one's checksum.
+        let Bookmark { position: own, checksum, .. } = self.cursor.place;
+        let mut there = trust.checkpoints.iter().filter(|it| it.position == own);
+        self.cursor.is_unconfirmed &=
+            position < own && !there.any(|&it| Some(checksum_of_checkpoint(it)) == checksum);
+        match &mut self.awaited {
+            Some(awaited) => awaited.first = self.cursor.place,
+            None => self.start = Start::After(self.cursor.place),
+        }
+        trust.learn(&ledger);
+        self.follower = Some(Follower::new(ledger, self.shared.clone()));
+        (self.stage, self.course) = (Stage::Following, self.course + 1);
+        Ok(())
+    }
+
+    /// Checks a slice of the rounds that wait, and hands out what that proves. `on_block` sees each new ledger.
+    pub fn work(
+        &mut self,
+        trust: &mut Trust,
+        inbox: &mut Inbox,
+        mut on_blocks: impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
+    ) -> Result<(), Trouble> {
+        let mut outcome = Ok(());
+        let limit = self.following().map_or(0, |it| it.notary.spent_us) + SLICE_US;
+        while outcome.is_ok()
+            && self.following().is_some_and(|it| it.has_work() && it.notary.spent_us < limit)
+        {
+            outcome = self.advance(&mut on_blocks);
+        }
+        let has_ended = matches!(outcome, Err(Trouble::End(_)));
+        let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
+        let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
+        trust.learn(&ledger);
+        if self.hand_out_snapshot(&ledger, inbox) {
+            self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
+            self.cursor.items.drain(..).for_each(|it| inbox.push(Reading::Item(it)));
+        }
+        let mut far =
+            trust.checkpoints.iter().rev().take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
+        if self.is_stranded && !has_work {
+            trust.renew();
+            self.stage = Stage::Choosing;
+        } else if self.has_place() && far.any(|it| it.position == ledger.position) {
+            self.stage = Stage::Choosing;
+        }
+        outcome
+    }
+
+    fn advance(
+        &mut self,
+        on_blocks: &mut impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
+    ) -> Result<(), Trouble> {
+        let follower = self.follower.as_mut().expect("the caller has looked");
+        if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
+            return Err(Ended::TooOld.into());
+        }
+        let blocks = follower
+            .advance()
+            .inspect_err(|_| self.course += 1)
+            .map_err(|(by, _)| Trouble::Liar(by))?;
+        let ledger = follower.ledger.clone();
+        if self.has_place() {
+            ledger.recoveries.last().map(|it| self.cursor.survives(&it.recovery)).transpose()?;
+        }
+        for block in &blocks {
+            let place = |position| place_of(&ledger, block, position);
+            for it in Presence::of(block) {
+                self.cursor.pass(
+                    place(it.position),
+                    Moment::of(block, it.timestamp),
+                    Delivery::Presence(it),
+                )?;
+            }
+            for it in block.events() {
+                let moment = Moment::of(block, it.id.timestamp);
+                self.cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
+            }
+        }
+        on_blocks(&ledger, &blocks);
+        if let Some(awaited) = &mut self.awaited {
+            awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
+            awaited.held_bytes += blocks.iter().map(|it| it.parcel_bytes()).sum::<usize>();
+            if awaited.held_bytes > MAX_HELD_BYTES {
+                self.restart(self.start);
+                return Err(Fault::Stalled.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false while a snapshot is still awaited.
+    fn hand_out_snapshot(&mut self, ledger: &Ledger, inbox: &mut Inbox) -> bool {
+        let Some(awaited) = &mut self.awaited else { return true };
+        awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
+        let Some(bytes) = awaited.download.whole() else { return false };
+        let count =
+            self.cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
+        let before = Vec::from_iter(self.cursor.items.drain(..count));
+        let place = before.last().map_or(awaited.first, |it| it.place);
+        inbox.push(Reading::Snapshot { place, bytes, before });
+        (self.awaited, self.start) = (None, Start::After(place));
+        true
+    }
+}
+
+/// The place of a position in a block of this ledger's past.
+pub(super) fn place_of(ledger: &Ledger, block: &Block, position: Position) -> Bookmark {
+    Bookmark {
+        position,
+        history: Some(history_at(ledger, position)),
+        checksum: Some(checksum_of_block(block)),
+    }
+}
