@@ -78,6 +78,10 @@ pub(crate) enum Request {
         roll: RollReport,
         owner_key: PathBuf,
     },
+    /// Answers once the session should be updated again.
+    GameChanged {
+        seen: u64,
+    },
     Suspend,
     Resume,
     Leave,

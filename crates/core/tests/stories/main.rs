@@ -56,6 +56,7 @@ mod spans;
 mod splits;
 mod steps;
 mod surrounded;
+mod tentative;
 mod trailing;
 mod updates;
 mod versions;
