@@ -72,8 +72,10 @@ def check_determinism(game: type[G], script: Script) -> Checked[G]:
     name = f"{game.__module__}:{game.__qualname__}"
     if name.startswith("__main__:") or "<locals>" in name:
         return checked
-    command = [sys.executable, "-c", f"from {__name__} import _replay; _replay()"]
-    env = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), "PYTHONHASHSEED": "random"}
+    # It must import what this program did, and `-c` would look in the current folder first.
+    program = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import _replay; _replay()"
+    command = [sys.executable, "-c", program, *sys.path]
+    env = {**os.environ, "PYTHONHASHSEED": "random"}
     task = to_json([name, script._steps])
     if not subprocess.check_output(command, input=task, env=env, text=True).endswith(
         checked.digest
