@@ -122,24 +122,6 @@
 //! simulated peers share, signatures that are fast and insecure, and public access to `vote` and `wire`.
 
 #![forbid(unsafe_code)]
-pub(crate) static TRACING: std::sync::LazyLock<Option<std::fs::File>> =
-    std::sync::LazyLock::new(|| {
-        std::fs::OpenOptions::new()
-            .append(true)
-            .create(true)
-            .open(std::env::var("MTRACE").ok()?)
-            .ok()
-    });
-macro_rules! t { ($($a:tt)*) => { if let Some(mut f) = crate::TRACING.as_ref() { let s = format!("T {}\n", format!($($a)*)); let _ = std::io::Write::write_all(&mut f, s.as_bytes()); } } }
-#[allow(unused_macros)]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($n).ok().and_then(|it| it.parse().ok()).unwrap_or($d as f64)
-        });
-        *K
-    }};
-} // TRACE
 
 mod context;
 mod council;

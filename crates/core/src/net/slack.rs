@@ -47,9 +47,6 @@ impl Slack {
         [self.per_hop, self.usual] =
             [self.delay, usual].map(|it| it.saturating_sub(allowed).min(round * MOST_ROUNDS));
         self.slowness = self.delay.saturating_sub(usual + DELAY_UNIT);
-        if knob!("B", 1) == 0.0 {
-            self.usual = self.per_hop;
-        } // TRACE
     }
 
     /// This peer's delay, as its heartbeats give it.

@@ -89,8 +89,5 @@ impl Sharing {
                 && net.backlog() < RELAY_BACKLOG
         });
         send(net, world, (round, &rare), |turn| turn >= FEEDER_COPIES);
-        for _ in &rare {
-            t!("makeup - {}", round.0);
-        } // TRACE
     }
 }

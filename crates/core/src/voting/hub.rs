@@ -80,7 +80,6 @@ impl Voting {
         }
         if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
             cx.net.counters.dropped_over_limit += 1;
-            t!("turned - {}", round.0); // TRACE
             return Spread::turn_away(replica, from.0, header, bytes);
         }
         let hubs = usize::from(share.1).max(LEAST_COPIES);
@@ -185,16 +184,6 @@ impl Voting {
                 self.busy_round = open.round;
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
-            t!(
-                "draft {:?} {} age={} d={} sent={} n={} subs={}",
-                cx.me,
-                open.round.0,
-                net.now.since(clock.end_of(open.round)).as_millis(),
-                parts.first().map_or(0, |it| it.digest.0[0] as u32 * 256 + it.digest.0[1] as u32),
-                parts.len(),
-                parts.iter().map(|it| it.entries.len()).sum::<usize>(),
-                hubs.subscribers().len()
-            ); // TRACE
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));

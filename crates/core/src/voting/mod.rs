@@ -303,28 +303,6 @@ impl Voting {
             // Memory only improves from one round to the next, so the first round speaks for all.
             let memory = fence.memory_in(round, ledger.doubts_logs());
             let signer = Signer { memory, times: 1, seat };
-            if ledger.term(round).council.len() < 500 || cx.me.0[3] % 4 == 0 {
-                t!(
-                    "vote {:?} {} step={:?} att={} re={} d={} age={} span={} draft={}",
-                    cx.me,
-                    statement.last_round().0,
-                    step,
-                    attempt,
-                    resends,
-                    digest.0[0] as u32 * 256 + digest.0[1] as u32,
-                    net.now
-                        .since(
-                            window
-                                .open(statement.last_round())
-                                .and_then(|it| it.ended)
-                                .unwrap_or(net.now)
-                        )
-                        .as_millis(),
-                    statement.rounds().count(),
-                    window.open(statement.last_round()).is_some_and(|it| it.draft().is_some())
-                        as u8
-                );
-            } // TRACE
             let vote = cx.notary.sign(secret, statement, signer);
             self.exchange.send_vote(net, ledger, seat, vote, resends);
         }
@@ -513,18 +491,6 @@ impl Voting {
                     cx.timing.note_wait(cx.net.now.since(sent));
                 }
                 open.on_certificate(cx.net.now, certificate);
-                if round == statement.last_round() && (from == cx.me || cx.me.0[3] % 4 == 0) {
-                    t!(
-                        "cert {:?} {} step={:?} att={} own={} direct={} age={}",
-                        cx.me,
-                        round.0,
-                        statement.step,
-                        statement.attempt,
-                        (from == cx.me) as u8,
-                        is_direct as u8,
-                        cx.net.now.since(open.ended.unwrap_or(cx.net.now)).as_millis()
-                    );
-                } // TRACE
                 let council = &ledger.term(round).council;
                 open.is_from_hub = council.is_large() && council.is_hub(from);
                 news = Some(round);

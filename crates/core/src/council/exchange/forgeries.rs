@@ -38,7 +38,6 @@ impl Exchange {
     pub(super) fn raise_alarm(&mut self, now: Time, council: &Council) {
         if self.alarmed_until <= now && council.is_large() {
             self.alarmed_until = now + BAN;
-            t!("alarm - 0"); // TRACE
             self.be_careful(now);
             self.counts.values_mut().for_each(|count| count.tally.drop_hearsay());
             let others = self.crew(council).iter().map(|&it| council.id(it));

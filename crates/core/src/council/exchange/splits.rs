@@ -49,7 +49,6 @@ impl Exchange {
             |(&key, due): (_, &mut Option<Time>)| due.take_if(|it| *it <= now).map(|_| key);
         let splits = Vec::from_iter(self.splits.iter_mut().filter_map(is_due));
         for &(round, attempt) in &splits {
-            t!("splitmsg - {}", round.0); // TRACE
             let clients = self.clients.keys().filter(|&&id| id != self.me);
             self.mail.extend(clients.map(|&to| (to, Message::Split(round, attempt))));
         }
