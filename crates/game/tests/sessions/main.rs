@@ -6,3 +6,4 @@ mod faults;
 mod patches;
 mod play;
 mod support;
+mod years;

@@ -36,8 +36,12 @@ impl World {
         world
     }
 
-    /// Ann is the founder. In a certified world, every peer is a device of hers.
     pub fn start<G: Versions>(&self, name: &str, contact: Option<&Node>) -> Player<G> {
+        Player::new(Node::start(self.options(name, contact)).unwrap())
+    }
+
+    /// Ann is the founder. In a certified world, every peer is a device of hers.
+    pub fn options(&self, name: &str, contact: Option<&Node>) -> Options {
         let mut options = Options::new(self.file.clone(), self.dir.path().join(name));
         (options.listen, options.no_port_mapping) = (([127, 0, 0, 1], 0).into(), true);
         (options.found, options.retention_bytes) = (name == "ann", 4 << 20);
@@ -48,12 +52,15 @@ impl World {
             options.certificate =
                 Some(self.owner.certify_account(&self.file.world, key, life, Some("Ann")).unwrap());
         }
-        let game = Session::new(Node::start(options).unwrap()).unwrap();
-        Player { game, news: Vec::new(), error: None }
+        options
     }
 }
 
 impl<G: Versions> Player<G> {
+    pub fn new(node: Node) -> Self {
+        Self { game: Session::new(node).unwrap(), news: Vec::new(), error: None }
+    }
+
     pub fn update(&mut self) {
         match self.game.update() {
             Ok(news) => self.news.extend(news),
