@@ -99,8 +99,11 @@ impl TermEnd<'_> {
     }
 
     /// Whether too many of these have gone, or they are too few for the world by as many.
-    fn wears_out(&self, sitting: &Trustees) -> bool {
+    /// One that has resigned counts as gone even if it is back, since the rest can sign without it.
+    fn wears_out(&self, sitting: &Trustees, resignations: &[Resignation]) -> bool {
         let (all, mut members) = (self.eligible(), Vec::from_iter(&sitting.members));
+        let count = members.len();
+        members.retain(|&member| resignations.iter().all(|it| it.by != *member));
         members.sort_unstable_by_key(|it| it.id);
         let sits = |it: &&&Member| {
             let id = &it.contact.id.0[..size_of::<ShortId>()];
@@ -108,8 +111,8 @@ impl TermEnd<'_> {
             rest.take_while(|other| other.id == id)
                 .any(|other| Some(&other.key) == it.vote_key.as_ref())
         };
-        let wanted = all.len().min(trustees(self.liars_percent)).max(members.len());
-        wanted >= all.iter().filter(sits).count() + (members.len() / WORN_AT_ONE_IN).max(1)
+        let wanted = all.len().min(trustees(self.liars_percent)).max(count);
+        wanted >= all.iter().filter(sits).count() + (count / WORN_AT_ONE_IN).max(1)
     }
 }
 
@@ -168,7 +171,8 @@ impl Trusteeship {
         let is_news = newest.round > self.newest.0
             && (newest.position > self.newest.1 || end.round.since(newest.round) >= QUIET_ROUNDS);
         let has_lapsed = lapsed.is_some();
-        let claim = if has_lapsed || self.sitting.as_ref().is_none_or(|it| end.wears_out(it)) {
+        let is_worn = |it: &Arc<Trustees>| end.wears_out(it, &self.resignations);
+        let claim = if has_lapsed || self.sitting.as_ref().is_none_or(is_worn) {
             let previous = self.sitting.as_ref().map(|it| it.mark().hash).unwrap_or_default();
             Claim::Successors(Arc::new(Trustees { previous, checkpoints: list(), ..end.draw() }))
         } else if is_news {

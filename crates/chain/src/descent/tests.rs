@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::archive::Archive;
 use crate::change::{Application, Change};
+use crate::ledger::Ending;
 use crate::params::{WINDOW, liars_borne};
 use crate::parcel::{Header, Item, Parcel, ParcelId};
 use crate::trusteeship::trustees;
@@ -222,6 +223,33 @@ fn a_signer_counts_once_and_a_minority_not_at_all() {
         )
     };
     assert_eq!([&[0, 2][..], &[0], &[0, 0], &[0, 3]].map(holds), [true, false, false, false]);
+}
+
+/// A suspended peer resigns, and joins again with the same key.
+#[test]
+fn trustees_that_leave_and_return_in_turn_never_let_a_few_sign_for_all() {
+    let mut town = Town::of(20, Scheme::Insecure);
+    let pin = town.pin();
+    for sleeper in 1..20 {
+        town.leave([sleeper]);
+        town.join([sleeper]);
+    }
+    town.terms(20);
+    assert!(town.ledger.checkpoints().count() > 1 && town.proves_its_checkpoints(pin));
+    let keys = town.descent(pin).unwrap().keys_with(&[]);
+    assert!(keys > 8, "{keys} of 20 could have forged it");
+}
+
+#[test]
+fn the_first_ticket_of_a_migrated_world_leads_to_its_present() {
+    let (mut town, founder) = (Town::of(1, Scheme::Insecure), identity(0));
+    let ending =
+        Ending { present: (0..3).map(|it| identity(it).id()).collect(), ..Ending::default() };
+    let key = town.scheme.key(founder.vote_secret().unwrap());
+    town.ledger = Ledger::sequel(&town.world, (founder.id(), key), &ending, &[1; 32]);
+    let (pin, mut town) = (town.pin(), town.fork(|_| true));
+    town.join(1..3);
+    assert!(town.pin() != pin && town.proves_its_checkpoints(pin));
 }
 
 #[test]

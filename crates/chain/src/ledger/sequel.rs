@@ -50,6 +50,8 @@ impl Ledger {
             &ledger.roster,
         );
         ledger.small_councils = Arc::new(small_councils);
+        // The others hold no key of this world, and could never hand over.
+        ledger.seat_first_trustees();
         ledger.base = ledger.fingerprint();
         ledger
     }
