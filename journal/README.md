@@ -121,6 +121,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1220](1220-datagrams-beside-quic.md) | Datagrams beside QUIC | Yes |
 | [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | Yes |
 | [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
+| [1300](1300-the-game-layer.md) | The game layer | Yes |
+| [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 
 ## Testing and measuring
 
@@ -150,6 +152,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1080](1080-a-digest-of-every-output.md) | A digest of every output, and pinned bytes | Yes |
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
+| [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
 
 ## Bugs
 

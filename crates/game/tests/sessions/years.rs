@@ -114,7 +114,7 @@ impl Town {
     }
 
     fn note(&mut self, what: &str) {
-        println!("{what}: the longest stall was {:.0?}", std::mem::take(&mut self.longest_stall));
+        println!("{what}: the longest stall was {:.2?}", std::mem::take(&mut self.longest_stall));
     }
 }
 
