@@ -70,7 +70,11 @@ impl Council {
         let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
         let relays = hubs[..dialled].iter().map(|&it| member(it));
         let relays = relays.filter(|it| it.contact.relay.is_some()).map(Member::is_strong);
-        let crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+        let mut crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+        if hub_lot.has_begun() && slots.len() > params::ALL_COLLECT {
+            let strong = hubs.partition_point(|&seat| member(seat).is_strong());
+            crew_size = params::hubs_beside_feeders(crew_size, strong, roster.listed());
+        }
 
         let (members, hub_ids, feeders) = Default::default();
         let mut council =

@@ -32,6 +32,11 @@ impl HubLot {
         self.0.get_or_insert(Seeds { old: seed, new: seed, moved: BATCHES });
     }
 
+    /// Whether the world is past version 0.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Moves one more batch. `chain` is that of the round which draws.
     pub(crate) fn turn(&mut self, chain: &Hash) {
         self.0 = self.0.map(|it| match it.moved {

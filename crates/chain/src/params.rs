@@ -173,6 +173,9 @@ pub fn cutoff(round: Duration) -> Duration {
     round * 3 / 25
 }
 
+/// Under half of what a hub serves among 10,000 members, since one of a few strong lines is likely to relay too.
+const MEMBERS_PER_SCARCE_HUB: usize = 48;
+
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
 pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
@@ -202,6 +205,14 @@ pub fn crew(seats: usize, dialled: usize, relays_are_strong: bool) -> usize {
         true => dialled.max(seats.div_ceil(SEATS_PER_HOME_HUB)),
         false => hubs(seats),
     }
+}
+
+/// How many of a large council's usual `hubs` serve, if only so many seats are `strong`. A third of those are left to
+/// feed the trees, unless each hub would then have too many of the `members` to serve.
+pub fn hubs_beside_feeders(hubs: usize, strong: usize, members: usize) -> usize {
+    let spared = strong - strong.div_ceil(3);
+    let are_enough = spared >= LEAST_HUBS.max(members.div_ceil(MEMBERS_PER_SCARCE_HUB));
+    if are_enough { hubs.min(spared) } else { hubs }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

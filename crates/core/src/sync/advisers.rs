@@ -63,9 +63,11 @@ impl Advisers {
         Self { next: head.map(|it| it + 1), given, ..Self::default() }
     }
 
-    /// The player's checkpoint, if all of them lack it. In a large world there is always another stranger to try.
+    /// The player's checkpoint, if most of them lack it and none says that it has it. In a large world there is
+    /// always another stranger to try.
     pub fn lacked(&self) -> Option<CheckpointId> {
-        self.since.and(self.given).filter(|_| self.all.iter().all(|it| it.has_given == Some(false)))
+        let saying = |has| self.all.iter().filter(|it| it.has_given == Some(has)).count();
+        self.given.filter(|_| saying(true) == 0 && 2 * saying(false) > self.all.len())
     }
 
     pub fn ask_about_given(&self) -> impl Iterator<Item = (Contact, Message)> {

@@ -5,7 +5,8 @@
 //! - The *main* one follows the peer's roots.
 //! - A *second* asks the same witnesses from the start. Its checkpoint is taken only if it is no later than
 //!   the main one's, so it loses no more events. That helps when the player's checkpoint lies past events
-//!   that are retained, and when a recovery has given up the one that was believed.
+//!   that are retained, and when a recovery has given up the one that was believed. A newcomer takes a later
+//!   one too, once its ticket's is gone.
 //! - If those are slow, [advisers](super::advisers) are asked for a checkpoint that signatures prove.
 
 use std::collections::BTreeMap;
@@ -43,6 +44,8 @@ pub(super) struct Search {
     advisers: Advisers,
     /// It has turned to those.
     pub wants_proof: bool,
+    /// A far peer that has the player's checkpoint has had time to say so.
+    is_past_head_start: bool,
     /// The nonces are made from this, so that no carrier can make one for a question of its own.
     secret: u64,
     /// The questions that have been sent since the last pause ended.
@@ -73,6 +76,7 @@ impl Search {
             second,
             advisers: Advisers::new(head, roots.checkpoint),
             wants_proof,
+            is_past_head_start: false,
             secret,
             asked,
             backoff,
@@ -107,11 +111,17 @@ impl Search {
     /// Each checkpoint that it may skip to, and whether that could not be fetched.
     fn choices(&self) -> impl Iterator<Item = (CheckpointId, bool)> + Clone {
         let choice = |it: &Inquiry| Some((it.believed?, it.is_unavailable));
-        let lacked = self.advisers.lacked().filter(|_| self.advisers.choice.is_some());
+        let advised = self.second.as_ref().and_then(|it| choice(&it.0));
+        // A peer with no history loses no event by starting later than its ticket.
+        let is_fresh_start = self.head.is_none() && self.is_past_head_start && advised.is_some();
+        let lacked =
+            self.advisers.lacked().filter(|_| is_fresh_start || self.advisers.choice.is_some());
         let main = choice(&self.main).map(|(id, is_gone)| (id, is_gone || Some(id) == lacked));
-        let second = self.second.as_ref().and_then(|it| choice(&it.0)).filter(|&(id, _)| {
+        let second = advised.filter(|&(id, _)| {
             main.is_some_and(|(other, is_gone)| match is_gone {
+                true if is_fresh_start && Some(other) == lacked => id != other,
                 true => id.round <= other.round && id != other,
+                false if self.head.is_none() && self.failures == 0 => false,
                 false => id.position < other.position,
             })
         });
@@ -178,15 +188,15 @@ impl Search {
         let is_stuck = self.choices().all(|(_, is_gone)| is_gone);
         self.second.take_if(|it| is_stuck && now.since(it.1) > SECOND_LIFE);
         let is_given = self.main.believed.is_some_and(|it| Some(it) == roots.checkpoint);
-        if !witnesses.is_empty() && (self.main.is_unavailable || (is_given && own.is_some())) {
+        if !witnesses.is_empty() && (self.main.is_unavailable || is_given) {
             let ids = witnesses.iter().map(|it| it.id);
             self.second.get_or_insert_with(|| (Inquiry::among(ids, self.head), now));
         }
-        let is_slow = now.since(self.began) >= HEAD_START
-            || witnesses.is_empty()
-            || self.doubted(roots).is_some();
-        self.wants_proof = (is_stuck && is_slow)
-            || (is_given && (own.is_some() || self.advisers.lacked().is_some()));
+        self.is_past_head_start = now.since(self.began) >= HEAD_START;
+        let is_slow =
+            self.is_past_head_start || witnesses.is_empty() || self.doubted(roots).is_some();
+        let is_in_vain = self.advisers.lacked().is_some_and(|id| self.believed() == Some(id));
+        self.wants_proof = ((is_stuck || is_in_vain) && is_slow) || (is_given && own.is_some());
     }
 
     fn nonce(&self, witness: PeerId, rounds: (Round, Round), lacks: Option<Object>) -> u64 {
