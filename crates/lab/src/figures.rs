@@ -46,6 +46,8 @@ pub struct Figures {
     pub world_stopped_ms: u64,
     /// The longest that a newcomer took to deliver its first event.
     pub slowest_join_ms: u64,
+    /// The same, for all but the slowest hundredth of the newcomers.
+    pub join_p99_ms: u64,
     /// The furthest that an accepted event sorts from others that were called at the same time.
     pub sort_skew_ms: u64,
     /// `lost` gaps at healthy peers, other than those that open a stream.
@@ -80,6 +82,8 @@ pub struct Latency {
     /// The 99th percentile of calls made at peers that no fault ever strikes, as delivered at such
     /// peers. Zero if there are none.
     pub unstruck_p99: Millis,
+    /// The p99 of the pairs whose call found its peer live.
+    pub live_p99: Millis,
     /// The slowest delivery of a call whose first try found its peer live.
     pub max_live: Millis,
 }
@@ -166,7 +170,7 @@ impl Figures {
             }
             Some("misses" | "never_delivered") => self.owed_pairs > 0,
             Some("accepted_share" | "unrefused_share") => self.calls_at_healthy_peers > 0,
-            Some("latency_ms") if key.ends_with("unstruck_p99") => self.number(key)? > 0.0,
+            Some("latency_ms") if key.ends_with("unstruck_p99") || key.ends_with("live_p99") => self.number(key)? > 0.0,
             Some("latency_ms") => self.owed_pairs > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,

@@ -96,6 +96,18 @@ fn small_worlds_stay_safe_through_any_faults_and_then_recover() {
 }
 
 #[test]
+fn small_worlds_recover_when_newcomers_have_old_tickets() {
+    let with_tickets = |seed| {
+        let mut scenario = scenario(seed);
+        scenario.churn.stale_contacts = 2;
+        scenario
+    };
+    let seeds = (150..).filter(|&seed| scenario(seed).peers <= 8).take(50);
+    let recovered = try_drawn(with_tickets, seeds);
+    assert!(recovered >= 37, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
 fn several_faults_in_one_second_do_not_split_a_vote() {
     let seeds = FIRST_AMBUSH..FIRST_AMBUSH + 150;
     let recovered = try_both_quorums(seeds);
@@ -117,8 +129,7 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 
 /// The same worlds as a new world's file has them.
 #[test]
-#[should_panic(expected = "newcomers were left out")]
-fn known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help() {
+fn newcomers_to_homes_with_no_lasting_contacts_need_no_help() {
     let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
     let outcomes = outcomes(scenario, seeds);
     let is_left_out = |it: &(u64, Outcome)| matches!(it.1, Outcome::LeftOut { .. });

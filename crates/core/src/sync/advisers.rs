@@ -154,9 +154,12 @@ impl Advisers {
             best.or(descents.of(it.contact.id).filter(|_| rule.speak_for_ticket(&[it.contact.id])))
         };
         let is_first = |id| rule.origin.is_some_and(|it| it.begins_with(id));
+        // A checkpoint with no mark says which history the player means, and the founding does not.
+        let only_root = self.given.filter(|_| self.next.is_none() && rule.roots.mark.is_none());
         let advice = self.all.iter().filter(|it| it.lacks_next).filter_map(|it| {
             let is_proved =
                 |id| is_first(id) || descent(it).is_some_and(|it| it.checkpoints().contains(&id));
+            only_root.is_none_or(is_proved).then_some(())?;
             let &(id, _) = it.named.iter().find(|&&(id, is_advice)| is_advice && is_proved(id))?;
             Some((it.failures, id))
         });

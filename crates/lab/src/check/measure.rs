@@ -63,7 +63,8 @@ impl<'a> View<'a> {
             worlds,
             longest_stall_ms: self.longest_stall().into(),
             world_stopped_ms: self.longest_stop().into(),
-            slowest_join_ms: self.slowest_join().into(),
+            slowest_join_ms: self.join_time(100).into(),
+            join_p99_ms: self.join_time(99).into(),
             sort_skew_ms: self.sort_skew().into(),
             lost_gaps: self.count_while_healthy(|entry| match entry {
                 Entry::Gap(at, Gap::Lost { after, .. }) if after.0 > 0 => Some(*at),
@@ -143,8 +144,8 @@ impl<'a> View<'a> {
         longest_wait(self.window.clone(), &calls, news.into_iter())
     }
 
-    /// From a newcomer's start to its first event, among those that went on to become healthy.
-    fn slowest_join(&self) -> Millis {
+    /// A percentile of the time from a newcomer's start to its first event, among those that went on to become healthy.
+    fn join_time(&self, percentile: usize) -> Millis {
         let join = |(_, stream, life): &(PeerIx, &Stream, &Life)| {
             let run = life.running.first().filter(|run| run.start > 0)?;
             let start = Some(millis(run.start)).filter(|start| self.window.contains(start))?;
@@ -152,7 +153,9 @@ impl<'a> View<'a> {
             let first = stream.arrivals.first().map_or(self.window.end, |arrival| arrival.at);
             Some(first.saturating_sub(start))
         };
-        self.peers.iter().filter_map(join).max().unwrap_or(0)
+        let mut times = Vec::from_iter(self.peers.iter().filter_map(join));
+        times.sort_unstable();
+        times[..(times.len() * percentile).div_ceil(100)].last().copied().unwrap_or(0)
     }
 
     /// The furthest that an accepted event sorts from those called at the same time: its call's

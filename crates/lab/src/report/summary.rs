@@ -15,10 +15,10 @@ impl Report {
     /// The figures, each with a label.
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let figures = &self.figures;
-        let Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live } =
+        let Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, live_p99, max_live } =
             figures.latency_ms;
-        let [p50, p99, p999, max, worst, unstruck, max_live] =
-            [p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live].map(shown);
+        let [p50, p99, p999, max, worst, unstruck, live, max_live] =
+            [p50, p99, p999, max, worst_peer_p99, unstruck_p99, live_p99, max_live].map(shown);
         let Upload { mean_ratio, p99_ratio, mean_kbit_s, p99_kbit_s, packets_s, .. } =
             figures.upload;
         let calls = format!(
@@ -59,7 +59,7 @@ impl Report {
             ("misses", misses),
             ("latency", format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")),
             ("unstruck", format!("p99 {unstruck} ms, from and to the peers that no fault strikes")),
-            ("found live", format!("max {max_live} ms")),
+            ("found live", format!("p99 {live}, max {max_live} ms")),
             ("worst peer", format!("p99 {worst} ms")),
             ("longest stall", format!("{} ms", figures.longest_stall_ms)),
             ("world stopped", format!("{} ms", figures.world_stopped_ms)),

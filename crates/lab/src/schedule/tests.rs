@@ -15,7 +15,8 @@ fn fault(at_s: u32, rest: &str) -> String {
 /// How many peers have each list of healthy spans, in seconds.
 fn health(schedule: &Schedule) -> Vec<(Vec<(u64, u64)>, usize)> {
     let mut counts = BTreeMap::new();
-    for life in schedule.lives() {
+    // Stale contacts may name peers that never run.
+    for life in schedule.lives().into_iter().filter(|it| !it.running.is_empty()) {
         let spans = life.healthy.iter().map(|span| (span.start / SECOND, span.end / SECOND));
         *counts.entry(spans.collect()).or_default() += 1;
     }

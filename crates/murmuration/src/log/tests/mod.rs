@@ -491,7 +491,8 @@ fn a_burst_between_two_checkpoints_does_not_keep_a_log_above_twice_its_retention
     assert!(growing.round <= 10, "the burst is within one stretch");
     growing.snapshot = Some(growing.log.head());
     let bytes = growing.grow(20, 0).retained_bytes;
-    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention");
+    let sizes = Vec::from_iter(growing.log.segments.iter().map(|it| it.bytes));
+    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention: {sizes:?}");
 }
 
 /// A restart needs all of the last stretch.
