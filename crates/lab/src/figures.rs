@@ -170,7 +170,9 @@ impl Figures {
             }
             Some("misses" | "never_delivered") => self.owed_pairs > 0,
             Some("accepted_share" | "unrefused_share") => self.calls_at_healthy_peers > 0,
-            Some("latency_ms") if key.ends_with("unstruck_p99") || key.ends_with("live_p99") => self.number(key)? > 0.0,
+            Some("latency_ms") if key.ends_with("unstruck_p99") || key.ends_with("live_p99") => {
+                self.number(key)? > 0.0
+            }
             Some("latency_ms") => self.owed_pairs > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,

@@ -115,6 +115,11 @@ impl Advisers {
             }
         }
         match *message {
+            Message::Checkpoint(_, id)
+                if Some(id) == self.given && adviser.has_given == Some(false) =>
+            {
+                adviser.least = adviser.least.max(id.round + 1)
+            }
             Message::Checkpoint(asked, id) if id.round >= adviser.least => {
                 let entry = (id, asked == adviser.least);
                 adviser.named.retain(|&it| it != entry);

@@ -27,8 +27,7 @@ impl Catchup {
             is_heard: true,
         }));
         // Strangers cost a handshake each, so they are used only for want of links.
-        let wants_more =
-            sources.len() < MAX_SERVERS / 2 || self.needs_all();
+        let wants_more = sources.len() < MAX_SERVERS / 2 || self.needs_all();
         let is_wanted = |&Source { contact: Contact { id, .. }, .. }: &Source| {
             wants_more || self.roots.names(id) || self.fetcher.supplier == Some(id)
         };
@@ -60,7 +59,8 @@ impl Catchup {
         if own.is_none_or(|own| own.roster.find(me.id).is_none()) {
             let servers = sources.iter().take(MAX_SERVERS).map(|it| it.contact);
             let links = net.neighbours.iter().map(|&id| &net[id]);
-            let greeted = links.filter(|it| it.heartbeat_sent_at.is_some()).filter_map(|it| it.route);
+            let greeted =
+                links.filter(|it| it.heartbeat_sent_at.is_some()).filter_map(|it| it.route);
             self.bootstrap.invite_dials(net, servers.chain(greeted).collect());
         }
     }
