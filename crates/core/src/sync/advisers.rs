@@ -63,9 +63,11 @@ impl Advisers {
         Self { next: head.map(|it| it + 1), given, ..Self::default() }
     }
 
-    /// The player's checkpoint, if all of them lack it. In a large world there is always another stranger to try.
+    /// The player's checkpoint, if most of them lack it and none says that it has it. In a large world there is
+    /// always another stranger to try.
     pub fn lacked(&self) -> Option<CheckpointId> {
-        self.since.and(self.given).filter(|_| self.all.iter().all(|it| it.has_given == Some(false)))
+        let saying = |has| self.all.iter().filter(|it| it.has_given == Some(has)).count();
+        self.given.filter(|_| saying(true) == 0 && 2 * saying(false) > self.all.len())
     }
 
     pub fn ask_about_given(&self) -> impl Iterator<Item = (Contact, Message)> {
@@ -113,6 +115,11 @@ impl Advisers {
             }
         }
         match *message {
+            Message::Checkpoint(_, id)
+                if Some(id) == self.given && adviser.has_given == Some(false) =>
+            {
+                adviser.least = adviser.least.max(id.round + 1)
+            }
             Message::Checkpoint(asked, id) if id.round >= adviser.least => {
                 let entry = (id, asked == adviser.least);
                 adviser.named.retain(|&it| it != entry);
@@ -152,9 +159,12 @@ impl Advisers {
             best.or(descents.of(it.contact.id).filter(|_| rule.speak_for_ticket(&[it.contact.id])))
         };
         let is_first = |id| rule.origin.is_some_and(|it| it.begins_with(id));
+        // A checkpoint with no mark says which history the player means, and the founding does not.
+        let only_root = self.given.filter(|_| self.next.is_none() && rule.roots.mark.is_none());
         let advice = self.all.iter().filter(|it| it.lacks_next).filter_map(|it| {
             let is_proved =
                 |id| is_first(id) || descent(it).is_some_and(|it| it.checkpoints().contains(&id));
+            only_root.is_none_or(is_proved).then_some(())?;
             let &(id, _) = it.named.iter().find(|&&(id, is_advice)| is_advice && is_proved(id))?;
             Some((it.failures, id))
         });
