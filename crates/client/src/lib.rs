@@ -21,6 +21,8 @@ mod client;
 pub mod gateway;
 mod link;
 #[doc(hidden)]
+pub mod showdown;
+#[doc(hidden)]
 pub mod stream;
 #[doc(hidden)]
 pub mod ticket;
@@ -28,7 +30,7 @@ mod tls;
 pub mod wire;
 
 pub use address::{Address, BadAddress};
-pub use client::{Client, Config, Ended, Fault, Item, Output, Reading, Start, Status};
+pub use client::{Client, Config, Ended, Fault, Item, NotTaken, Output, Reading, Receipt, Start, Status};
 pub use gateway::Gateway;
 pub use link::{Link, LinkError, Pass};
 pub use stream::bookmark::{BadPlace, Bookmark};

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use murmuration_chain::client_event::{Key, Void};
+use murmuration_chain::topics::{SignedHead, Slice, Topics};
 use murmuration_chain::gate::Barred;
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::sum::Sum;
@@ -36,9 +38,9 @@ pub const MAX_REPLY_BYTES: usize = 6 << 20;
 /// From a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The answer to the challenge.
-    Hello(Box<Hello>),
-    /// Send every round from this one on.
+    /// The answer to the challenge, and the only topics that the client takes.
+    Hello(Box<Hello>, Option<Topics>),
+    /// Send every round from this one on, or their slices and the signed heads.
     Follow(Round),
     /// Send only your head.
     StandBy,
@@ -46,6 +48,8 @@ pub enum Request {
     Fetch(Object),
     /// So many of your bytes have been dealt with. This also keeps the connection alive.
     Ack(u64),
+    /// Carry this event, which the client has signed.
+    Publish(Bytes),
 }
 
 /// From a gateway. A client believes none of it without a proof.
@@ -55,7 +59,7 @@ pub enum Reply {
     Challenge(u32, [u8; 16]),
     /// What the gateway has. It follows a hello, and comes again when it changes.
     Standing(Box<Standing>),
-    /// The last round that the gateway has.
+    /// The last round that the gateway would have proved to this client.
     Head(Round),
     /// The next round.
     Round(SealedRound),
@@ -65,6 +69,14 @@ pub enum Reply {
     Object(Object, Option<Bytes>),
     /// The gateway is closing the connection.
     Refused(Refusal),
+    /// The client's slice of the next round after this one that has any topics.
+    Slice(Round, Slice),
+    /// The rounds after the first and through the second have no topics.
+    NoTopics(Round, Round),
+    /// It proves the slices so far.
+    SignedHead(Arc<SignedHead>),
+    /// The gateway has not carried the client's event with this key. It gives no reason if it had no room.
+    NotCarried(Key, Option<Void>),
 }
 
 /// Shows that a client has the pass and its own key.
@@ -137,6 +149,8 @@ pub enum Object {
     Checkpoint(Round, u16),
     /// A part of a game's snapshot.
     Snapshot(Offer, u16),
+    /// The tip of the topics at the checkpoint after this round.
+    Tip(Round),
 }
 
 /// Why a gateway will not serve a client.

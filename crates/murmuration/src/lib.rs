@@ -29,6 +29,7 @@
 
 #![forbid(unsafe_code)]
 
+mod clients;
 mod code;
 mod disk;
 mod driver;
@@ -53,7 +54,9 @@ mod whereabouts;
 mod world;
 
 pub use bytes::Bytes;
-pub use murmuration_client::{Address, BadPlace, Bookmark, Delivery, Link, Presence, TicketError};
+pub use murmuration_client::showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown};
+pub use murmuration_client::gateway::Stats as GatewayStats;
+pub use murmuration_client::{Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError};
 pub use murmuration_core::{
     AccountProof, Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
@@ -62,6 +65,7 @@ pub use murmuration_core::{
     Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp, Validity, World,
 };
 
+pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::repair::{Repaired, repair};
@@ -80,11 +84,11 @@ pub use rest::StillSeated;
 #[doc(hidden)]
 pub use runtime::runtime;
 pub use seam::WireStats;
-pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
+pub use showdown::ShowdownError;
 pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
 pub use stream::presence::Players;
-pub use stream::receipt::{KeyFate, Receipt};
+pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
 pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::owner::describe_recovery;
@@ -92,6 +96,15 @@ pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
 pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};
+
+/// What a [`Client`] is started with, and what it gives.
+pub mod client {
+    pub use murmuration_chain::topics::Topics;
+    pub use murmuration_client::{Config, Ended, Fault, Item, NotTaken, Reading, Start, Status};
+    pub use murmuration_core::Identity;
+
+    pub use crate::clients::dial::Transports;
+}
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/embedding.md")]

@@ -40,6 +40,11 @@ pub struct Options {
     pub search_lan: bool,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
+    /// Serves [clients](crate::Client) on this address: by WebTransport on its UDP port, and by WebSocket on its
+    /// TCP port. Port 0 is as for `listen`. It takes only those who have a link or a ticket, within `upload_limit`.
+    pub gateway: Option<SocketAddr>,
+    /// What clients should dial, if a forwarded port or a proxy stands in front of `gateway`.
+    pub gateway_address: Option<crate::Address>,
     /// Start the world, as its first peer. Ignored on a restart, and if `join` has a contact. The world's file
     /// is marked with the founding, and the start fails if it has a mark already or cannot be given one.
     /// Founding with a copy of the file from before that makes another world.
@@ -91,6 +96,8 @@ impl Options {
             no_port_mapping: false,
             search_lan: false,
             relay_bytes_per_s: None,
+            gateway: None,
+            gateway_address: None,
             found: false,
             join: Vec::new(),
             trust: None,

@@ -57,6 +57,8 @@ pub(super) struct Needs {
     pub course: u64,
     /// The last round that is proved.
     pub head: Round,
+    /// The last round that it has been sent, if only a later head can prove that.
+    pub unproved: Round,
     /// It can hand out nothing until it gets something other than new rounds.
     pub is_waiting: bool,
     /// It has yet to check what it has been sent, and has no room for more.
@@ -197,6 +199,7 @@ impl Connections {
     /// Applies the module's rule.
     pub fn watch(&mut self, now: Time, needs: &Needs, round: Duration) {
         let goal = self.ready().filter_map(|it| it.head).max().unwrap_or_default();
+        let reached = needs.head.max(needs.unproved.min(goal));
         let has_reached = |goal| needs.head >= goal && !needs.is_waiting;
         if self.watch.take_if(|it| has_reached(it.goal)).is_some() {
             self.note_progress();
@@ -205,12 +208,12 @@ impl Connections {
             && let Some(Watch { since, head, .. }) = self.watch.take()
         {
             let passed = now.since(since).div_duration_f64(round);
-            if !needs.has_work && (needs.head.since(head) as f64) < 1.5 * passed {
+            if !needs.has_work && (reached.since(head) as f64) < 1.5 * passed {
                 self.swap(now);
             }
         }
         if !has_reached(goal) && self.serving.is_some() {
-            self.watch.get_or_insert(Watch { since: now, head: needs.head, goal });
+            self.watch.get_or_insert(Watch { since: now, head: reached, goal });
         }
     }
 

@@ -3,7 +3,8 @@
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::types::{Gap, HistoryId, Position};
 
-use super::{Ended, Item};
+use super::inbox::Inbox;
+use super::{Ended, Item, Reading};
 use crate::stream::Moment;
 use crate::stream::bookmark::checksum_of_gap;
 use crate::{Bookmark, Delivery};
@@ -13,7 +14,7 @@ pub(super) struct Cursor {
     /// The place came from the game, and has yet to be compared with the world's.
     pub is_unconfirmed: bool,
     pub time: std::time::Duration,
-    round_ms: u32,
+    pub round_ms: u32,
     pub items: Vec<Item>,
 }
 
@@ -67,6 +68,10 @@ impl Cursor {
             let delivery = Delivery::Gap(Gap::Lost { after, through });
             self.items.push(Item { delivery, time: self.time, place: self.place });
         }
+    }
+
+    pub fn hand_out(&mut self, inbox: &mut Inbox) {
+        self.items.drain(..).for_each(|it| inbox.push(Reading::Item(it)));
     }
 
     /// Nothing after this position is earlier than this moment.

@@ -1,6 +1,9 @@
 //! Fetching a checkpoint or a snapshot by its hash. Each part is checked by itself, so any gateway can give any.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use murmuration_chain::types::snapshot::PIECE_BYTES;
 use murmuration_chain::types::{Hash, Malformed};
 
 pub(super) struct Download {
@@ -30,6 +33,19 @@ impl Download {
             self.parts.extend(bytes.as_chunks().0.iter().map(|&hash| (hash, None)));
         }
         Ok(true)
+    }
+
+    /// Some of its bytes, or else the parts that those need.
+    pub fn read(&self, range: Range<usize>) -> Result<Bytes, Vec<u16>> {
+        let (mut bytes, mut missing) = (Vec::new(), Vec::new());
+        for piece in range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) {
+            let start = piece * PIECE_BYTES;
+            match self.parts.get(piece + 1).and_then(|it| it.1.as_ref()) {
+                Some(it) => bytes.extend(it.iter().take(range.end - start).skip(range.start.saturating_sub(start))),
+                None => missing.push(piece as u16 + 1),
+            }
+        }
+        if missing.is_empty() { Ok(bytes.into()) } else { Err(missing) }
     }
 
     pub fn whole(&self) -> Option<Bytes> {

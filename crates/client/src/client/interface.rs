@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{Identity, Phase, Position, Round};
+use murmuration_chain::types::{EventId, Identity, Phase, Position, Refused, Round, Ticket};
+use murmuration_chain::topics::Topics;
+use serde::{Deserialize, Serialize};
 
 use super::Fault;
 use crate::{Address, Bookmark, ConnectionId, Delivery, Link};
@@ -17,6 +19,8 @@ pub struct Config {
     pub identity: Identity,
     /// Where its stream begins.
     pub start: Start,
+    /// The only topics that it takes and publishes in. With none it takes the whole stream.
+    pub topics: Option<Topics>,
 }
 
 /// Where a client's stream begins.
@@ -24,7 +28,7 @@ pub struct Config {
 pub enum Start {
     /// After this place. What no gateway retains comes as one lost gap.
     After(Bookmark),
-    /// At the latest checkpoint, which is the quickest.
+    /// As late as is quick: at the latest checkpoint, or for some topics at the present.
     Recent,
     /// With a sealed snapshot at or after this position. For position 0, a world that has none is read from its
     /// beginning. For any other, the client waits until there is one.
@@ -57,7 +61,7 @@ pub enum Reading {
     Snapshot {
         /// Its place.
         place: Bookmark,
-        /// The game's own encoding.
+        /// The game's own encoding. For some topics, it is their [`Sections`](murmuration_chain::topics::Sections).
         bytes: Bytes,
         /// The last items that it includes, as far back as the client has them.
         before: Vec<Item>,
@@ -73,10 +77,40 @@ pub enum Output {
     Send(ConnectionId, Bytes),
     /// Close the connection, or give up its dial.
     Close(ConnectionId),
+    /// The event with this ticket has been delivered.
+    Accepted(Ticket, Receipt),
+    /// The event with this ticket will never be delivered.
+    Refused(Ticket, Refused),
+    /// The client cannot find out whether the event with this ticket is delivered.
+    Unknown(Ticket),
     /// Its phase has changed.
     Phase(Phase),
     /// It has stopped, and closed its connections. What it has proved can still be read.
     Ended(Ended),
+}
+
+/// The proof that an event was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The event's name.
+    pub id: EventId,
+    /// Its position in the stream.
+    pub position: Position,
+    /// The place to subscribe after, for all that follows the event. If the event is no longer at hand,
+    /// this has no checksum.
+    #[serde(default)]
+    pub place: Bookmark,
+}
+
+/// Why a client did not take a call. Nothing was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotTaken {
+    /// As for a member.
+    #[error(transparent)]
+    Refused(#[from] Refused),
+    /// It would never learn what became of the event.
+    #[error("a client that takes only some topics can publish only in those; name one of them")]
+    OtherTopic,
 }
 
 /// Why a client has stopped.

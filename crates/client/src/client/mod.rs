@@ -7,23 +7,31 @@ mod download;
 mod follower;
 mod inbox;
 mod interface;
+mod outbox;
+mod reader;
+mod topics;
 mod trust;
 mod whole;
 
 use std::time::Duration;
 
+use murmuration_chain::client_event::scope;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::descent::Pin;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::types::codec::{pack, prefix};
-use murmuration_chain::types::{Identity, MAX_DATAGRAM_BYTES, Malformed, Phase, Round, Time};
+use murmuration_chain::types::{Identity, MAX_DATAGRAM_BYTES, Malformed, MAX_PAYLOAD_BYTES, Phase, Post, Refused, Round, Ticket, Time};
 
 use self::connections::{Connections, Needs};
 use self::directory::Directory;
 pub use self::directory::Fault;
 use self::inbox::Inbox;
-pub use self::interface::{Config, Ended, Item, Output, Reading, Start, Status};
+pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
+use self::outbox::Outbox;
+use self::reader::{Hands, Reader, Trouble};
+use self::topics::SomeTopics;
 use self::trust::Trust;
 use self::whole::Whole;
 use crate::wire::{Hello, MAX_REPLY_BYTES, Reply, Request, Standing, VERSION};
@@ -34,33 +42,6 @@ const TICK: Duration = Duration::from_millis(200);
 /// A world that has sealed nothing for a quiet batch and this long may be holding, or its gateways may both lie.
 const STANDSTILL: Duration = Duration::from_millis(1500);
 const GATEWAYS_IN_A_LINK: usize = 8;
-
-/// Why a part cannot go on as it was.
-enum Trouble {
-    /// The gateway at hand has failed.
-    Gateway(Fault),
-    /// This one has sent a false round.
-    Liar(ConnectionId),
-    End(Ended),
-}
-
-impl From<Fault> for Trouble {
-    fn from(fault: Fault) -> Self {
-        Self::Gateway(fault)
-    }
-}
-
-impl From<Malformed> for Trouble {
-    fn from(_: Malformed) -> Self {
-        Self::Gateway(Fault::Lied)
-    }
-}
-
-impl From<Ended> for Trouble {
-    fn from(ended: Ended) -> Self {
-        Self::End(ended)
-    }
-}
 
 /// One client of a world.
 ///
@@ -74,11 +55,9 @@ pub struct Client {
     wake_at: Time,
     connections: Connections,
     server: Option<ConnectionId>,
-    trust: Trust,
-    reader: Whole,
-    inbox: Inbox,
-    /// The owner's latest recovery that it has heard of.
-    recovery: Option<Countersigned>,
+    topics: Option<Topics>,
+    reader: Box<dyn Reader>,
+    hands: Hands,
     phase: Phase,
     /// Its head, since when it has had that, and when it last looked for another standby because of that.
     progress: (Round, Time, Time),
@@ -94,7 +73,14 @@ impl Client {
     /// The same with the simulator's memo and signatures.
     #[doc(hidden)]
     pub fn with_shared(config: Config, seed: [u8; 32], now: Time, shared: Shared) -> Self {
-        let Config { link, identity, start } = config;
+        let Config { link, identity, start, topics } = config;
+        let (scope, secret) = (scope(&link.world.id(), link.founding), blake3::derive_key("murmuration fresh keys", &seed));
+        let outbox = Outbox::new(identity.clone(), scope, secret);
+        let hands = Hands { trust: Trust::new(&link, shared.scheme), inbox: Inbox::default(), outbox };
+        let reader: Box<dyn Reader> = match topics.clone() {
+            Some(topics) => Box::new(SomeTopics::new(topics, start, link.world.round_ms)),
+            None => Box::new(Whole::new(start, shared, link.world.round_ms)),
+        };
         let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
         Self {
             identity,
@@ -102,10 +88,9 @@ impl Client {
             wake_at: now,
             connections: Connections::new(directory),
             server: None,
-            trust: Trust::new(&link, shared.scheme),
-            reader: Whole::new(start, shared, link.world.round_ms),
-            inbox: Inbox::default(),
-            recovery: None,
+            topics,
+            reader,
+            hands,
             phase: Phase::Joining,
             progress: (Round(0), now, now),
             ended: None,
@@ -115,11 +100,27 @@ impl Client {
 
     /// Reads from another start. Items that were not read yet are dropped.
     pub fn restart(&mut self, now: Time, start: Start) {
-        self.inbox = Inbox::default();
+        self.hands.inbox = Inbox::default();
         self.ended.take_if(|it| matches!(it, Ended::GivenUp(_)));
         self.reader.restart(start);
-        self.trust.renew();
+        self.hands.trust.renew();
         self.wake(now);
+    }
+
+    /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
+    /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
+    ///
+    /// Calls with the same idempotency key make one event, for ten minutes, whichever run or tab makes them.
+    pub fn publish(&mut self, now: Time, post: Post, idempotency_key: Option<&[u8]>) -> Result<Ticket, NotTaken> {
+        self.wake(now);
+        if post.payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(Refused::TooLarge.into());
+        } else if self.ended.is_some() {
+            return Err(Refused::NotLive(Phase::Stopped).into());
+        } else if self.topics.as_ref().is_some_and(|own| !post.topic.iter().any(|it| own.contains(it))) {
+            return Err(NotTaken::OtherTopic);
+        }
+        Ok(self.hands.outbox.call(now, post, idempotency_key)?)
     }
 
     /// Takes the next bytes of a connection, cut anywhere.
@@ -148,7 +149,7 @@ impl Client {
         if self.ended.is_some() {
             return;
         }
-        let outcome = self.reader.work(&mut self.trust, &mut self.inbox, |_, _| {});
+        let outcome = self.reader.work(&mut self.hands);
         self.deal_with(self.server, outcome);
         let outcome = self.choose();
         self.deal_with(self.server, outcome);
@@ -156,10 +157,13 @@ impl Client {
             return;
         }
         let mut needs = self.reader.needs();
-        needs.objects.splice(..0, self.trust.needs());
+        needs.objects.splice(..0, self.hands.trust.needs());
         self.connections.keep_up(now, needs.head);
         self.connections.watch(now, &needs, self.link.world.round());
         self.review_phase(&needs);
+        let history = self.reader.ledger().map_or(self.hands.trust.history(), |it| it.history());
+        let history = (self.phase == Phase::Live).then_some(history);
+        self.hands.outbox.work(now, history, self.reader.ledger(), &mut self.connections);
         let has_moved = self.connections.server().map(|it| it.id) != self.server;
         let next = if needs.has_work || has_moved { now } else { now + TICK };
         self.wake_at = self.connections.deadline().map_or(next, |it| it.min(next));
@@ -173,7 +177,7 @@ impl Client {
 
     /// The next thing for the game, if there is one. Call it at any pace.
     pub fn read(&mut self, now: Time) -> Option<Reading> {
-        match self.inbox.pop() {
+        match self.hands.inbox.pop() {
             Ok(reading) => return Some(reading),
             Err(Some(place)) if self.ended.is_none() => self.restart(now, Start::After(place)),
             Err(_) => {}
@@ -201,7 +205,7 @@ impl Client {
             (_, Phase::CatchingUp, _) => "this client is checking the rounds that it lacks".into(),
             _ => "this client is looking for a gateway and a checkpoint".into(),
         };
-        let (place, time) = (self.reader.cursor.place, self.reader.cursor.time);
+        let (place, time) = self.reader.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
         let (round, moves) = (self.progress.0, self.connections.moves);
         let last_fault = self.connections.last_fault.clone();
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
@@ -215,11 +219,11 @@ impl Client {
                 gateways.push(address.clone());
             }
         }
-        let mark = if let Pin::Trustees(mark) = self.trust.pin { Some(mark) } else { None };
+        let mark = if let Pin::Trustees(mark) = self.hands.trust.pin { Some(mark) } else { None };
         Link {
             gateways,
             mark,
-            checkpoint: self.trust.checkpoints.last().copied(),
+            checkpoint: self.hands.trust.checkpoints.last().copied(),
             ..self.link.clone()
         }
     }
@@ -236,12 +240,14 @@ impl Client {
             (Ok(()), _) | (Err(Trouble::Gateway(_)), None) => {}
             (Err(Trouble::Gateway(fault)), Some(id)) => {
                 if fault == Fault::Lacks {
-                    self.trust.renew();
+                    self.hands.trust.renew();
                 }
                 self.connections.leave(self.now, id, fault);
             }
             (Err(Trouble::Liar(id)), _) => self.connections.leave(self.now, id, Fault::Lied),
             (Err(Trouble::End(ended)), _) => {
+                self.hands.outbox.give_up(Refused::NotLive(Phase::Stopped));
+                self.hands.outbox.flush(&mut self.connections);
                 self.connections.close_all();
                 self.connections.outputs.push_back(Output::Ended(ended));
                 (self.ended, self.phase) = (Some(ended), Phase::Stopped);
@@ -259,11 +265,11 @@ impl Client {
         if has_moved {
             self.reader.on_move(&server.standing);
         }
-        if self.trust.needs().is_some() {
+        if self.hands.trust.needs().is_some() {
             return Ok(());
         }
         let is_last_hope = self.connections.directory.is_last_hope(&server.address);
-        self.reader.choose(&self.trust, &server.standing, is_last_hope)
+        self.reader.choose(&self.hands.trust, &server.standing, is_last_hope)
     }
 
     fn on_reply(&mut self, id: ConnectionId, mut reply: Reply) -> Result<(), Trouble> {
@@ -273,11 +279,12 @@ impl Client {
             Reply::Challenge(VERSION, challenge) if !connection.is_greeted => {
                 connection.is_greeted = true;
                 let hello = Hello::new(&self.link.pass, &self.identity, challenge);
-                self.connections.send(id, &Request::Hello(Box::new(hello)));
+                self.connections.send(id, &Request::Hello(Box::new(hello), self.topics.clone()));
             }
             Reply::Challenge(VERSION, _) => return Err(Malformed.into()),
             Reply::Challenge(version, _) => return Err(Fault::OtherVersion(*version).into()),
             Reply::Refused(why) => return Err(Fault::Refused(*why).into()),
+            Reply::NotCarried(key, why) => self.hands.outbox.on_not_carried(self.now, id, *key, *why),
             Reply::Head(round) => connection.head = Some(*round),
             Reply::Standing(standing) => self.on_standing(id, std::mem::take(standing))?,
             Reply::Round(round) => {
@@ -286,28 +293,28 @@ impl Client {
                 }
                 connection.last_proof = round.proof.take().or(connection.last_proof.take());
                 round.proof.clone_from(&connection.last_proof);
-                self.reader.take(&mut self.trust, id, reply)?;
+                self.reader.take(&mut self.hands, id, reply)?;
             }
             Reply::Object(object, _) if !connection.asked.contains(object) => {}
             Reply::Object(object, bytes) => {
                 connection.asked.retain(|it| it != object);
-                let is_progress = if self.trust.needs() == Some(*object) {
-                    self.trust.take(bytes.as_deref()).map(|()| true)?
+                let is_progress = if self.hands.trust.needs() == Some(*object) {
+                    self.hands.trust.take(bytes.as_deref()).map(|()| true)?
                 } else {
-                    self.reader.take(&mut self.trust, id, reply)?
+                    self.reader.take(&mut self.hands, id, reply)?
                 };
                 if is_progress && is_server {
                     self.connections.note_progress();
                 }
             }
-            _ if is_server => _ = self.reader.take(&mut self.trust, id, reply)?,
-            _ => {}
+            Reply::Lacks(_) if !is_server => {}
+            _ => _ = self.reader.take(&mut self.hands, id, reply)?,
         }
         Ok(())
     }
 
     fn on_standing(&mut self, id: ConnectionId, mut standing: Standing) -> Result<(), Trouble> {
-        let known = self.recovery.as_ref().map(|it| it.terms.history);
+        let known = self.hands.trust.recovery.as_ref().map(|it| it.terms.history);
         let news = standing.recovery.take().filter(|it| Some(it.terms.history) > known);
         let connection = self.connections.get(id).expect("the caller has found it");
         let (address, others) = (connection.address.clone(), std::mem::take(&mut standing.others));
@@ -316,7 +323,7 @@ impl Client {
         if let Some(recovery) = news {
             self.on_recovery(recovery)?;
         }
-        let latest = self.recovery.as_ref().map(|it| it.terms.history).unwrap_or_default();
+        let latest = self.hands.trust.recovery.as_ref().map(|it| it.terms.history).unwrap_or_default();
         let stale = Vec::from_iter(self.connections.ready().map(|it| it.id).chain([id]));
         for id in stale {
             if self.connections.get(id).is_some_and(|it| it.standing.history < latest) {
@@ -330,24 +337,15 @@ impl Client {
         if !recovery.is_authentic(&self.link.world.id(), self.link.world.owner) {
             return Err(Malformed.into());
         }
-        let recovery = &*self.recovery.insert(recovery);
-        let terms = &recovery.terms;
-        if self.reader.has_place() {
-            self.reader.cursor.survives(recovery)?;
-        }
-        if self.reader.ledger().is_some_and(|it| {
-            it.history() < terms.history
-                && (it.history() != terms.previous || it.head > terms.after)
-        }) {
-            self.reader.drop_ledger();
-            self.trust.renew();
-        }
+        self.hands.trust.recovery = Some(recovery.clone());
+        self.reader.cursor().map(|it| it.survives(&recovery)).transpose()?;
+        self.reader.on_recovery(&mut self.hands.trust, &recovery);
         Ok(())
     }
 
     fn review_phase(&mut self, needs: &Needs) {
         let (now, claim) = (self.now, self.connections.ready().filter_map(|it| it.head).min());
-        if self.progress.0 != needs.head || needs.is_waiting {
+        if self.progress.0 != needs.head || (needs.is_waiting && self.phase != Phase::Live) {
             self.progress = (needs.head, now, now);
         }
         let standstill = self.link.world.round() * QUIET_BATCH as u32 + STANDSTILL;
@@ -355,10 +353,10 @@ impl Client {
         let own_claim = self.connections.server().and_then(|it| it.head);
         let claim = if self.phase == Phase::Live { claim } else { own_claim };
         let phase = match claim {
-            _ if needs.follow.is_none() => Phase::Joining,
+            _ if needs.is_waiting && needs.head == Round(0) => Phase::Joining,
             _ if now.since(self.progress.1) > standstill => Phase::Holding,
             None => self.phase,
-            Some(claim) if needs.is_waiting || needs.head + slack < claim => Phase::CatchingUp,
+            Some(claim) if (needs.is_waiting && slack == 0) || needs.head + slack < claim => Phase::CatchingUp,
             Some(_) => Phase::Live,
         };
         if let Some(server) =

@@ -6,8 +6,10 @@ use murmuration_chain::council::Notary;
 use murmuration_chain::descent::{Descent, Page, Pin};
 use murmuration_chain::handover::Trustees;
 use murmuration_chain::ledger::Ledger;
+use murmuration_chain::recovery::Countersigned;
+use murmuration_chain::topics::{SignedHead, Tip, TopicReader, Topics};
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, Malformed, Scheme, World};
+use murmuration_chain::types::{CheckpointId, HistoryId, Malformed, Position, Round, Scheme, World};
 
 use crate::Link;
 use crate::wire::Object;
@@ -23,6 +25,8 @@ pub(super) struct Trust {
     pub trustees: Option<Arc<Trustees>>,
     /// Those that are known to be true, oldest first.
     pub checkpoints: Vec<CheckpointId>,
+    /// The owner's latest recovery that it has heard of.
+    pub recovery: Option<Countersigned>,
     /// There is one while it follows the handovers.
     descent: Option<Descent>,
 }
@@ -35,6 +39,7 @@ impl Trust {
             notary: Notary::new(link.world.id(), scheme),
             pin,
             trustees: None,
+            recovery: None,
             checkpoints: Vec::from_iter(link.checkpoint),
             descent: Some(Descent::new(pin)),
         }
@@ -65,6 +70,36 @@ impl Trust {
         (self.pin, self.trustees) = (Pin::Trustees(last.mark()), Some(last.clone()));
         self.descent.take_if(|_| page.end.is_some() || bytes.len() < LEAST_PAGE_BYTES);
         Ok(())
+    }
+
+    /// The last checkpoint from a round on that loses nothing after a position, or else the first from that round on.
+    /// One from `before` the position is preferred, if that is asked.
+    pub fn checkpoint_for(&self, position: Position, before: bool, least: Round) -> Result<CheckpointId, Option<CheckpointId>> {
+        let mut all = self.checkpoints.iter().copied().filter(|it| it.round >= least);
+        let earlier = all.clone().rfind(|it| before && it.position < position);
+        earlier.or(all.clone().rfind(|it| it.position <= position)).ok_or(all.next())
+    }
+
+    /// That of its trustees.
+    pub fn history(&self) -> HistoryId {
+        self.trustees.as_ref().map(|it| it.history).unwrap_or_default()
+    }
+
+    /// The earliest history that has a position, if the latest recovery is enough to tell.
+    pub fn history_at(&self, position: Position) -> Option<HistoryId> {
+        match self.recovery.as_ref().map(|it| &it.terms).filter(|it| it.history == self.history()) {
+            Some(it) if it.position < position => Some(it.history),
+            last => Some(last.map_or(self.history(), |it| it.previous)).filter(|it| it.0 == 0),
+        }
+    }
+
+    pub fn has_signed(&mut self, head: &SignedHead) -> bool {
+        self.trustees.as_ref().is_some_and(|it| head.is_by(&mut self.notary, it))
+    }
+
+    pub fn topic_reader(&self, topics: Topics, tip: Tip, after: Position) -> Result<TopicReader, Malformed> {
+        let trustees = self.trustees.clone().ok_or(Malformed)?;
+        TopicReader::new(self.world.id(), self.notary.scheme, trustees, topics, tip, after)
     }
 
     /// Learns from a true ledger, unless that is older than what it knows.

@@ -2,9 +2,10 @@
 
 use murmuration_chain::block::Block;
 use murmuration_chain::ledger::Ledger;
+use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position};
+use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position, Round};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
@@ -12,8 +13,10 @@ use super::directory::Fault;
 use super::download::Download;
 use super::follower::Follower;
 use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::reader::{Hands, Reader, Trouble};
 use super::trust::Trust;
-use super::{Ended, Reading, Start, Trouble};
+use super::{Ended, Reading, Start};
 use crate::stream::Moment;
 use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint};
 use crate::wire::{Object, Reply, Request, Standing};
@@ -52,7 +55,7 @@ pub(super) struct Whole {
     follower: Option<Follower>,
     /// The serving gateway lacks the follower's next round.
     is_stranded: bool,
-    pub cursor: Cursor,
+    cursor: Cursor,
     awaited: Option<Awaited>,
     course: u64,
 }
@@ -69,149 +72,21 @@ impl Whole {
         Self { start, stage, shared, round_ms, follower, is_stranded, cursor, awaited, course }
     }
 
-    pub fn restart(&mut self, start: Start) {
-        *self =
-            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
-    }
 
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.follower.as_ref().map(|it| &*it.ledger)
-    }
 
     fn following(&self) -> Option<&Follower> {
         self.follower.as_ref().filter(|_| matches!(self.stage, Stage::Following))
     }
 
-    pub fn needs(&self) -> Needs {
-        let mut objects = Vec::new();
-        if let Stage::Fetching(id, download) = &self.stage {
-            objects.extend(
-                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Checkpoint(id.round, it)),
-            );
-        } else if let Some(Awaited { offer, download, is_sealed: true, .. }) = &self.awaited {
-            objects.extend(
-                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Snapshot(*offer, it)),
-            );
-        }
-        let follower = self.following();
-        Needs {
-            objects,
-            follow: follower.map(|it| Request::Follow(it.next())),
-            course: self.course,
-            head: self.ledger().map(|it| it.head).unwrap_or_default(),
-            is_waiting: follower.is_none() || self.awaited.is_some(),
-            has_work: follower.is_some_and(Follower::has_work),
-            is_full: follower.is_some_and(Follower::is_full),
-        }
-    }
 
-    /// The ledger is of a history that was given up.
-    pub fn drop_ledger(&mut self) {
-        (self.follower, self.stage) = (None, Stage::Choosing);
-    }
 
     /// Whether the reader has been handed anything, or has a place of its own.
-    pub fn has_place(&self) -> bool {
+    fn has_place(&self) -> bool {
         matches!(self.start, Start::After(_))
     }
 
-    /// Another gateway serves it now, which need not have the snapshot that the last one named.
-    pub fn on_move(&mut self, standing: &Standing) {
-        if self
-            .awaited
-            .as_ref()
-            .is_some_and(|it| !it.is_sealed && Some(it.offer) != standing.snapshot)
-        {
-            self.restart(self.start);
-        }
-    }
 
-    /// Decides where to go on from, if that is open. It loses events only if no other gateway can help.
-    pub fn choose(
-        &mut self,
-        trust: &Trust,
-        standing: &Standing,
-        is_last_hope: bool,
-    ) -> Result<(), Trouble> {
-        if !matches!(self.stage, Stage::Choosing) {
-            return Ok(());
-        }
-        let is_stranded = std::mem::take(&mut self.is_stranded);
-        if !self.has_place() {
-            self.restart(self.start);
-        }
-        let target = match (self.start, standing.snapshot) {
-            (Start::After(_), _) => self.cursor.place.position,
-            (Start::Recent, _) => Position(u64::MAX),
-            (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
-                let (download, (is_sealed, first, held_bytes)) =
-                    (Download::new(offer.hash), Default::default());
-                self.awaited = Some(Awaited { offer, download, is_sealed, first, held_bytes });
-                offer.position
-            }
-            (Start::Snapshot(Position(0)), _) => Position(0),
-            (Start::Snapshot(_), _) => return Err(Fault::Lacks.into()),
-        };
-        let head = self.ledger().map(|it| it.head);
-        let is_of_use = |it: &&CheckpointId| it.round >= standing.oldest && Some(it.round) > head;
-        let mut retained = trust.checkpoints.iter().filter(is_of_use);
-        // A place is compared with the block that has its position.
-        let before =
-            retained.clone().rfind(|it| self.cursor.is_unconfirmed && it.position < target);
-        let best = before.or(retained.clone().rfind(|it| it.position <= target));
-        if !is_stranded
-            && head.is_some_and(|head| best.is_none_or(|it| it.round <= head + JUMP_ROUNDS))
-        {
-            (self.stage, self.course) = (Stage::Following, self.course + 1);
-        } else {
-            let id = *best.or(retained.next().filter(|_| is_last_hope)).ok_or(Fault::Lacks)?;
-            self.stage = Stage::Fetching(id, Download::new(id.hash));
-        }
-        Ok(())
-    }
 
-    /// Takes what the serving gateway has sent, or a round from any. Returns whether it was an object that it needed.
-    pub fn take(
-        &mut self,
-        trust: &mut Trust,
-        from: ConnectionId,
-        reply: Reply,
-    ) -> Result<bool, Trouble> {
-        let (download, part, bytes) = match (reply, &mut self.stage, &mut self.awaited) {
-            (Reply::Round(round), Stage::Following, _) => {
-                self.follower.as_mut().map(|it| it.take(from, round)).transpose()?;
-                return Ok(false);
-            }
-            (Reply::Lacks(round), Stage::Following, _)
-                if self.follower.iter().any(|it| it.next() == round) =>
-            {
-                self.is_stranded = true;
-                return Ok(false);
-            }
-            (Reply::Object(Object::Checkpoint(round, part), bytes), Stage::Fetching(id, it), _)
-                if id.round == round =>
-            {
-                (it, part, bytes)
-            }
-            (Reply::Object(Object::Snapshot(offer, part), bytes), _, Some(it))
-                if it.offer == offer =>
-            {
-                (&mut it.download, part, bytes)
-            }
-            _ => return Ok(false),
-        };
-        let Some(bytes) = bytes else {
-            self.stage = Stage::Choosing;
-            return Err(Fault::Lacks.into());
-        };
-        let is_new = download.take(part, bytes)?;
-        if let Stage::Fetching(_, download) = &self.stage
-            && let Some(bytes) = download.whole()
-        {
-            self.begin(trust, &bytes)?;
-        }
-        Ok(is_new)
-    }
 
     /// Starts from a checkpoint whose hash is known to be true.
     fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
@@ -250,43 +125,8 @@ impl Whole {
         Ok(())
     }
 
-    /// Checks a slice of the rounds that wait, and hands out what that proves. `on_block` sees each new ledger.
-    pub fn work(
-        &mut self,
-        trust: &mut Trust,
-        inbox: &mut Inbox,
-        mut on_blocks: impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
-    ) -> Result<(), Trouble> {
-        let mut outcome = Ok(());
-        let limit = self.following().map_or(0, |it| it.notary.spent_us) + SLICE_US;
-        while outcome.is_ok()
-            && self.following().is_some_and(|it| it.has_work() && it.notary.spent_us < limit)
-        {
-            outcome = self.advance(&mut on_blocks);
-        }
-        let has_ended = matches!(outcome, Err(Trouble::End(_)));
-        let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
-        let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
-        trust.learn(&ledger);
-        if self.hand_out_snapshot(&ledger, inbox) {
-            self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
-            self.cursor.items.drain(..).for_each(|it| inbox.push(Reading::Item(it)));
-        }
-        let mut far =
-            trust.checkpoints.iter().rev().take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
-        if self.is_stranded && !has_work {
-            trust.renew();
-            self.stage = Stage::Choosing;
-        } else if self.has_place() && far.any(|it| it.position == ledger.position) {
-            self.stage = Stage::Choosing;
-        }
-        outcome
-    }
 
-    fn advance(
-        &mut self,
-        on_blocks: &mut impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
-    ) -> Result<(), Trouble> {
+    fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Trouble> {
         let follower = self.follower.as_mut().expect("the caller has looked");
         if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
             return Err(Ended::TooOld.into());
@@ -308,12 +148,13 @@ impl Whole {
                     Delivery::Presence(it),
                 )?;
             }
-            for it in block.events() {
+            for (it, &key) in block.events().iter().zip(block.keys.iter()) {
+                outbox.on_event(it, key, place(it.position));
                 let moment = Moment::of(block, it.id.timestamp);
                 self.cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
             }
+            outbox.on_rounds(block.round()..=block.round());
         }
-        on_blocks(&ledger, &blocks);
         if let Some(awaited) = &mut self.awaited {
             awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
             awaited.held_bytes += blocks.iter().map(|it| it.parcel_bytes()).sum::<usize>();
@@ -341,10 +182,176 @@ impl Whole {
 }
 
 /// The place of a position in a block of this ledger's past.
-pub(super) fn place_of(ledger: &Ledger, block: &Block, position: Position) -> Bookmark {
+fn place_of(ledger: &Ledger, block: &Block, position: Position) -> Bookmark {
     Bookmark {
         position,
         history: Some(history_at(ledger, position)),
         checksum: Some(checksum_of_block(block)),
     }
+}
+
+impl Reader for Whole {
+    fn cursor(&self) -> Option<&Cursor> {
+        self.has_place().then_some(&self.cursor)
+    }
+
+    fn on_recovery(&mut self, trust: &mut Trust, Countersigned { terms, .. }: &Countersigned) {
+        let leads_there = |it: &Ledger| it.history() == terms.previous && it.head <= terms.after;
+        if self.ledger().is_some_and(|it| it.history() < terms.history && !leads_there(it)) {
+            (self.follower, self.stage) = (None, Stage::Choosing);
+            trust.renew();
+        }
+    }
+
+    fn ledger(&self) -> Option<&Ledger> {
+        self.follower.as_ref().map(|it| &*it.ledger)
+    }
+
+    fn restart(&mut self, start: Start) {
+        *self =
+            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
+    }
+
+    fn needs(&self) -> Needs {
+        let mut objects = Vec::new();
+        if let Stage::Fetching(id, download) = &self.stage {
+            objects.extend(
+                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Checkpoint(id.round, it)),
+            );
+        } else if let Some(Awaited { offer, download, is_sealed: true, .. }) = &self.awaited {
+            objects.extend(
+                download.missing().take(PARTS_AT_ONCE).map(|it| Object::Snapshot(*offer, it)),
+            );
+        }
+        let follower = self.following();
+        Needs {
+            objects,
+            follow: follower.map(|it| Request::Follow(it.next())),
+            course: self.course,
+            head: self.ledger().map(|it| it.head).unwrap_or_default(),
+            is_waiting: follower.is_none() || self.awaited.is_some(),
+            has_work: follower.is_some_and(Follower::has_work),
+            is_full: follower.is_some_and(Follower::is_full),
+        }
+    }
+
+    fn on_move(&mut self, standing: &Standing) {
+        if self
+            .awaited
+            .as_ref()
+            .is_some_and(|it| !it.is_sealed && Some(it.offer) != standing.snapshot)
+        {
+            self.restart(self.start);
+        }
+    }
+
+    fn choose(
+        &mut self,
+        trust: &Trust,
+        standing: &Standing,
+        is_last_hope: bool,
+    ) -> Result<(), Trouble> {
+        if !matches!(self.stage, Stage::Choosing) {
+            return Ok(());
+        }
+        let is_stranded = std::mem::take(&mut self.is_stranded);
+        if !self.has_place() {
+            self.restart(self.start);
+        }
+        let target = match (self.start, standing.snapshot) {
+            (Start::After(_), _) => self.cursor.place.position,
+            (Start::Recent, _) => Position(u64::MAX),
+            (Start::Snapshot(least), Some(offer)) if offer.position >= least => {
+                let (download, (is_sealed, first, held_bytes)) =
+                    (Download::new(offer.hash), Default::default());
+                self.awaited = Some(Awaited { offer, download, is_sealed, first, held_bytes });
+                offer.position
+            }
+            (Start::Snapshot(Position(0)), _) => Position(0),
+            (Start::Snapshot(_), _) => return Err(Fault::Lacks.into()),
+        };
+        let head = self.ledger().map(|it| it.head);
+        let least = standing.oldest.max(head.map_or(Round(0), |it| it + 1));
+        let best = trust.checkpoint_for(target, self.cursor.is_unconfirmed, least);
+        if !is_stranded
+            && head.is_some_and(|head| best.ok().is_none_or(|it| it.round <= head + JUMP_ROUNDS))
+        {
+            (self.stage, self.course) = (Stage::Following, self.course + 1);
+        } else {
+            let id = best.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
+            self.stage = Stage::Fetching(id, Download::new(id.hash));
+        }
+        Ok(())
+    }
+
+    fn take(
+        &mut self,
+        hands: &mut Hands,
+        from: ConnectionId,
+        reply: Reply,
+    ) -> Result<bool, Trouble> {
+        let (download, part, bytes) = match (reply, &mut self.stage, &mut self.awaited) {
+            (Reply::Round(round), Stage::Following, _) => {
+                self.follower.as_mut().map(|it| it.take(from, round)).transpose()?;
+                return Ok(false);
+            }
+            (Reply::Lacks(round), Stage::Following, _)
+                if self.follower.iter().any(|it| it.next() == round) =>
+            {
+                self.is_stranded = true;
+                return Ok(false);
+            }
+            (Reply::Object(Object::Checkpoint(round, part), bytes), Stage::Fetching(id, it), _)
+                if id.round == round =>
+            {
+                (it, part, bytes)
+            }
+            (Reply::Object(Object::Snapshot(offer, part), bytes), _, Some(it))
+                if it.offer == offer =>
+            {
+                (&mut it.download, part, bytes)
+            }
+            _ => return Ok(false),
+        };
+        let Some(bytes) = bytes else {
+            self.stage = Stage::Choosing;
+            return Err(Fault::Lacks.into());
+        };
+        let is_new = download.take(part, bytes)?;
+        if let Stage::Fetching(_, download) = &self.stage
+            && let Some(bytes) = download.whole()
+        {
+            self.begin(&mut hands.trust, &bytes)?;
+        }
+        Ok(is_new)
+    }
+
+    fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble> {
+        let mut outcome = Ok(());
+        let limit = self.following().map_or(0, |it| it.notary.spent_us) + SLICE_US;
+        while outcome.is_ok()
+            && self.following().is_some_and(|it| it.has_work() && it.notary.spent_us < limit)
+        {
+            outcome = self.advance(&mut hands.outbox);
+        }
+        let has_ended = matches!(outcome, Err(Trouble::End(_)));
+        let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
+        let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
+        hands.trust.learn(&ledger);
+        hands.outbox.on_rounds(ledger.head + 1..=ledger.head);
+        if self.hand_out_snapshot(&ledger, &mut hands.inbox) {
+            self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
+            self.cursor.hand_out(&mut hands.inbox);
+        }
+        let mut far =
+            hands.trust.checkpoints.iter().rev().take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
+        if self.is_stranded && !has_work {
+            hands.trust.renew();
+            self.stage = Stage::Choosing;
+        } else if self.has_place() && far.any(|it| it.position == ledger.position) {
+            self.stage = Stage::Choosing;
+        }
+        outcome
+    }
+
 }

@@ -7,8 +7,11 @@
 //! | Memory | One message of 17 KiB coming in, and shared bytes going out | 48 MiB of rounds and objects |
 //! | The disk | An equal turn | Two reads at a time, and 16 MB/s |
 //! | The processor | A rate of bytes and messages | 2,000 hellos a second, from those with the pass |
+//! | The member's time | An equal part | About 3,000 events a second |
 
 mod bucket;
+mod guest;
+mod interface;
 mod sending;
 mod store;
 
@@ -20,16 +23,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use murmuration_chain::block::Block;
 use murmuration_chain::gate::Gate;
-use murmuration_chain::ledger::Ledger;
+use murmuration_chain::client_event::{ClientEvent, Key, Void};
+use murmuration_chain::topics::{SignedHead, Topics};
 use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{Offer, PeerId, Round, Time, Validity, World};
-use serde::Serialize;
+use murmuration_chain::types::{Refused, Time, World};
 
 use self::bucket::Bucket;
+use self::guest::{Guest, Heads};
+pub use self::interface::{Found, Member, Output, Stats, Want};
 use self::store::{Name, Store};
 use crate::wire::{
-    BEAT, Frames, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Object, Refusal, Reply,
+    BEAT, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Refusal, Reply,
     Request, Standing, VERSION, frame,
 };
 use crate::{ConnectionId, Pass};
@@ -37,14 +42,12 @@ use crate::{ConnectionId, Pass};
 /// A client keeps two connections, so a gateway follows for about half as many.
 pub const MAX_CONNECTIONS: usize = 2048;
 /// Many players can share a carrier's address. A proxy on the same machine has no such limit.
-const MAX_FROM_ONE_ADDRESS: usize = 64;
-const TIME_FOR_HELLO: Duration = Duration::from_secs(5);
+pub const MAX_FROM_ONE_ADDRESS: usize = 64;
 /// A client says something every 5 s.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// Their signatures take a fifth of a core.
 const HELLOS_PER_S: f64 = 2000.0;
-/// What one client may send. It is twice a publisher's default limit, and a message counts as at least so much.
-const INPUT_BYTES_PER_S: f64 = (1 << 20) as f64;
+/// What a packet or a message counts as at least, against a client's rate.
 const LEAST_MESSAGE_BYTES: usize = 256;
 const READ_BYTES_PER_S: f64 = 16e6;
 /// A read that finds nothing still costs a seek.
@@ -53,92 +56,15 @@ const LEAST_READ_BYTES: usize = 16 << 10;
 const ADMITTED_SHARE: f64 = 0.8;
 /// The stream's rate is an average over about this many beats.
 const RATE_BEATS: f64 = 12.0;
+/// How many events it hands its member between two beats, in equal parts for each publisher, and the least part.
+/// The member checks each one's signature, so that is a fifth of its time.
+const CARRIED_PER_BEAT: (usize, usize) = (1200, 1);
+/// A client that lags by more than so many signed heads gets its next when it has caught up.
+const SIGNED_HEADS: usize = 64;
+/// What a client of some topics is taken to need until it has been measured: 50 kbit/s.
+const TOPICS_BYTES_PER_S: f64 = 6250.0;
 /// How many rounds a [`Want::Blocks`] asks for.
 pub const BLOCKS_READ: u32 = 256;
-
-/// One request from a gateway to its driver.
-#[derive(Clone, Debug)]
-pub enum Output {
-    /// Send these bytes, reliably and in order. Close a connection whose client lets over 8 MiB pile up.
-    Send(ConnectionId, Bytes),
-    /// Close the connection, once its bytes have been sent.
-    Close(ConnectionId),
-    /// Ask the member for this, and then call [`Gateway::handle_found`].
-    Find(Want),
-}
-
-/// What a gateway needs from its member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Want {
-    /// Up to [`BLOCKS_READ`] blocks of the log, from this round on.
-    Blocks(Round),
-    /// The log's checkpoint after this round.
-    Checkpoint(Round),
-    /// The bytes of the page of handovers from this round's trustees.
-    Handovers(Round),
-    /// The bytes of a snapshot's outline, for 0, or else of the piece before this number.
-    Snapshot(Offer, u16),
-}
-
-/// The answer to a [`Want`].
-#[derive(Clone, Debug)]
-pub enum Found {
-    /// The member lacks it.
-    Nothing,
-    /// Consecutive blocks.
-    Blocks(Vec<Arc<Block>>),
-    /// A checkpoint's ledger.
-    Checkpoint(Arc<Ledger>),
-    /// Anything else.
-    Bytes(Bytes),
-}
-
-/// What a gateway knows of its member.
-#[derive(Clone, Debug)]
-pub struct Member {
-    /// The last round that it has delivered.
-    pub head: Round,
-    /// Whom the world lets in.
-    pub gate: Gate,
-    /// What to tell clients.
-    pub standing: Standing,
-    /// What the gateway may send, with the transport's headers.
-    pub budget_bytes_per_s: u64,
-}
-
-/// A gateway's account of itself.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Stats {
-    /// Its connections.
-    pub connections: usize,
-    /// Those to which it sends rounds.
-    pub followers: usize,
-    /// What it may send.
-    pub budget_bytes_per_s: u64,
-    /// What it has sent since it started.
-    pub bytes_sent: u64,
-    /// The clients that it has refused or dropped for lack of room.
-    pub turned_away: u64,
-}
-
-struct Guest {
-    source: Option<IpAddr>,
-    /// Who it is, once it has said hello.
-    player: Option<(PeerId, Option<Validity>)>,
-    frames: Frames,
-    input: Bucket,
-    drop_at: Time,
-    /// The next round to send, if it follows.
-    next: Option<Round>,
-    /// The last round that it was sent. Only later ones go before other work.
-    newest: Round,
-    /// It has been sent a round since it last said where to follow from.
-    has_proof: bool,
-    fetches: VecDeque<Object>,
-    sent: u64,
-    acked: u64,
-    is_queued: bool,
-}
 
 /// A member's side of its connections with clients.
 ///
@@ -150,7 +76,7 @@ pub struct Gateway {
     now: Time,
     gate: Gate,
     standing: Bytes,
-    head: Round,
+    heads: Heads,
     last_block: Option<Arc<Block>>,
     guests: BTreeMap<ConnectionId, Guest>,
     /// Those who wait for objects or old rounds, in turn.
@@ -163,6 +89,8 @@ pub struct Gateway {
     /// What one follower takes: on average, and since the last beat.
     stream_bytes_per_s: f64,
     beat_bytes: usize,
+    /// How many clients published between the last two beats, and how many have since.
+    publishers: [usize; 2],
     next_beat: Time,
     /// Some follower may be able to take a new round.
     has_news: bool,
@@ -181,7 +109,7 @@ impl Gateway {
             now,
             gate: Gate::new(world),
             standing: frame(&Reply::Standing(Box::default())),
-            head: Round(0),
+            heads: Heads::default(),
             last_block: None,
             guests: BTreeMap::new(),
             queue: VecDeque::new(),
@@ -193,6 +121,7 @@ impl Gateway {
             hellos: Bucket::new(now, HELLOS_PER_S, second),
             stream_bytes_per_s: 0.0,
             beat_bytes: 0,
+            publishers: [0; 2],
             next_beat: now + BEAT,
             has_news: false,
             send_at: None,
@@ -203,25 +132,45 @@ impl Gateway {
 
     /// Says how the member stands. Call it at the start, and then about twice a second.
     pub fn handle_member(&mut self, now: Time, mut member: Member) {
-        (self.now, self.gate, self.head) = (now, member.gate, self.head.max(member.head));
+        (self.now, self.gate, self.heads.delivered) = (now, member.gate, self.heads.delivered.max(member.head));
         self.uplink.per_s = member.budget_bytes_per_s as f64;
         member.standing.others.truncate(MAX_REFERRALS);
         let standing = frame(&Reply::Standing(Box::new(member.standing)));
         if std::mem::replace(&mut self.standing, standing.clone()) != standing {
-            self.send_to_all(&standing);
+            self.send_to_all(|_, _| standing.clone());
         }
         (self.has_news, self.send_at) = (true, Some(now));
     }
 
     /// Takes each block that the member delivers, even an empty one.
     pub fn handle_block(&mut self, now: Time, block: &Arc<Block>) {
-        (self.now, self.head) = (now, self.head.max(block.round()));
+        (self.now, self.heads.delivered) = (now, self.heads.delivered.max(block.round()));
         let before = self.last_block.replace(block.clone());
         self.beat_bytes += match self.guests.is_empty() {
             true => block.parcel_bytes(),
             false => self.store.add_block(now, block, before.as_ref()),
         };
         (self.has_news, self.send_at) = (true, Some(now));
+    }
+
+    /// Takes each head that the trustees have signed.
+    pub fn handle_signed_head(&mut self, now: Time, head: Arc<SignedHead>) {
+        let (round, signed) = (head.head.end.round, &mut self.heads.signed);
+        if signed.back().is_none_or(|it| it.0 < round) {
+            signed.drain(..signed.len().saturating_sub(SIGNED_HEADS));
+            signed.push_back((round, frame(&Reply::SignedHead(head))));
+        }
+        (self.now, self.has_news, self.send_at) = (now, true, Some(now));
+    }
+
+    /// Says that the member has refused the event of an [`Output::Carry`], which has this key.
+    pub fn handle_not_carried(&mut self, id: ConnectionId, key: Key, why: Refused) {
+        match why {
+            _ if !self.guests.contains_key(&id) => {}
+            Refused::Client(Void::Forged) => self.refuse(id, Refusal::Misbehaved),
+            Refused::Client(why) => self.say_not_carried(id, key, Some(why)),
+            _ => self.say_not_carried(id, key, None),
+        }
     }
 
     /// Answers an [`Output::Find`].
@@ -242,21 +191,7 @@ impl Gateway {
             self.stats.turned_away += 1;
             return self.outputs.push_back(Output::Close(id));
         }
-        let guest = Guest {
-            source,
-            player: None,
-            frames: Frames::default(),
-            input: Bucket::new(now, INPUT_BYTES_PER_S, Duration::from_secs(2)),
-            drop_at: now + TIME_FOR_HELLO,
-            next: None,
-            newest: Round(0),
-            has_proof: false,
-            fetches: VecDeque::new(),
-            sent: 0,
-            acked: 0,
-            is_queued: false,
-        };
-        self.guests.insert(id, guest);
+        self.guests.insert(id, Guest::new(now, source));
         self.send(id, frame(&Reply::Challenge(VERSION, self.challenge(id))));
     }
 
@@ -298,7 +233,8 @@ impl Gateway {
     pub fn stats(&self) -> Stats {
         let followers = self.guests.values().filter(|it| it.next.is_some()).count();
         let budget_bytes_per_s = self.uplink.per_s as u64;
-        Stats { connections: self.guests.len(), followers, budget_bytes_per_s, ..self.stats }
+        let of_topics = self.guests.values().filter(|it| it.topics.is_some()).count();
+        Stats { connections: self.guests.len(), followers, of_topics, budget_bytes_per_s, ..self.stats }
     }
 
     fn challenge(&self, id: ConnectionId) -> [u8; 16] {
@@ -312,7 +248,7 @@ impl Gateway {
     fn read(&mut self, id: ConnectionId, bytes: &[u8]) -> Result<(), Refusal> {
         let now = self.now;
         let Some(guest) = self.guests.get_mut(&id) else { return Ok(()) };
-        guest.input.covers(now, bytes.len()).then_some(()).ok_or(Refusal::Misbehaved)?;
+        guest.input.covers(now, bytes.len().max(LEAST_MESSAGE_BYTES)).then_some(()).ok_or(Refusal::Misbehaved)?;
         guest.frames.push(bytes);
         while let Some(request) =
             self.guest(id).frames.pop(MAX_REQUEST_BYTES).map_err(|_| Refusal::Misbehaved)?
@@ -330,11 +266,12 @@ impl Gateway {
     fn on_request(&mut self, id: ConnectionId, request: Request) -> Result<(), Refusal> {
         let guest = self.guest(id);
         match (request, guest.player) {
-            (Request::Hello(hello), None) => self.on_hello(id, &hello)?,
-            (Request::Hello(_), Some(_)) | (_, None) => return Err(Refusal::Misbehaved),
+            (Request::Hello(hello, topics), None) => self.on_hello(id, &hello, topics)?,
+            (Request::Hello(..), Some(_)) | (_, None) => return Err(Refusal::Misbehaved),
             (Request::Follow(from), _) => {
-                guest.has_proof = false;
-                if guest.next.replace(from).is_none() && !self.has_room() {
+                let is_new = guest.next.is_none();
+                guest.follow(from);
+                if is_new && !self.has_room() {
                     return Err(Refusal::Full);
                 }
             }
@@ -346,11 +283,34 @@ impl Gateway {
                 guest.fetches.push_back(object);
             }
             (Request::Ack(bytes), _) => guest.acked = bytes.min(guest.sent),
+            (Request::Publish(bytes), Some((player, _))) => {
+                let event = ClientEvent::parse(bytes).ok().filter(|it| it.client == player);
+                self.on_event(id, event.ok_or(Refusal::Misbehaved)?);
+            }
         }
         Ok(())
     }
 
-    fn on_hello(&mut self, id: ConnectionId, hello: &Hello) -> Result<(), Refusal> {
+    fn on_event(&mut self, id: ConnectionId, event: ClientEvent) {
+        self.guest(id).carried += 1;
+        let count = self.guest(id).carried;
+        self.publishers[1] += usize::from(count == 1);
+        let share = CARRIED_PER_BEAT.0 / self.publishers[0].max(self.publishers[1]);
+        match count.saturating_sub(share.max(CARRIED_PER_BEAT.1)) {
+            0 => self.outputs.push_back(Output::Carry(id, Box::new(event))),
+            1 => self.say_not_carried(id, event.terms.key, None),
+            _ => {}
+        }
+    }
+
+    /// A client tries again without this too, so it is sent only if the budget has room.
+    fn say_not_carried(&mut self, id: ConnectionId, key: Key, why: Option<Void>) {
+        if self.uplink.has_tokens(self.now) {
+            self.send(id, frame(&Reply::NotCarried(key, why)));
+        }
+    }
+
+    fn on_hello(&mut self, id: ConnectionId, hello: &Hello, topics: Option<Topics>) -> Result<(), Refusal> {
         if !hello.has_pass(&self.pass, &self.challenge(id)) {
             return Err(Refusal::OtherWorld);
         } else if !self.hellos.covers(self.now, 1) {
@@ -361,18 +321,21 @@ impl Gateway {
         let validity = self.gate.verify(hello.client, hello.certificate.as_ref());
         let validity = validity.map_err(Refusal::Barred)?;
         self.gate.standing(hello.client, validity).map_err(Refusal::Barred)?;
-        self.guest(id).player = Some((hello.client, validity));
+        let guest = self.guest(id);
+        (guest.player, guest.topics) = (Some((hello.client, validity)), topics);
+        guest.news_bytes_per_s = TOPICS_BYTES_PER_S;
         // One that is turned away still learns where else to go.
         self.send(id, self.standing.clone());
         self.has_room().then_some(()).ok_or(Refusal::Full)?;
-        self.send(id, frame(&Reply::Head(self.head)));
+        self.send(id, frame(&Reply::Head(self.guests[&id].claim(&self.heads))));
         Ok(())
     }
 
     /// What a guest takes of the uplink, once it has caught up.
     fn demand_of(&self, guest: &Guest) -> f64 {
         let beats = (PACKET_OVERHEAD_BYTES + 16) as f64 / BEAT.as_secs_f64();
-        beats + if guest.next.is_some() { self.stream_bytes_per_s } else { 0.0 }
+        let news = if guest.topics.is_some() { guest.news_bytes_per_s } else { self.stream_bytes_per_s };
+        beats + if guest.next.is_some() { news } else { 0.0 }
     }
 
     fn demand(&self) -> f64 {
@@ -388,7 +351,17 @@ impl Gateway {
         let bytes = sending::on_the_line(std::mem::take(&mut self.beat_bytes));
         let rate = bytes as f64 / elapsed.as_secs_f64();
         self.stream_bytes_per_s += (rate - self.stream_bytes_per_s) / RATE_BEATS;
-        self.next_beat = now + BEAT;
+        for guest in self.guests.values_mut() {
+            let rate = sending::on_the_line(guest.news_bytes) as f64 / elapsed.as_secs_f64();
+            if guest.next.is_some() {
+                guest.news_bytes_per_s += (rate - guest.news_bytes_per_s) / RATE_BEATS;
+            }
+            (guest.news_bytes, guest.carried) = (0, 0);
+        }
+        (self.next_beat, self.publishers) = (now + BEAT, [self.publishers[1], 0]);
+        // Heads stop once nobody asks for them, and an old one would start a newcomer in the past.
+        let Heads { delivered, signed } = &mut self.heads;
+        signed.retain(|it| delivered.since(it.0) <= 2 * SIGNED_HEADS as u64);
         self.store.expire(now);
         // The newest followers go first, and at once: each has another gateway standing by.
         let (mut excess, mut going) = (self.demand() - self.uplink.per_s, Vec::new());
@@ -405,7 +378,7 @@ impl Gateway {
             }
         }
         going.into_iter().for_each(|(id, why)| self.refuse(id, why));
-        self.send_to_all(&frame(&Reply::Head(self.head)));
+        self.send_to_all(|it, guest| frame(&Reply::Head(guest.claim(&it.heads))));
     }
 
     fn refuse(&mut self, id: ConnectionId, why: Refusal) {

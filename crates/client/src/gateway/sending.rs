@@ -3,36 +3,25 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::params::{PACKET_OVERHEAD_BYTES, WINDOW};
-use murmuration_chain::types::{MAX_DATAGRAM_BYTES, Round};
+use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
+use murmuration_chain::types::MAX_DATAGRAM_BYTES;
 
-use super::store::{Entry, Name};
+use super::store::Name;
 use super::{Gateway, Guest, Output};
 use crate::ConnectionId;
-use crate::wire::{Reply, WINDOW_BYTES, frame};
 
 const MAX_READS: usize = 2;
-/// A turn ends once it has sent this much.
+/// A turn ends once it has sent this much, or dealt with so many rounds.
 const TURN_BYTES: u64 = 16 << 10;
+const TURN_STEPS: usize = 256;
+/// What it charges for a round that has nothing for a client, so that no work is free.
+const SKIPPED_ROUND_BYTES: usize = 4;
 /// How soon it looks again, when a budget is spent.
 const PACE: Duration = Duration::from_millis(5);
 
 /// What so many bytes take with the transport's headers.
 pub(super) fn on_the_line(bytes: usize) -> usize {
     bytes + bytes * PACKET_OVERHEAD_BYTES / MAX_DATAGRAM_BYTES
-}
-
-impl Guest {
-    /// What it should be sent next, if it can take any more.
-    fn wish(&self, head: Round) -> Option<Name> {
-        let round = self.next.filter(|&it| it <= head).map(Name::Round);
-        let wish = self.fetches.front().copied().map(Name::Object).or(round);
-        wish.filter(|_| self.sent - self.acked < WINDOW_BYTES)
-    }
-
-    fn keeps_up(&self, head: Round) -> bool {
-        matches!(self.wish(head), Some(Name::Round(it)) if it > self.newest && head.since(it) < WINDOW)
-    }
 }
 
 impl Gateway {
@@ -46,17 +35,10 @@ impl Gateway {
         self.outputs.push_back(Output::Send(id, bytes));
     }
 
-    pub(super) fn send_to_all(&mut self, bytes: &Bytes) {
-        let known = self.guests.iter().filter(|(_, it)| it.player.is_some());
-        Vec::from_iter(known.map(|(&id, _)| id))
-            .into_iter()
-            .for_each(|id| self.send(id, bytes.clone()));
-    }
-
     /// Gives a guest a place in the queue, if it waits for anything.
     pub(super) fn enqueue(&mut self, id: ConnectionId) {
-        let (head, guest) = (self.head, self.guest(id));
-        if guest.wish(head).is_some() && !std::mem::replace(&mut guest.is_queued, true) {
+        let guest = self.guests.get_mut(&id).expect("the caller has found it");
+        if guest.waits(&self.heads) && !std::mem::replace(&mut guest.is_queued, true) {
             self.queue.push_back(id);
             self.send_at = self.send_at.or(Some(self.now));
         }
@@ -86,10 +68,10 @@ impl Gateway {
     fn send_news(&mut self) {
         self.has_news = false;
         let followers = self.guests.iter().filter_map(|(&id, it)| Some((it.next?, id)));
-        let mut due = Vec::from_iter(followers.filter(|it| it.0 <= self.head));
+        let mut due = Vec::from_iter(followers);
         due.sort_unstable();
         for (_, id) in due {
-            while self.guests[&id].keeps_up(self.head) {
+            while self.guests[&id].keeps_up(&self.heads) {
                 if !self.uplink.has_tokens(self.now) {
                     self.has_news = true;
                     return;
@@ -97,6 +79,7 @@ impl Gateway {
                     break;
                 }
             }
+            self.send_signed_head(id);
             self.enqueue(id);
         }
     }
@@ -104,38 +87,41 @@ impl Gateway {
     /// Sends a guest some of what it waits for. Returns false if none of that has been read yet.
     fn take_turn(&mut self, id: ConnectionId) -> bool {
         let start = self.guest(id).sent;
-        while let Some(guest) = self.guests.get_mut(&id).filter(|it| it.sent < start + TURN_BYTES)
-            && let Some(name) = guest.wish(self.head)
-        {
-            let bytes = match (name, self.store.get(name)) {
-                (_, None) => {
-                    // Reading now would let it go before those who have waited for the disk.
-                    let has_sent = guest.sent > start;
-                    if !has_sent {
-                        self.start_reading(name);
-                    }
-                    return has_sent;
+        for step in 0..TURN_STEPS {
+            let guest = self.guests.get_mut(&id).expect("the caller has found it");
+            let Some(name) = guest.wish(&self.heads).filter(|_| guest.sent < start + TURN_BYTES) else { break };
+            let Some(entry) = self.store.get(name) else {
+                // Reading now would let it go before those who have waited for the disk.
+                if step > 0 {
+                    break;
                 }
-                (Name::Round(round), Some(Entry::Round(it))) => {
-                    (guest.next, guest.newest) = (Some(round + 1), guest.newest.max(round));
-                    let is_sequel = std::mem::replace(&mut guest.has_proof, true);
-                    if is_sequel { it.sequel.clone() } else { it.frame.clone() }
-                }
-                (Name::Round(round), Some(_)) => {
-                    guest.next = None;
-                    frame(&Reply::Lacks(round))
-                }
-                (Name::Object(object), Some(entry)) => {
-                    guest.fetches.pop_front();
-                    match entry {
-                        Entry::Object(it) => it.clone(),
-                        _ => frame(&Reply::Object(object, None)),
-                    }
-                }
+                self.start_reading(name);
+                return false;
             };
+            let (is_news, bytes) = (guest.keeps_up(&self.heads), guest.serve(name, entry));
+            guest.news_bytes += bytes.as_ref().filter(|_| is_news).map_or(0, |it| it.len());
+            match bytes {
+                Some(bytes) => self.send(id, bytes),
+                None => self.uplink.spend(SKIPPED_ROUND_BYTES),
+            }
+        }
+        self.send_signed_head(id);
+        true
+    }
+
+    fn send_signed_head(&mut self, id: ConnectionId) {
+        let guest = self.guests.get_mut(&id).expect("the caller has found it");
+        if let Some(bytes) = guest.take_signed_head(&self.heads) {
+            guest.news_bytes += bytes.len() + PACKET_OVERHEAD_BYTES;
             self.send(id, bytes);
         }
-        true
+    }
+
+    /// Sends something to each guest that has said hello.
+    pub(super) fn send_to_all(&mut self, bytes: impl Fn(&Self, &Guest) -> Bytes) {
+        let known = self.guests.iter().filter(|(_, it)| it.player.is_some());
+        let all = Vec::from_iter(known.map(|(&id, it)| (id, bytes(self, it))));
+        all.into_iter().for_each(|(id, bytes)| self.send(id, bytes));
     }
 
     fn start_reading(&mut self, name: Name) {

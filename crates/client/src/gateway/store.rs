@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::block::Block;
+use murmuration_chain::topics::Index;
 use murmuration_chain::types::codec::{pack, put_sized};
 use murmuration_chain::types::snapshot::{PIECE_BYTES, outline};
 use murmuration_chain::types::{Round, Time};
@@ -31,7 +32,7 @@ impl Name {
         match self {
             Self::Round(round) => Want::Blocks(round),
             Self::Object(Object::Handovers(round)) => Want::Handovers(round),
-            Self::Object(Object::Checkpoint(round, _)) => Want::Checkpoint(round),
+            Self::Object(Object::Checkpoint(round, _) | Object::Tip(round)) => Want::Checkpoint(round),
             Self::Object(Object::Snapshot(offer, part)) => Want::Snapshot(offer, part),
         }
     }
@@ -47,6 +48,7 @@ pub(super) struct Served {
     pub frame: Bytes,
     /// The same for a client that has just been sent the round before, which may have had the same proof.
     pub sequel: Bytes,
+    pub index: Option<Index>,
 }
 
 impl Served {
@@ -59,7 +61,7 @@ impl Served {
         let with =
             |proof| frame(&Reply::Round(SealedRound { round, parcels: parcels.clone(), proof }));
         let frame = with(proof);
-        Self { sequel: if is_shared { with(None) } else { frame.clone() }, frame }
+        Self { sequel: if is_shared { with(None) } else { frame.clone() }, frame, index: Index::of(block) }
     }
 }
 
@@ -82,7 +84,7 @@ impl Store {
             (Entry::Missing, _) => (0, LIFE.1),
             (Entry::Object(it), Name::Object(Object::Handovers(_))) => (it.len(), LIFE.1),
             (Entry::Object(it), _) => (it.len(), LIFE.0),
-            (Entry::Round(it), _) => (it.frame.len() + it.sequel.len(), LIFE.0),
+            (Entry::Round(it), _) => (3 * it.frame.len(), LIFE.0),
         };
         self.bytes += bytes + ENTRY_BYTES;
         match self.entries.insert(name, (entry, bytes + ENTRY_BYTES, now + life)) {
@@ -120,6 +122,7 @@ impl Store {
                 }
             }
             (Found::Checkpoint(ledger), _) => {
+                objects.push((Object::Tip(ledger.head), pack(&ledger.topics.tip).into()));
                 let whole = Bytes::from(pack(&ledger));
                 let pieces = whole.chunks(PIECE_BYTES).map(|it| whole.slice_ref(it));
                 let parts = [outline(&whole).into()].into_iter().chain(pieces);

@@ -67,8 +67,13 @@ impl Moment {
 
     /// The time of something in a block.
     pub fn of(block: &Block, timestamp: Timestamp) -> Self {
-        let fraction = if block.time().is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
-        Self(Self::after_rounds(block.time().start).0 + fraction)
+        Self::within(block.time(), timestamp)
+    }
+
+    /// The same for a block with this [time](Block::time).
+    pub fn within(time: std::ops::Range<u64>, timestamp: Timestamp) -> Self {
+        let fraction = if time.is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
+        Self(Self::after_rounds(time.start).0 + fraction)
     }
 
     /// In whole milliseconds, for rounds of this length.

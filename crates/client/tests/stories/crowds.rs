@@ -19,7 +19,7 @@ fn greet(town: &mut Town, number: u64) -> ConnectionId {
     }
     let Ok(Some(Reply::Challenge(_, challenge))) = frames.pop(100) else { panic!() };
     let hello = Hello::new(&pass(), &identity(2000 + number as usize), &challenge);
-    gateway.handle_bytes(town.now, id, &frame(&Request::Hello(Box::new(hello))));
+    gateway.handle_bytes(town.now, id, &frame(&Request::Hello(Box::new(hello), None)));
     id
 }
 

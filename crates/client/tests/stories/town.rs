@@ -33,6 +33,7 @@ pub struct House {
     pub oldest: Round,
     pub lie: Option<Lie>,
     pub is_down: bool,
+    pub censors: bool,
     id: PeerId,
     appended: u64,
 }
@@ -41,6 +42,7 @@ pub struct Player {
     pub client: Client,
     pub items: Vec<(Time, Item)>,
     pub snapshot: Option<(Bookmark, Bytes)>,
+    pub answers: BTreeMap<Ticket, Option<Result<murmuration_client::Receipt, Refused>>>,
     pub reads: bool,
     pub ended: Option<Ended>,
 }
@@ -123,6 +125,7 @@ impl House {
     }
 
     fn tell_gateway(&mut self, now: Time, address: Address) {
+        self.peer.want_signed_heads(now, self.gateway.stats().of_topics > 0);
         self.peer.announce_gateway(address.to_string().into());
         let (status, histories) = (self.peer.status(now), self.peer.histories());
         let standing = Standing {
@@ -183,6 +186,7 @@ impl Town {
             oldest: Round(0),
             lie: None,
             is_down: false,
+            censors: false,
             id: identity(index).id(),
             appended: 0,
         });
@@ -203,7 +207,7 @@ impl Town {
     }
 
     pub fn config(&self, start: Start) -> Config {
-        Config { link: self.link(0), identity: identity(1000 + self.players.len()), start }
+        Config { link: self.link(0), identity: identity(1000 + self.players.len()), start, topics: None }
     }
 
     pub fn join(&mut self, config: Config) -> usize {
@@ -213,7 +217,7 @@ impl Town {
             client,
             items: Vec::new(),
             snapshot: None,
-            reads: true,
+            answers: BTreeMap::new(), reads: true,
             ended: None,
         });
         self.players.len() - 1
@@ -299,6 +303,7 @@ impl Town {
                     });
                     house.peer.handle_read(now, ticket, records.cloned().collect());
                 }
+                core::Output::SignedHead(head) => house.gateway.handle_signed_head(now, head),
                 core::Output::Deliver(block) => {
                     house.events.extend_from_slice(block.events());
                     house.gateway.handle_block(now, &block);
@@ -322,6 +327,13 @@ impl Town {
                     reply.map(|it| Flight::Down(id, Some(frame(&it))))
                 }
                 gateway::Output::Close(id) => Some(Flight::Down(id, None)),
+                gateway::Output::Carry(id, event) => {
+                    let key = event.terms.key;
+                    if !house.censors && let Err(why) = house.peer.carry(now, *event) {
+                        house.gateway.handle_not_carried(id, key, why);
+                    }
+                    None
+                }
                 gateway::Output::Find(want) => {
                     let found = house.find(want);
                     house.gateway.handle_found(now, want, found);
@@ -366,6 +378,9 @@ impl Town {
                 Output::Send(own, bytes) => up(own, Some(bytes)),
                 Output::Close(own) => up(own, None),
                 Output::Ended(ended) => player.ended = Some(ended),
+                Output::Accepted(ticket, it) => _ = player.answers.insert(ticket, Some(Ok(it))),
+                Output::Refused(ticket, it) => _ = player.answers.insert(ticket, Some(Err(it))),
+                Output::Unknown(ticket) => _ = player.answers.insert(ticket, None),
                 Output::Phase(_) => {}
             }
         }

@@ -149,7 +149,7 @@ impl Node {
         }
         let contacts = [me].into_iter().chain(others.into_iter().map(Into::into)).collect();
         let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
-        Ticket { world, checkpoint, contacts, mark, issued, gateways: Vec::new() }
+        Ticket { world, checkpoint, contacts, mark, issued, gateways: self.gateways() }
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown};
-use crate::PeerId;
+use murmuration_chain::types::PeerId;
 
 type Hash = [u8; 32];
 
@@ -33,7 +33,7 @@ struct Commitment {
     ciphertext: Vec<u8>,
 }
 
-pub(super) struct Tally {
+pub struct Tally {
     pub terms: Showdown,
     /// A hash of the world and the terms.
     id: Hash,
@@ -155,7 +155,7 @@ fn apply_keystream(key: &Hash, bytes: &mut [u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Position;
+    use murmuration_chain::types::Position;
 
     const ANN: PeerId = PeerId([1; 32]);
     const BOB: PeerId = PeerId([2; 32]);

@@ -3,16 +3,13 @@
 //! The protocol knows nothing of this. Commitments and keys are ordinary events, and the result is a pure
 //! function of one stretch of the stream. So a call keeps no state but the log, and can be repeated.
 
-mod tally;
-
-use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_client::showdown::{BadTerms, Revealed, Showdown, Tally};
 use tokio::sync::{mpsc, oneshot};
 
-use self::tally::Tally;
 use crate::publishing::{Batch, Publication, Request};
 use crate::stream::source::Source;
 use crate::{
@@ -20,71 +17,17 @@ use crate::{
     Subscription, lock, random,
 };
 
-/// The largest value that a player can commit to.
-pub const MAX_SHOWDOWN_VALUE_BYTES: usize = 1000;
-/// The payloads of a showdown's own events start with this. A game skips them, as it does any event that
-/// is not a move. The first byte occurs in no UTF-8 text.
-pub const SHOWDOWN_PREFIX: &[u8] = b"\xffshowdown";
 /// How soon a refused commitment or key is published again.
 const RETRY: Duration = Duration::from_millis(100);
-
-/// The terms of one commit and reveal. Every copy of the game must derive the same from its state.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Showdown {
-    /// Tells it from others with the same terms.
-    pub name: String,
-    /// The position that opened it. Only what follows counts.
-    pub after: Position,
-    /// A commitment counts if its world time is before this.
-    pub commit_by: Duration,
-    /// A key counts if its world time is before this. The game applies the result at this time.
-    pub reveal_by: Duration,
-    /// Who may take part. If it is empty, any member may.
-    pub players: BTreeSet<PeerId>,
-}
-
-impl Showdown {
-    /// Whether [`Node::commit_reveal`] would take these terms and this value.
-    pub fn check(&self, value: Option<&[u8]>) -> Result<(), ShowdownError> {
-        if value.is_some_and(|value| value.len() > MAX_SHOWDOWN_VALUE_BYTES) {
-            return Err(ShowdownError::TooLarge);
-        }
-        (self.commit_by < self.reveal_by).then_some(()).ok_or(ShowdownError::NoTimeToReveal)
-    }
-}
-
-/// The result of a showdown, which is the same at every peer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Revealed {
-    /// What each player committed to and revealed in time.
-    pub values: BTreeMap<PeerId, Bytes>,
-    /// Those who committed and did not reveal. They may have seen the others' values first, so the
-    /// game should make this no better than losing.
-    pub withheld: BTreeSet<PeerId>,
-    /// Random bytes that nobody knew while commitments were open, if one of `values` is an honest
-    /// player's. There are none if nobody revealed.
-    pub seed: Option<[u8; 32]>,
-}
-
-impl Revealed {
-    /// A die's face from 1 to `sides`: the seed as a big-endian number, modulo `sides`, plus one.
-    ///
-    /// # Panics
-    /// If `sides` is zero.
-    pub fn roll(&self, sides: u32) -> Option<u32> {
-        let step = |rest: u64, &byte: &u8| (rest << 8 | u64::from(byte)) % u64::from(sides);
-        Some(self.seed?.iter().fold(0, step) as u32 + 1)
-    }
-}
 
 /// Why a showdown has no result at this peer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ShowdownError {
     /// The value is over the limit. Nothing was published.
-    #[error("a showdown's value holds at most {MAX_SHOWDOWN_VALUE_BYTES} bytes")]
+    #[error("{}", BadTerms::TooLarge)]
     TooLarge,
     /// The terms leave no time to reveal. Nothing was published.
-    #[error("a showdown's time to reveal by must be later than its time to commit by")]
+    #[error("{}", BadTerms::NoTimeToReveal)]
     NoTimeToReveal,
     /// This peer lacks some of its events. Treat it as a lost gap through this position.
     #[error("this peer lacks events of the showdown; load a snapshot at or after position {0}")]
@@ -92,6 +35,15 @@ pub enum ShowdownError {
     /// The peer has stopped. Call again after its next start.
     #[error(transparent)]
     Stopped(#[from] Stopped),
+}
+
+impl From<BadTerms> for ShowdownError {
+    fn from(error: BadTerms) -> Self {
+        match error {
+            BadTerms::TooLarge => Self::TooLarge,
+            BadTerms::NoTimeToReveal => Self::NoTimeToReveal,
+        }
+    }
 }
 
 impl Node {
@@ -112,7 +64,7 @@ impl Node {
         let (reply, answer) =
             Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown).into()));
         if let Err(error) = showdown.check(value) {
-            let _ = reply.send(Err(error));
+            let _ = reply.send(Err(error.into()));
         } else {
             let (me, secret) = (self.id(), self.state.commitment_secret);
             let tally = Tally::new(&self.state.world_file.world.id(), showdown.clone());
