@@ -11,6 +11,7 @@ export interface Settings {
   /** How many times the owner has changed them. */
   revision: number;
   certified: boolean;
+  clientsReadOnly: boolean;
   publisherBytesPerS: number;
   capacityBytesPerS: number;
   liarsPercent: number;
@@ -212,13 +213,13 @@ export class Peer implements AsyncDisposable {
    * Give a `key` of your own if the call might be repeated after this program restarts. If `signal` ends
    * the wait, the event is still on its way, so the call throws `Unknown` with its key.
    */
-  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string }) = {}): Promise<Receipt> {
-    const { key, signal } = typeof how === "string" ? { key: how, signal: undefined } : how;
+  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string; topic?: string }) = {}): Promise<Receipt> {
+    const { key, topic, signal } = typeof how === "string" ? { key: how, topic: undefined, signal: undefined } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     const keyed = { key: key ?? this.#nextKey(), is_key_new: key === undefined };
     try {
-      return (await this.#call({ call: "publish", ...keyed }, { data, signal })).ok;
+      return (await this.#call({ call: "publish", topic, ...keyed }, { data, signal })).ok;
     } catch (error) {
       if (error !== signal?.reason) throw error;
       const unknown = new Unknown("unknown", "the wait was aborted, and the event is still on its way");

@@ -13,6 +13,7 @@ export interface Event {
   /** World time: the length of the rounds before it. */
   time_ms: number;
   broadcaster: string;
+  topic?: string;
   payload: Buffer;
 }
 

@@ -27,6 +27,7 @@ class SettingsChange(TypedDict, total=False):
     """The settings that can change later. `murmuration world set --help` explains each."""
 
     certified: bool
+    clients_read_only: bool
     publisher_bytes_per_s: int
     capacity_bytes_per_s: int
     liars_percent: int

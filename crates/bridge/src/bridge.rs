@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bytes, Node, OwnerKey, Position};
+use murmuration::{Bytes, Node, OwnerKey, Position, Post};
 use murmuration_game::shell::{Shell, Slot};
 use serde::Serialize;
 use serde_json::json;
@@ -110,11 +110,11 @@ impl Bridge {
                 .boxed()
             }
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
-            Request::Publish { key, is_key_new } => {
-                let node = node?;
+            Request::Publish { key, is_key_new, topic } => {
+                let (node, post) = (node?, Post { topic, payload: data });
                 let call = match is_key_new {
-                    true => node.publish_with_new_key(data, key.as_bytes()),
-                    false => node.publish_with_key(data, key.as_bytes()),
+                    true => node.publish_with_new_key(post, key.as_bytes()),
+                    false => node.publish_with_key(post, key.as_bytes()),
                 };
                 let explained = move |error| Problem::of_call(&node, error, Some(key.as_bytes()));
                 call.map(|it| ok(Accepted::from(it.map_err(explained)?))).boxed()

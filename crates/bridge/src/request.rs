@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, WorldFile, WorldSettings,
+    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, Topic, WorldFile, WorldSettings,
     parse_voters,
 };
 use serde::Deserialize;
@@ -40,6 +40,7 @@ pub(crate) enum Request {
         /// The package has just made the key up.
         #[serde(default)]
         is_key_new: bool,
+        topic: Option<Topic>,
     },
     LookUp {
         key: String,

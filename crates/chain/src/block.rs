@@ -1,15 +1,19 @@
 //! One sealed round, as events in their final order.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::change::Slot;
+use crate::client_event::ClientEvent;
 use crate::params::MAX_SEATS;
 use crate::parcel::{Item, Parcel, ParcelSet};
 use crate::proof::Proof;
-use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Round, Timestamp};
+use crate::types::{
+    Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Post, Round, Timestamp, Topic,
+};
 use crate::vote::Memory;
 
 /// The events that one round delivered. There may be none.
@@ -26,7 +30,7 @@ pub struct Block {
     pub chain: Hash,
     #[doc(hidden)]
     pub set: Arc<ParcelSet>,
-    /// For each parcel of `set`, whether it counted or was void.
+    /// For each parcel of `set`, whether it counted or was void. Then the same for each client's event in those that did.
     #[doc(hidden)]
     pub counted: Arc<[bool]>,
     /// The certificate that sealed it. A round that the owner dictated has none.
@@ -91,15 +95,29 @@ impl Block {
         set: Arc<ParcelSet>,
         counted: Vec<bool>,
     ) -> Self {
-        let parcels = set.parcels().iter().zip(&counted).filter(|(_, counted)| **counted);
-        let parcels: Vec<&Parcel> = parcels.map(|(parcel, _)| &**parcel).collect();
-        let mut unpacked = Vec::new();
+        let mut carried = carried_in(&counting(&set, &counted));
+        let mut verdicts = counted.iter().skip(set.parcels().len());
+        carried.retain(|_| verdicts.next() == Some(&true));
+        Self::assemble_with(round, after, presence, (set, counted), &carried)
+    }
+
+    /// The same, given the clients' events that counted.
+    pub(crate) fn assemble_with(
+        round: Round,
+        after: Position,
+        presence: Vec<(PeerId, bool)>,
+        (set, counted): (Arc<ParcelSet>, Vec<bool>),
+        carried: &[Carried],
+    ) -> Self {
+        let (parcels, mut unpacked) = (counting(&set, &counted), Vec::new());
+        unpack_carried(round, carried, &mut unpacked);
         for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
             unpack(round, own, &mut unpacked);
         }
         unpacked.sort_unstable_by_key(|&(id, ..)| id);
-        let number =
-            |((id, payload, key), count)| (Event { position: after + count, id, payload }, key);
+        let number = |((id, Post { topic, payload }, key), count)| {
+            (Event { position: after + count, id, topic, payload }, key)
+        };
         let (events, keys): (Vec<_>, Vec<_>) =
             unpacked.into_iter().zip(1 + presence.len() as u64..).map(number).unzip();
         let (counted, events, keys) = (counted.into(), events.into(), keys.into());
@@ -162,6 +180,11 @@ impl Block {
         self.set.parcels().iter().map(|parcel| parcel.bytes.len()).sum()
     }
 
+    /// How many events of clients its parcels held, void ones included.
+    pub fn carried(&self) -> usize {
+        self.counted.len().saturating_sub(self.set.parcels().len())
+    }
+
     /// Its events, at consecutive positions.
     pub fn events(&self) -> &[Event] {
         &self.events
@@ -173,15 +196,71 @@ pub fn chained(base: &Hash, set: &ParcelSet) -> Hash {
     blake3::keyed_hash(base, set.hash()).into()
 }
 
+/// An event's ID, its contents and the hash of its key.
+pub type Unpacked = (EventId, Post, Option<u64>);
+
+/// A client's event, as a member's parcels held it.
+pub(crate) struct Carried {
+    pub event: ClientEvent,
+    pub gateway: Slot,
+    fraction: u8,
+}
+
+pub(crate) fn counting<'a>(set: &'a ParcelSet, counted: &[bool]) -> Vec<&'a Parcel> {
+    let parcels = set.parcels().iter().zip(counted).filter(|(_, counted)| **counted);
+    parcels.map(|(parcel, _)| &**parcel).collect()
+}
+
+/// The well-formed events of clients in some parcels of a round, which are in the order of their names.
+pub(crate) fn carried_in(parcels: &[&Parcel]) -> Vec<Carried> {
+    let mut carried = Vec::new();
+    for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
+        let mut pieces = Vec::new();
+        for (parcel, item) in own.iter().flat_map(|it| it.events().map(move |item| (it, item))) {
+            let bytes = match item {
+                Item::Carried(whole) if pieces.is_empty() => parcel.bytes.slice_ref(whole),
+                Item::Carried(last) => [&std::mem::take(&mut pieces), last].concat().into(),
+                Item::CarriedPiece(piece) => {
+                    pieces.extend_from_slice(piece);
+                    continue;
+                }
+                _ => continue,
+            };
+            let (gateway, fraction) = (parcel.header.name.slot, parcel.header.fraction);
+            let event = ClientEvent::parse(bytes);
+            carried.extend(event.map(|event| Carried { event, gateway, fraction }));
+        }
+    }
+    carried
+}
+
+/// Gives IDs to clients' events. Whichever members carried them, each client's rise in the order of this list.
+fn unpack_carried(round: Round, carried: &[Carried], events: &mut Vec<Unpacked>) {
+    let mut next = BTreeMap::<PeerId, (u8, u64)>::new();
+    for Carried { event, fraction, .. } in carried {
+        let (latest, sequence) = next.entry(event.client).or_default();
+        *latest = (*latest).max(*fraction);
+        let timestamp = Timestamp(round.0 << 8 | u64::from(*latest));
+        let id = EventId { timestamp, broadcaster: event.client, sequence: *sequence };
+        events.push((id, event.post.clone(), Some(event.terms.key.number())));
+        *sequence += 1;
+    }
+}
+
 /// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
 /// Pieces that no event ends are dropped.
-pub fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
+pub fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<Unpacked>) {
+    let mut topic = None;
     let (mut pieces, mut fraction, mut sequence) = (Vec::new(), 0, 0);
     for parcel in parcels {
         fraction = parcel.header.fraction.max(fraction);
         for item in parcel.events() {
             let (payload, key) = match item {
-                Item::Change(()) => continue,
+                Item::Change(()) | Item::Carried(_) | Item::CarriedPiece(_) => continue,
+                Item::Topic(name) => {
+                    topic = Some(name);
+                    continue;
+                }
                 Item::Piece(piece) => {
                     pieces.push(piece);
                     continue;
@@ -194,10 +273,11 @@ pub fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Byte
                     (std::mem::take(&mut pieces).concat().into(), key)
                 }
             };
+            let topic = topic.take().and_then(|name| Topic::try_from(name).ok());
             if payload.len() <= MAX_PAYLOAD_BYTES {
                 let timestamp = Timestamp(round.0 << 8 | u64::from(fraction));
                 let id = EventId { timestamp, broadcaster: parcel.author, sequence };
-                events.push((id, payload, key));
+                events.push((id, Post { topic, payload }, key));
                 sequence += 1;
             }
         }

@@ -89,6 +89,8 @@ pub enum Change {
     Endorse(Box<(Round, VoteSignature)>),
     /// I am leaving, so the trustees of this name and the next need not wait for me.
     Resign(Box<(Hash, VoteSignature)>),
+    /// I have clients of topics, so let the trustees [sign heads](crate::topics) for a while.
+    SignHeads,
 }
 
 impl Change {
@@ -99,7 +101,7 @@ impl Change {
             Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
-            Amend(_) | Endorse(_) | Resign(_) => LedgerVersion::V1,
+            Amend(_) | Endorse(_) | Resign(_) | SignHeads => LedgerVersion::V1,
         }
     }
 }

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::types::Barred;
 use crate::types::{
     Certificate, Date, Hash, LedgerVersion, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity,
     World,
@@ -29,26 +30,6 @@ const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 
 /// How long members have to get certificates, once their world has come to need them.
 pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
-
-/// Why a player is not let in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Barred {
-    /// It has no certificate.
-    #[error("this world admits only players with a certificate; ask its owner for one")]
-    Uncertified,
-    /// The certificate is for another key.
-    #[error("the certificate is another player's; ask the world's owner for one for this peer")]
-    OtherPlayer,
-    /// The owner did not sign it for this world.
-    #[error("the certificate is not from this world's owner; ask the owner for a new one")]
-    Forged,
-    /// Its time is up.
-    #[error("the certificate has expired; ask the world's owner for a new one")]
-    Expired,
-    /// The owner has banned the key.
-    #[error("the world's owner has banned this player, or revoked its certificate")]
-    Revoked,
-}
 
 /// Whom a world lets in, as of some round. Clones are cheap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +115,12 @@ impl Gate {
     /// Whether a verified player is still welcome.
     pub fn standing(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
         self.standing_on(self.date, player, validity)
+    }
+
+    /// Whether a client may publish, with a verified certificate or none.
+    pub fn admits_client(&self, client: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
+        self.standing(client, validity)?;
+        (validity.is_some() || !self.certified).then_some(()).ok_or(Barred::Uncertified)
     }
 
     /// Whether a verified player may have a link. This lags [`Gate::standing`] by 64 to 128 rounds.

@@ -6,11 +6,13 @@
 
 mod accounts;
 mod amendments;
+mod carried;
 mod encoding;
 mod handovers;
 mod sequel;
 #[cfg(test)]
 mod tests;
+mod topics;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,8 +21,9 @@ use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::sequel::Ending;
-use crate::block::{Block, chained};
+use crate::block::{Block, carried_in, chained, counting};
 use crate::change::{Change, Line, Recovery, Slot, Work};
+use crate::clients::Clients;
 use crate::council::{Council, Term};
 use crate::draw::Succession;
 use crate::gate::Gate;
@@ -34,6 +37,7 @@ use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
+use crate::topics::{SIGNING_ROUNDS, TopicChain};
 use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
@@ -51,7 +55,7 @@ const MAX_DISMISSED: usize = 32;
 pub(super) const MAX_CHECKPOINTS: usize = 1024;
 /// A member may say hello once in this many rounds. No rate limit or suspension stops it otherwise.
 const HELLO_ROUNDS: u64 = WINDOW / 2;
-/// What sponsoring a false vote key adds to a publisher's usage. By default that voids its parcels for
+/// What sponsoring a false vote key, or carrying a forged event, adds to a publisher's usage. By default that voids its parcels for
 /// 200 rounds, so a thousand liars cost each peer 6% of a core.
 const FALSE_KEY_BYTES: usize = 1 << 30;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
@@ -91,6 +95,8 @@ pub struct Ledger {
     pub gate: Gate,
     pub shares: Shares,
     pub keys: RecentKeys,
+    pub clients: Clients,
+    pub topics: TopicChain,
     pub snapshots: Snapshots,
     /// Every recovery in this history, oldest first.
     pub recoveries: Arc<Vec<Enacted>>,
@@ -153,6 +159,8 @@ impl Ledger {
             gate: Gate::new(world),
             shares: Shares::default(),
             keys: RecentKeys::new(world),
+            clients: Clients::default(),
+            topics: TopicChain::default(),
             snapshots: Snapshots::default(),
             recoveries: Arc::default(),
             small_councils: Arc::new(small_councils),
@@ -399,6 +407,7 @@ impl Ledger {
             }
             checkpoints.push_back(id);
         }
+        let last_version = self.version();
         self.versions.begin(round);
         self.gate.follow(self.version());
         #[cfg(feature = "lab")]
@@ -418,14 +427,20 @@ impl Ledger {
         let presence =
             if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
         let mut work = Work::default();
-        let counted =
+        let mut counted: Vec<bool> =
             set.parcels().iter().map(|it| self.count(round, it, scheme, &mut work)).collect();
+        let mut carried = carried_in(&counting(&set, &counted));
+        counted.extend(self.judge(&carried));
+        let mut verdicts = counted[set.parcels().len()..].iter();
+        carried.retain(|_| verdicts.next() == Some(&true));
         self.shares.settle(round, &set, self.limits.capacity_per_round);
-        let mut block = Block::assemble(round, after, presence, set.clone(), counted);
-        block.skips = skips;
+        let mut block =
+            Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
+        (block.skips, block.chain) = (skips, self.chain);
+        self.index_topics(&block, last_version);
         (self.head, self.time) = (round, block.time().end);
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
-        self.keys.add(&block);
+        self.remember_keys(&block, &carried);
         self.position = block.through();
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.bytes -= work.trustees_bytes;
@@ -447,7 +462,6 @@ impl Ledger {
             self.pass_milestone();
         }
         self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
-        block.chain = self.chain;
         block
     }
 
@@ -542,6 +556,9 @@ impl Ledger {
                 // A peer that has yet to be updated cannot read it.
                 Item::Change(change) if change.since() > self.version() => {}
                 Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
+                Item::Change(Change::SignHeads) => {
+                    self.topics.signed_until = round + SIGNING_ROUNDS
+                }
                 Item::Change(Change::Endorse(it)) => self.endorse(parcel, *it, scheme, work),
                 Item::Change(Change::Snapshot(report)) => {
                     self.snapshots.report(parcel.author, report)
@@ -555,7 +572,8 @@ impl Ledger {
                         return false;
                     }
                 }
-                Item::Event(..) | Item::Piece(_) => {}
+                Item::Event(..) | Item::Piece(_) | Item::Topic(_) => {}
+                Item::Carried(_) | Item::CarriedPiece(_) => {}
             }
         }
         true
@@ -631,7 +649,8 @@ impl Ledger {
 
     fn pass_milestone(&mut self) {
         self.keys.trim(self.time, self.roster.staying());
-        let due = CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64;
+        let due =
+            CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64 + 3 * self.clients.bytes();
         if self.head.since(self.checkpoint.0) >= CHECKPOINT_ROUNDS
             || self.bytes.saturating_sub(self.checkpoint.2) >= due.max(MIN_CHECKPOINT_BYTES)
         {

@@ -14,6 +14,8 @@
 //! | [`roster`], [`change`], [`gate`] | Who is a member |
 //! | [`recovery`], [`histories`] | What the owner can overrule |
 //! | [`parcel`] | Signed events |
+//! | [`client_event`], [`clients`] | The events of those who are not members, and how each counts once |
+//! | [`topics`] | The proof that a client has every event of some topics |
 //! | [`params`] | The numbers that follow from a world's size |
 //! | [`types`], [`vote`] | Plain values; the rules of the vote |
 
@@ -27,6 +29,8 @@ pub mod archive;
 pub mod block;
 mod census;
 pub mod change;
+pub mod client_event;
+pub mod clients;
 pub mod council;
 pub mod descent;
 pub mod draw;
@@ -51,6 +55,7 @@ mod signed_last;
 pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
+pub mod topics;
 pub mod trusteeship;
 pub mod types;
 pub mod verifier;

@@ -183,6 +183,9 @@ pub const DRAW_RISK: f64 = 1e-6;
 pub(crate) const SIGN_US: u64 = 185;
 pub(crate) const ADD_US: u64 = 20;
 
+/// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
+pub const SIGNATURE_US: u64 = 27;
+
 /// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {
     1125 + signers as u64 * 8 / 5

@@ -305,7 +305,7 @@ impl Trusteeship {
 }
 
 /// Strikes out signatures, by halves, until the sum of the rest holds.
-fn strike_false(
+pub(crate) fn strike_false(
     scheme: Scheme,
     subject @ (trustees, message): (&Trustees, &[u8]),
     votes: &mut [(u16, Option<VoteSignature>)],

@@ -16,6 +16,9 @@ pub const MAX_BATCH_EVENTS: usize = 1000;
 pub struct Publication {
     /// The game's own bytes.
     pub payload: Payload,
+    /// Its topic.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topic: Option<murmuration::Topic>,
     /// Makes it safe to send this event again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,

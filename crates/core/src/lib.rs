@@ -126,6 +126,7 @@
 mod context;
 mod council;
 mod gossip;
+mod heads;
 mod io;
 mod members;
 mod net;
@@ -156,6 +157,7 @@ use murmuration_chain::{self as chain, types};
 
 pub use chain::block::Block;
 pub use chain::change::Recovery;
+pub use chain::client_event::{self, ClientEvent, Void};
 pub use chain::gate::{Barred, CERTIFICATE_GRACE, Gate};
 pub use chain::histories::{Histories, Lineage};
 pub use chain::ledger::Ending;
@@ -164,6 +166,7 @@ pub use chain::marks::Mark;
 pub use chain::memo::Shared;
 pub use chain::params;
 pub use chain::recovery::{OwnerCommand, Rejected};
+pub use chain::topics;
 pub use council::watermark::Watermark;
 pub use io::output::{Output, Read};
 #[cfg(feature = "lab")]
@@ -183,8 +186,8 @@ pub use types::{
     AccountProof, Amendment, Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity,
     KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE,
-    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer,
-    ParseError, PeerId, Phase, Position, Receipt, Refused, Revocation, Roll, Round, Settings,
-    Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp, Validity,
-    VoteSecret, World,
+    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, MAX_TOPIC_BYTES,
+    Manifest, Offer, ParseError, PeerId, Phase, Position, Post, Receipt, Refused, Revocation, Roll,
+    Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp,
+    Topic, Validity, VoteSecret, World,
 };

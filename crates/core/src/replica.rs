@@ -14,6 +14,7 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
+use crate::params::SIGNATURE_US;
 use crate::types::{PeerId, Round, Time};
 
 pub(crate) struct Replica {
@@ -107,6 +108,7 @@ impl Replica {
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
         let block = cx.shared.apply(&mut self.ledger, round);
+        cx.notary.spent_us += SIGNATURE_US * block.carried() as u64;
         let settled = settle(cx, self, &block);
         self.marks.note(&self.ledger);
         (settled, self.window.slide(&mut cx.net, &self.ledger, block, term))

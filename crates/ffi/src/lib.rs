@@ -95,7 +95,7 @@ pub unsafe extern "C" fn murmuration_publish(
     guard(|| unsafe {
         let key = optional_text(idempotency_key, "idempotency_key")?;
         required(peer, "peer")?.as_ref().publish(
-            array(payload, length, "payload")?,
+            (None, array(payload, length, "payload")?),
             key,
             false,
             tag,
@@ -117,11 +117,31 @@ pub unsafe extern "C" fn murmuration_publish_with_new_key(
     guard(|| unsafe {
         let key = Some(text(idempotency_key, "idempotency_key")?);
         required(peer, "peer")?.as_ref().publish(
-            array(payload, length, "payload")?,
+            (None, array(payload, length, "payload")?),
             key,
             true,
             tag,
         );
+        Ok(Code::Ok)
+    })
+}
+
+/// Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_publish_in(
+    peer: *mut Peer,
+    topic: *const c_char,
+    payload: *const u8,
+    length: usize,
+    idempotency_key: *const c_char,
+    is_key_new: bool,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let topic = optional_text(topic, "topic")?.map(|it| parse(it, "topic")).transpose()?;
+        let key = optional_text(idempotency_key, "idempotency_key")?;
+        let post = (topic, array(payload, length, "payload")?);
+        required(peer, "peer")?.as_ref().publish(post, key, is_key_new, tag);
         Ok(Code::Ok)
     })
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use murmuration::{
     Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
-    Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown,
-    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, describe_recovery,
+    Options, OwnerKey, PeerId, Pending, Position, Post, PublishError, Revealed, Roll, Showdown,
+    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, Topic, describe_recovery,
 };
 use murmuration_game::GameError;
 use murmuration_game::shell::{Shell, Slot};
 
 use crate::boundary::Failure;
-use crate::types::{Item, Kind};
+use crate::types::{Item, Kind, c_text};
 
 /// An item, and what its `data` will point to.
 type Filled = (Item, Bytes);
@@ -100,12 +100,18 @@ impl Peer {
         answer
     }
 
-    pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, is_key_new: bool, tag: u64) {
-        let payload = Bytes::copy_from_slice(payload);
+    pub(crate) fn publish(
+        &self,
+        (topic, payload): (Option<Topic>, &[u8]),
+        key: Option<&str>,
+        is_key_new: bool,
+        tag: u64,
+    ) {
+        let post = Post { topic, payload: Bytes::copy_from_slice(payload) };
         let call = match key {
-            Some(key) if is_key_new => self.node().publish_with_new_key(payload, key.as_bytes()),
-            Some(key) => self.node().publish_with_key(payload, key.as_bytes()),
-            None => self.node().publish(payload),
+            Some(key) if is_key_new => self.node().publish_with_new_key(post, key.as_bytes()),
+            Some(key) => self.node().publish_with_key(post, key.as_bytes()),
+            None => self.node().publish(post),
         };
         self.expect(call, tag, |outcome| match outcome {
             Ok(receipt) => (Item::placed(Kind::Accepted, receipt.place), Bytes::new()),
@@ -262,8 +268,10 @@ impl Inbox {
             Item { time_ms, timestamp, broadcaster, ..Item::placed(kind, place) }
         };
         let item = match delivery {
-            Delivery::Event(Event { id, payload, .. }) => {
-                return Ok(Some((applied(Kind::Event, id.timestamp, id.broadcaster), payload)));
+            Delivery::Event(Event { id, topic, payload, .. }) => {
+                let topic = c_text(topic.as_ref().map_or("", Topic::as_str));
+                let item = Item { topic, ..applied(Kind::Event, id.timestamp, id.broadcaster) };
+                return Ok(Some((item, payload)));
             }
             Delivery::Presence(it) => {
                 applied(if it.joined { Kind::Joined } else { Kind::Left }, it.timestamp, it.peer)

@@ -193,6 +193,7 @@ impl<'a> Run<'a> {
         let event = |broadcaster, payload| Event {
             position,
             id: EventId { timestamp, broadcaster, sequence: 0 },
+            topic: None,
             payload,
         };
         match step {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandError, FileError, LogError, Phase, PublishError, Refused, Rejected, ShowdownError,
-    SnapshotError, StartError, Stopped,
+    SnapshotError, StartError, Stopped, Void,
 };
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -108,6 +108,10 @@ pub enum ErrorCode {
     ChecksumNeeded,
     /// The world has moved to a later version. Update the program.
     TooOld,
+    /// This world takes no events from clients.
+    ReadOnly,
+    /// A client's event was not delivered in the rounds that it was signed for. Publish it again.
+    Expired,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -230,14 +234,23 @@ impl Coded for Refused {
             Self::Leaving => ErrorCode::Leaving,
             Self::Busy { .. } => ErrorCode::Busy,
             Self::KeyReused => ErrorCode::KeyReused,
+            Self::Client(Void::Unsupported | Void::ReadOnly) => ErrorCode::ReadOnly,
+            Self::Client(Void::Forged | Void::Member) => ErrorCode::BadRequest,
+            Self::Client(Void::Barred(_)) => ErrorCode::Barred,
+            Self::Client(Void::Expired) => ErrorCode::Expired,
+            Self::Client(Void::Forgotten) => ErrorCode::Unknown,
+            Self::Client(Void::OutOfTurn) => ErrorCode::Skipped,
+            Self::Client(Void::OverLimit) => ErrorCode::Busy,
         }
     }
 
     fn retry_after(&self) -> Option<Duration> {
         match *self {
             Self::Busy { retry_after } => Some(retry_after),
-            Self::NotLive(_) | Self::Leaving => Some(NOT_LIVE_RETRY),
-            Self::TooLarge | Self::KeyReused => None,
+            Self::NotLive(_) | Self::Leaving | Self::Client(Void::OverLimit) => {
+                Some(NOT_LIVE_RETRY)
+            }
+            Self::TooLarge | Self::KeyReused | Self::Client(_) => None,
         }
     }
 }

@@ -53,12 +53,14 @@ mod whereabouts;
 mod world;
 
 pub use bytes::Bytes;
+pub use murmuration_core::topics::Sections;
 pub use murmuration_core::{
-    AccountProof, Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
+    AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
     CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
     LinkStatus, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
-    Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Refused, Rejected, Roll, Round,
-    Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp, Validity, World,
+    MAX_TOPIC_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Post, Refused,
+    Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
+    Topic, Validity, Void, World,
 };
 
 pub use code::{Coded, ErrorCode};

@@ -5,6 +5,7 @@
 //! | [`MARK`], and [`Versions`] | Unless the world is in version 0 and no member has spoken of another |
 //! | The world's ID, and the fields of version 0 | Always |
 //! | The fields that each later version adds | From that version on |
+//! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
 //! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
@@ -19,13 +20,14 @@ use crate::version::Versions;
 
 /// Stands where version 0 has the world's ID. That is a hash, so no world has this one.
 const MARK: Hash = *b"murmuration ledger, of a version";
+const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
 
 /// Writes the encoder and the decoder from one list, which must name every stored field.
 macro_rules! layout {
     (V0: $($first:ident),*; $($version:ident: $($later:ident),*; inside: $($outer:ident.$inner:ident),*;)*) => {
         /// The most elements that a ledger has. Postcard stores no count, so fewer may be written and read.
         const ELEMENTS: usize =
-            3 + [$(stringify!($first),)* $($(stringify!($later),)* $(stringify!($inner),)*)*].len();
+            4 + [$(stringify!($first),)* $($(stringify!($later),)* $(stringify!($inner),)*)*].len();
 
         fn write_fields<S: SerializeTuple>(ledger: &Ledger, out: &mut S) -> Result<(), S::Error> {
             $(out.serialize_element(&ledger.$first)?;)*
@@ -45,6 +47,8 @@ macro_rules! layout {
                 $($($later: Default::default(),)*)*
                 versions,
                 world,
+                clients: Default::default(),
+                topics: Default::default(),
                 base: Hash::default(),
             };
             $(if ledger.version() >= LedgerVersion::$version {
@@ -68,7 +72,7 @@ impl Ledger {
     /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
     pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
         match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
-            Ok(((MARK, versions), _)) => versions.needed(),
+            Ok(((MARK | CLIENTS_MARK, versions), _)) => versions.needed(),
             _ => LedgerVersion::V0,
         }
     }
@@ -77,12 +81,16 @@ impl Ledger {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let mut out = out.serialize_tuple(ELEMENTS)?;
+        let has_clients = self.clients != Default::default() || self.topics != Default::default();
         if self.versions != Versions::new(LedgerVersion::V0) {
-            out.serialize_element(&MARK)?;
+            out.serialize_element(if has_clients { &CLIENTS_MARK } else { &MARK })?;
             out.serialize_element(&self.versions)?;
         }
         out.serialize_element(&self.world)?;
         write_fields(self, &mut out)?;
+        if has_clients {
+            out.serialize_element(&(&self.clients, self.topics))?;
+        }
         out.end()
     }
 }
@@ -103,11 +111,16 @@ impl<'de> Visitor<'de> for Decoder {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
-        let start = match next(&mut input)? {
-            MARK => (next(&mut input)?, next(&mut input)?),
+        let mark = next(&mut input)?;
+        let start = match mark {
+            MARK | CLIENTS_MARK => (next(&mut input)?, next(&mut input)?),
             world => (Versions::new(LedgerVersion::V0), world),
         };
-        read_fields(start, &mut input)
+        let mut ledger = read_fields(start, &mut input)?;
+        if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V1 {
+            (ledger.clients, ledger.topics) = next(&mut input)?;
+        }
+        Ok(ledger)
     }
 }
 

@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 use crate::change::Application;
+use crate::client_event::{ClientEvent, Key, Terms};
 use crate::parcel::ParcelId;
 use crate::types::codec::unpack;
 use crate::types::{Identity, VoteSecret};
@@ -136,4 +137,57 @@ fn a_draw_replaces_a_few_hubs_and_eight_draws_keep_no_more_than_chance_would() {
     assert!(hubs.windows(9).all(|it| kept(&it[0], &it[8]) <= all / 3));
     let old = hubs_by_epoch(LedgerVersion::V0, 2);
     assert!(old[0].intersection(&old[1]).count() <= all / 3);
+}
+
+fn carried(ledger: &Ledger, key: Key, payload: &[u8]) -> Vec<u8> {
+    let (history, from, until) = (ledger.history(), ledger.head, Round(u32::MAX.into()));
+    let (terms, mut items) = (Terms { history, key, follows: None, from, until }, Vec::new());
+    let event =
+        ClientEvent::sign(&ledger.client_scope(), &identity(200), terms, payload.to_vec().into());
+    Item::Carried(&event.bytes).write(&mut items);
+    items
+}
+
+#[test]
+fn a_gateway_can_never_replay_a_clients_event() {
+    for key in [Key::Fresh(1), Key::Chosen(1)] {
+        let mut ledger = founded(LedgerVersion::V1, 2);
+        let twice = carried(&ledger, key, b"a bid").repeat(2);
+        assert!(seal(&mut founded(LedgerVersion::V1, 3), 0, &twice).events().is_empty());
+        assert_eq!(seal(&mut ledger, 0, &twice).events().len(), 1);
+        for rounds in [0, 60, 1, 1, 1, 1, 5900, 100] {
+            idle(&mut ledger, rounds);
+            assert!(seal(&mut ledger, 1, &twice).events().is_empty());
+        }
+        assert_eq!(ledger.clients.receipt(identity(200).id(), key), None);
+    }
+}
+
+#[test]
+fn a_gateway_that_alters_a_clients_event_has_its_own_voided_for_a_while() {
+    let mut ledger = founded(LedgerVersion::V1, 2);
+    let real = carried(&ledger, Key::Fresh(1), b"a bid");
+    let mut altered = real.clone();
+    altered[real.len() - 65] ^= 1;
+    assert!(seal(&mut ledger, 0, &altered).events().is_empty());
+    assert!(seal(&mut ledger, 0, &real).events().is_empty());
+    assert_eq!(seal(&mut ledger, 1, &real).events()[0].payload, "a bid");
+}
+
+#[test]
+fn a_client_is_held_to_one_publishers_limit_however_many_gateways_it_uses() {
+    let mut ledger = founded(LedgerVersion::V1, 50);
+    (ledger.limits.bytes_per_round, ledger.limits.parcels_per_round) = (100, 2);
+    for number in 0..200 {
+        let items = carried(&ledger, Key::Fresh(number.into()), &[0; 880]);
+        seal(&mut ledger, number % 50, &items);
+    }
+    assert_eq!(ledger.position.0, (200 * 100 + ledger.limits.usage()) / 1000);
+}
+
+#[test]
+fn version_0_delivers_no_event_of_a_clients() {
+    let mut ledger = founded(LedgerVersion::V0, 2);
+    let items = carried(&ledger, Key::Fresh(1), b"a bid");
+    assert!(seal(&mut ledger, 0, &items).events().is_empty());
 }

@@ -168,6 +168,11 @@ impl Certificate {
         owner.signed(&Self::statement(world, self.player, self.validity), &self.signature)
     }
 
+    /// The same, to be checked in a batch.
+    pub(crate) fn claim(&self, world: &Hash, owner: PeerId) -> (PeerId, Vec<u8>, Signature) {
+        (owner, Self::statement(world, self.player, self.validity), self.signature)
+    }
+
     fn statement(world: &Hash, player: PeerId, validity: Validity) -> Vec<u8> {
         pack(&("certificate", world, player, validity))
     }

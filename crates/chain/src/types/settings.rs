@@ -21,6 +21,8 @@ pub struct Settings {
     pub capacity_bytes_per_s: u32,
     /// [`World::certified`].
     pub certified: bool,
+    /// Whether only members may publish.
+    pub clients_read_only: bool,
     /// [`CouncilSettings::seats`].
     pub seats: u16,
     /// [`CouncilSettings::liars_percent`].
@@ -44,6 +46,7 @@ impl Settings {
             publisher_bytes_per_s,
             capacity_bytes_per_s,
             certified,
+            clients_read_only: false,
             seats,
             liars_percent,
             rollbacks,

@@ -13,6 +13,7 @@ use crate::types::roll::Shortfall;
 use crate::types::snapshot::{Desync, Offer};
 use crate::types::units::{HistoryId, Position, Round};
 use crate::types::version::LedgerVersion;
+use crate::types::void::Void;
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -66,6 +67,9 @@ pub enum Refused {
     /// The idempotency key was used for another payload.
     #[error("this idempotency key was used for another payload; give each event its own key")]
     KeyReused,
+    /// The world would not deliver this event of a client's.
+    #[error(transparent)]
+    Client(#[from] Void),
 }
 
 /// What a peer is doing.

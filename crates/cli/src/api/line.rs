@@ -8,7 +8,7 @@ use crate::Item;
 
 /// Appends an item, and the end of the line.
 ///
-/// An event's strings are all digits, hex or base64. Looking in them for characters to escape took a
+/// But for its topic, an event's strings are all digits, hex or base64. Looking in them for characters to escape took a
 /// third of a stream's time, so events are written here and not by `serde_json`.
 pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
     let Item::Event {
@@ -20,6 +20,7 @@ pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
         timestamp,
         time_ms,
         broadcaster,
+        topic,
         payload,
     } = item
     else {
@@ -35,7 +36,12 @@ pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
     put(out, r#"","timestamp":"#, digits.format(*timestamp));
     put(out, r#","time_ms":"#, digits.format(*time_ms));
     put(out, r#","broadcaster":""#, broadcaster);
-    put(out, r#"","payload":""#, &BASE64_STANDARD.encode(&payload.0));
+    out.push(b'"');
+    if let Some(topic) = topic {
+        out.extend_from_slice(br#","topic":"#);
+        serde_json::to_writer(&mut *out, topic).expect("memory takes every write");
+    }
+    put(out, r#","payload":""#, &BASE64_STANDARD.encode(&payload.0));
     out.extend_from_slice(b"\"}\n");
 }
 
@@ -57,6 +63,7 @@ fn an_event_is_written_as_serde_would() {
             timestamp: 3,
             time_ms: 0,
             broadcaster: "0a1b".into(),
+            topic: payload.try_into().ok(),
             payload: murmuration_bridge::Payload(payload.into()),
         };
         let mut line = Vec::new();

@@ -23,6 +23,10 @@ pub struct Set {
     #[arg(long)]
     certified: bool,
 
+    /// Whether only members may publish
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    clients_read_only: Option<bool>,
+
     /// The share of the members that may lie, from 0 to 25
     #[arg(long, value_name = "PERCENT")]
     liars_percent: Option<u8>,
@@ -53,6 +57,7 @@ impl Set {
             publisher_bytes_per_s: self.publisher_bytes_per_s,
             capacity_bytes_per_s: self.capacity_bytes_per_s,
             certified: self.certified.then_some(true),
+            clients_read_only: self.clients_read_only,
             liars_percent: self.liars_percent,
             seats: self.seats,
             rollbacks: self.rollbacks,

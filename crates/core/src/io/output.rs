@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::chain::block::Block;
+use crate::chain::topics::SignedHead;
 use crate::store::record::Record;
 use crate::types::{Contact, Gap, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
 
@@ -28,6 +29,8 @@ pub enum Output {
     Read(Ticket, Read),
     /// Hand these events to the game. The block is already durable, and may be empty.
     Deliver(Arc<Block>),
+    /// Hand this to the clients of topics. It comes after the `Deliver` of its round, and only if it is wanted.
+    SignedHead(Arc<SignedHead>),
     /// Report this gap to the game. It is already durable, and in stream order with `Deliver`.
     Gap(Gap),
     /// The broadcast with this ticket was accepted.

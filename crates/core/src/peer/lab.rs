@@ -135,6 +135,11 @@ impl Peer {
         }
     }
 
+    /// The ledger in a checkpoint.
+    pub fn ledger_of(checkpoint: &Checkpoint) -> &Ledger {
+        &checkpoint.ledger
+    }
+
     /// Seals empty rounds on its own signature, as if that were a proof.
     pub fn forge_rounds(&mut self, now: Time, rounds: u64) {
         (0..rounds).for_each(|_| self.forge_round(now, Vec::new()));

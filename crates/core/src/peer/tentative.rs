@@ -1,7 +1,8 @@
 //! What the open rounds will probably deliver. No promise rests on it, and it costs nothing until it is asked for.
 //!
 //! Nearly every parcel that reaches a peer is sealed in its round. So an event is likely once its parcel and
-//! its publisher's earlier ones have come.
+//! its publisher's earlier ones have come. Clients' events are left out, since their signatures are not checked until
+//! their round is sealed.
 
 use std::collections::BTreeMap;
 
@@ -58,7 +59,7 @@ impl Peer {
             }
         }
         events.sort_unstable_by_key(|it| it.0);
-        let events = events.into_iter().map(|(id, payload, _)| (id, payload)).collect();
+        let events = events.into_iter().map(|(id, post, _)| (id, post.payload)).collect();
         *list = Tentative { head: ledger.head, position: ledger.position, events, parcels };
         true
     }

@@ -15,6 +15,7 @@ mod amendments;
 mod attacks;
 mod bounds;
 mod calls;
+mod clients;
 mod costs;
 mod council;
 mod crowds;

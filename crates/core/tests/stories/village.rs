@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_core::topics::SignedHead;
 use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
     Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LedgerVersion, LogIndex,
@@ -36,6 +38,7 @@ pub struct House {
     /// Nor are those of these rounds, as if retention had dropped them for having no events.
     pub holes: Vec<Range<Round>>,
     pub events: Vec<Event>,
+    pub heads: Vec<Arc<SignedHead>>,
     pub gaps: Vec<Gap>,
     pub answers: BTreeMap<Ticket, Option<Receipt>>,
     /// The calls that were refused after they had been taken, if the story allows for that.
@@ -462,6 +465,7 @@ impl Village {
                     house.peer.as_mut().expect("it runs").handle_read(now, ticket, records);
                 }
                 Output::Deliver(block) => house.events.extend_from_slice(block.events()),
+                Output::SignedHead(head) => house.heads.push(head),
                 Output::Gap(gap) => house.gaps.push(gap),
                 Output::Accepted(ticket, receipt) => {
                     _ = house.answers.insert(ticket, Some(receipt))

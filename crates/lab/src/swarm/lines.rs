@@ -79,7 +79,12 @@ impl Lines {
             match (item.r#type, item.reason) {
                 ("event", _) => {
                     let payload = BASE64_STANDARD.decode(item.payload)?.into();
-                    let event = Event { position: item.position, id: item.id.parse()?, payload };
+                    let event = Event {
+                        position: item.position,
+                        id: item.id.parse()?,
+                        topic: None,
+                        payload,
+                    };
                     if let Some(known) = &mut known {
                         **known = Some((event.clone(), line.as_bytes().into()));
                     }

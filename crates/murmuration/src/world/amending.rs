@@ -27,6 +27,7 @@ pub struct SettingsChange {
     pub capacity_bytes_per_s: Option<u32>,
     /// It can only be turned on. Members then have a day to start again with a certificate.
     pub certified: Option<bool>,
+    pub clients_read_only: Option<bool>,
     /// A default number of seats follows this.
     pub liars_percent: Option<u8>,
     pub seats: Option<u16>,
@@ -83,6 +84,7 @@ impl SettingsChange {
             publisher_bytes_per_s: self.publisher_bytes_per_s.unwrap_or(old.publisher_bytes_per_s),
             capacity_bytes_per_s: self.capacity_bytes_per_s.unwrap_or(old.capacity_bytes_per_s),
             certified: self.certified.unwrap_or(old.certified),
+            clients_read_only: self.clients_read_only.unwrap_or(old.clients_read_only),
             seats: self.seats.or(own_seats).unwrap_or(usual_seats(liars_percent)),
             liars_percent,
             rollbacks: self.rollbacks.unwrap_or(old.rollbacks),
