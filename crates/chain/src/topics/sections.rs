@@ -62,7 +62,8 @@ fn table(size: usize, mut read: impl FnMut(Range<usize>) -> Option<Bytes>) -> Op
     };
     let start = read(next(TABLE_AT).unwrap_or_default())?;
     let table_size = || str::from_utf8(&start).ok()?.strip_prefix(MAGIC)?.trim_end().parse().ok();
-    let table = read(table_size().and_then(&mut next).unwrap_or_default())?;
+    let Some(table) = table_size().and_then(&mut next) else { return Some(Places::default()) };
+    let table = read(table)?;
     let mut places = || {
         let place = |line: &str| {
             let (bytes, topic) = line.split_once(' ')?;

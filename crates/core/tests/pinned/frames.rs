@@ -105,6 +105,17 @@ fn of_the_roster() -> Vec<Message> {
     ]
 }
 
+fn of_topics() -> Vec<Message> {
+    // A round's end, a tip, no snapshot, and the round of the trustees.
+    let end = [9, 41, 8, 8, 8, 8, 7, 1];
+    let head = [&end[..], &end, &[6; 24], &[0, 2]].concat();
+    let signed = |by: &[u8]| [&head, by, &[7; 48]].concat();
+    vec![
+        Message::HeadVote(postcard::from_bytes(&signed(&[5])).unwrap()),
+        Message::SignedHead(postcard::from_bytes(&signed(&[1, 0b101])).unwrap()),
+    ]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -134,7 +145,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
 
 #[test]
 fn each_frame_has_the_bytes_that_are_listed_for_it() {
-    let messages = [of_the_vote(), of_catching_up(), of_the_roster()].concat();
+    let messages = [of_the_vote(), of_catching_up(), of_the_roster(), of_topics()].concat();
     let mut listing = String::new();
     for frame in packed_by_hand().into_iter().chain(messages.into_iter().map(Frame::Message)) {
         let mut bytes = Vec::new();

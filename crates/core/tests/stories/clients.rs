@@ -10,7 +10,7 @@ use murmuration_core::{
     Void,
 };
 
-use crate::owner::{OWNER, enact};
+use crate::owner::{OWNER, certify, enact};
 use crate::updates::pass_a_checkpoint;
 use crate::village::{Village, identity};
 
@@ -122,7 +122,8 @@ fn events_of_every_size_keep_their_topics_in_the_log() {
 
 #[test]
 fn the_owner_bans_a_client_makes_all_read_only_or_asks_for_certificates() {
-    let (mut village, mut keys) = (Village::of(2), (0..).map(Key::Fresh));
+    let mut village = Village::with_settings(2, |it| certify(it, 0, 1000, Duration::from_secs(3600)));
+    let mut keys = (0..).map(Key::Fresh);
     let mut publish = |village: &mut Village, client: &Identity| {
         let event = sign(village, client, (keys.next().unwrap(), None), "a bid");
         carry(village, 1, &event).map(|it| it.is_some())
