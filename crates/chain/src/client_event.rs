@@ -54,7 +54,7 @@ pub struct Terms {
 #[derive(Serialize, Deserialize)]
 enum Signer {
     Key(PeerId),
-    Certified(Certificate),
+    Certified(Box<Certificate>),
 }
 
 /// A well-formed event of a client's.
@@ -72,7 +72,7 @@ impl ClientEvent {
     /// Signs an event for a [`scope`]. Nobody takes one whose payload is over the limit.
     pub fn sign(scope: &Hash, identity: &Identity, terms: Terms, post: Post) -> Self {
         let (client, certificate) = (identity.id(), identity.certificate().copied());
-        let signer = certificate.map_or(Signer::Key(client), Signer::Certified);
+        let signer = certificate.map_or(Signer::Key(client), |it| Signer::Certified(it.into()));
         let mut bytes = pack(&(signer, terms, &post.topic));
         bytes.extend_from_slice(&post.payload);
         let signature = identity.sign(&statement(scope, &bytes));
@@ -87,7 +87,7 @@ impl ClientEvent {
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
         let (client, certificate) = match signer {
             Signer::Key(client) => (client, None),
-            Signer::Certified(it) => (it.player, Some(it)),
+            Signer::Certified(it) => (it.player, Some(*it)),
         };
         let post = Post { topic, payload: bytes.slice_ref(payload) };
         let fits = post.payload.len() <= MAX_PAYLOAD_BYTES;

@@ -29,8 +29,6 @@ pub enum Output {
     Read(Ticket, Read),
     /// Hand these events to the game. The block is already durable, and may be empty.
     Deliver(Arc<Block>),
-    /// Hand this to the clients of topics. It comes after the `Deliver` of its round, and only if it is wanted.
-    SignedHead(Arc<SignedHead>),
     /// Report this gap to the game. It is already durable, and in stream order with `Deliver`.
     Gap(Gap),
     /// The broadcast with this ticket was accepted.
@@ -49,6 +47,8 @@ pub enum Output {
         /// the disk cannot use it to forge the past.
         off_roster: bool,
     },
+    /// Hand this to the clients of topics. It comes after the `Deliver` of its round, and only if it is wanted.
+    SignedHead(Arc<SignedHead>),
 }
 
 /// Which records a peer wants back from its log.
