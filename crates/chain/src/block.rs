@@ -1,13 +1,14 @@
 //! One sealed round, as events in their final order.
 
-use std::collections::BTreeMap;
+#[cfg(feature = "lab")]
+mod lab;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::change::Slot;
-use crate::client_event::ClientEvent;
+use crate::carried::{Carried, Unpacked, carried_in, unpack_carried};
 use crate::params::MAX_SEATS;
 use crate::parcel::{Item, Parcel, ParcelSet};
 use crate::proof::Proof;
@@ -64,28 +65,6 @@ impl From<Stored> for Block {
 }
 
 impl Block {
-    /// The same block with all its parcels void, for testing logs.
-    #[cfg(feature = "lab")]
-    pub fn voided(self) -> Self {
-        Self::assemble(
-            self.round,
-            self.after,
-            self.presence,
-            self.set,
-            vec![false; self.counted.len()],
-        )
-    }
-
-    /// A block of any events at all, for other protocols and for planted bugs. It has no parcels
-    /// behind it, so its events do not survive encoding.
-    #[cfg(feature = "lab")]
-    pub fn new(round: Round, after: Position, events: Vec<Event>) -> Self {
-        Self {
-            events: events.into(),
-            ..Self::assemble(round, after, Vec::new(), Arc::default(), Vec::new())
-        }
-    }
-
     /// Unpacks the parcels that counted and sorts their events by key, as EpTO does.
     #[doc(hidden)]
     pub fn assemble(
@@ -196,55 +175,9 @@ pub fn chained(base: &Hash, set: &ParcelSet) -> Hash {
     blake3::keyed_hash(base, set.hash()).into()
 }
 
-/// An event's ID, its contents and the hash of its key.
-pub type Unpacked = (EventId, Post, Option<u64>);
-
-/// A client's event, as a member's parcels held it.
-pub(crate) struct Carried {
-    pub event: ClientEvent,
-    pub gateway: Slot,
-    fraction: u8,
-}
-
 pub(crate) fn counting<'a>(set: &'a ParcelSet, counted: &[bool]) -> Vec<&'a Parcel> {
     let parcels = set.parcels().iter().zip(counted).filter(|(_, counted)| **counted);
     parcels.map(|(parcel, _)| &**parcel).collect()
-}
-
-/// The well-formed events of clients in some parcels of a round, which are in the order of their names.
-pub(crate) fn carried_in(parcels: &[&Parcel]) -> Vec<Carried> {
-    let mut carried = Vec::new();
-    for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
-        let mut pieces = Vec::new();
-        for (parcel, item) in own.iter().flat_map(|it| it.events().map(move |item| (it, item))) {
-            let bytes = match item {
-                Item::Carried(whole) if pieces.is_empty() => parcel.bytes.slice_ref(whole),
-                Item::Carried(last) => [&std::mem::take(&mut pieces), last].concat().into(),
-                Item::CarriedPiece(piece) => {
-                    pieces.extend_from_slice(piece);
-                    continue;
-                }
-                _ => continue,
-            };
-            let (gateway, fraction) = (parcel.header.name.slot, parcel.header.fraction);
-            let event = ClientEvent::parse(bytes);
-            carried.extend(event.map(|event| Carried { event, gateway, fraction }));
-        }
-    }
-    carried
-}
-
-/// Gives IDs to clients' events. Whichever members carried them, each client's rise in the order of this list.
-fn unpack_carried(round: Round, carried: &[Carried], events: &mut Vec<Unpacked>) {
-    let mut next = BTreeMap::<PeerId, (u8, u64)>::new();
-    for Carried { event, fraction, .. } in carried {
-        let (latest, sequence) = next.entry(event.client).or_default();
-        *latest = (*latest).max(*fraction);
-        let timestamp = Timestamp(round.0 << 8 | u64::from(*latest));
-        let id = EventId { timestamp, broadcaster: event.client, sequence: *sequence };
-        events.push((id, event.post.clone(), Some(event.terms.key.number())));
-        *sequence += 1;
-    }
 }
 
 /// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.

@@ -6,8 +6,9 @@
 
 mod accounts;
 mod amendments;
-mod carried;
+mod clients;
 mod encoding;
+mod founding;
 mod handovers;
 mod sequel;
 #[cfg(test)]
@@ -21,7 +22,8 @@ use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
 pub use self::sequel::Ending;
-use crate::block::{Block, carried_in, chained, counting};
+use crate::block::{Block, chained, counting};
+use crate::carried::carried_in;
 use crate::change::{Change, Line, Recovery, Slot, Work};
 use crate::clients::Clients;
 use crate::council::{Council, Term};
@@ -42,8 +44,8 @@ use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Amendment, Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, LedgerVersion,
-    Malformed, PeerId, Position, Round, Scheme, VoteKey, World,
+    Amendment, CheckpointId, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed, PeerId,
+    Position, Round, Scheme,
 };
 use crate::version::Versions;
 
@@ -76,7 +78,7 @@ pub struct Ledger {
     nonce: [u8; 16],
     pub limits: Limits,
     numbering: Numbering,
-    /// [`World::voters`].
+    /// [`World::voters`](crate::types::World::voters).
     voters: Arc<Vec<PeerId>>,
     /// The last round applied.
     pub head: Round,
@@ -120,85 +122,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
-        Self::founded_in(LedgerVersion::NEWEST, world, founders, seed)
-    }
-
-    /// A world as the release whose newest version this was founded it.
-    pub fn founded_in(
-        version: LedgerVersion,
-        world: &World,
-        founders: &[(Contact, VoteKey)],
-        seed: &Hash,
-    ) -> Self {
-        let (roster, mut succession) =
-            (Roster::founded(founders, seed), Succession::new(world, founders.len()));
-        let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed) };
-        let mut small_councils = SmallCouncils::default();
-        small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
-        let mut ledger = Self {
-            versions: Versions::new(version),
-            world: world.id(),
-            nonce: prefix(seed),
-            limits: Limits::of(world),
-            numbering: if world.presence {
-                Numbering::EventsAndPresence
-            } else {
-                Numbering::Events
-            },
-            voters: Arc::new(world.voters.clone()),
-            time: 1,
-            hurry_to: Round(0),
-            heard: Round(0),
-            head: Round(0),
-            position: Position(0),
-            bytes: 0,
-            checkpoint: Default::default(),
-            roster: Arc::new(roster),
-            gate: Gate::new(world),
-            shares: Shares::default(),
-            keys: RecentKeys::new(world),
-            clients: Clients::default(),
-            topics: TopicChain::default(),
-            snapshots: Snapshots::default(),
-            recoveries: Arc::default(),
-            small_councils: Arc::new(small_councils),
-            trusteeship: Arc::default(),
-            accounts: vec![Account::default(); founders.len()],
-            chain: *seed,
-            terms: [term.clone(), term],
-            succession,
-            council_since: Round(0),
-            checkpoints: Arc::default(),
-            amendment: None,
-            base: Hash::default(),
-        };
-        ledger.seat_first_trustees();
-        ledger.base = ledger.fingerprint();
-        ledger
-    }
-
-    /// A new world whose one founder has this certificate, which gives the world its first date.
-    pub fn certified(mut self, founder: Option<&Certificate>) -> Self {
-        if let Some(certificate) = founder {
-            Arc::make_mut(&mut self.roster).certify(&mut self.gate, Slot(0), certificate);
-            self.base = self.fingerprint();
-        }
-        self
-    }
-
-    /// A new world whose founders have already declared these lines, as in one that has long run.
-    #[cfg(feature = "lab")]
-    pub fn with_lines(mut self, lines: impl Iterator<Item = Line>) -> Self {
-        let roster = Arc::make_mut(&mut self.roster);
-        (0..).zip(lines).for_each(|(slot, line)| roster.set_line(Slot(slot), line));
-        let council = self.succession.draw(roster, self.chain);
-        self.terms.iter_mut().for_each(|term| term.council = council.clone());
-        self.base = self.fingerprint();
-        self
-    }
-
     /// Checks a decoded ledger far enough that using it cannot panic, and indexes it.
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;

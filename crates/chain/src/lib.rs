@@ -27,6 +27,7 @@
 
 pub mod archive;
 pub mod block;
+mod carried;
 mod census;
 pub mod change;
 pub mod client_event;

@@ -5,7 +5,7 @@ use crate::change::Application;
 use crate::client_event::{ClientEvent, Key, Terms};
 use crate::parcel::ParcelId;
 use crate::types::codec::unpack;
-use crate::types::{Identity, VoteSecret};
+use crate::types::{Contact, Identity, VoteSecret, World};
 use crate::version::FOLLOWERS_GRACE_ROUNDS;
 
 const SPEAKS: Change = Change::Speaks(LedgerVersion::V1);

@@ -260,6 +260,10 @@ pub struct TopicRound {
 }
 
 impl Slice {
+    pub fn has_events(&self) -> bool {
+        self.parts.iter().any(|it| matches!(it, Part::Shown(..)))
+    }
+
     /// What it says of its round, and the tip that then follows the `last`.
     pub(super) fn open(&self, topics: &Topics, last: &Tip) -> Result<(Tip, TopicRound), Malformed> {
         let (mut parts, mut round) =

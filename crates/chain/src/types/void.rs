@@ -1,7 +1,9 @@
 //! Why a world turns a player or a client's event away.
 
+use serde::{Deserialize, Serialize};
+
 /// Why a player is not let in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Barred {
     /// It has no certificate.
     #[error("this world admits only players with a certificate; ask its owner for one")]
@@ -21,7 +23,7 @@ pub enum Barred {
 }
 
 /// Why a client's event does not count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Void {
     #[error("this world takes no events from clients until its members have been updated")]
     Unsupported,

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{FALSE_KEY_BYTES, Ledger};
-use crate::block::{Block, Carried};
+use crate::block::Block;
+use crate::carried::Carried;
 use crate::client_event::{self, ClientEvent, Key, Terms, Void};
 use crate::clients::{Name, name};
 use crate::params::WINDOW;
