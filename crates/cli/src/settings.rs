@@ -114,7 +114,12 @@ pub struct PeerArgs {
     pub gateway_listen: Option<SocketAddr>,
 
     /// What clients should dial, which implies --gateway: HOST:PORT if a router forwards that, or a proxy's `wss://` URL
-    #[arg(long, value_name = "ADDRESS", env = "MURMURATION_GATEWAY_ADVERTISE", help_heading = "Clients")]
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        env = "MURMURATION_GATEWAY_ADVERTISE",
+        help_heading = "Clients"
+    )]
     pub gateway_advertise: Option<Address>,
 
     /// The TCP address of the HTTP API; port 0 picks a free one, written to DIR/addresses.json

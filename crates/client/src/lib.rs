@@ -30,7 +30,9 @@ mod tls;
 pub mod wire;
 
 pub use address::{Address, BadAddress};
-pub use client::{Client, Config, Ended, Fault, Item, NotTaken, Output, Reading, Receipt, Start, Status};
+pub use client::{
+    Client, Config, Ended, Fault, Item, NotTaken, Output, Reading, Receipt, Start, Status,
+};
 pub use gateway::Gateway;
 pub use link::{Link, LinkError, Pass};
 pub use stream::bookmark::{BadPlace, Bookmark};

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use murmuration_chain::client_event::{Key, Void};
-use murmuration_chain::topics::{SignedHead, Slice, Topics};
 use murmuration_chain::gate::Barred;
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::sum::Sum;
+use murmuration_chain::topics::{SignedHead, Slice, Topics};
 use murmuration_chain::types::codec::{pack, unpack};
 use murmuration_chain::types::{
     Certificate, Hash, HistoryId, Identity, Malformed, Offer, PeerId, Round, Signature,

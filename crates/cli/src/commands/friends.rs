@@ -155,7 +155,8 @@ impl Join {
 }
 
 fn page(text: &str) -> Result<String, &'static str> {
-    let is_url = ["http://", "https://"].iter().any(|it| text.starts_with(it)) && !text.contains('#');
+    let is_url =
+        ["http://", "https://"].iter().any(|it| text.starts_with(it)) && !text.contains('#');
     is_url.then(|| text.into()).ok_or("expected a URL like https://game.example/play, with no #")
 }
 

@@ -41,7 +41,9 @@ impl Download {
         for piece in range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) {
             let start = piece * PIECE_BYTES;
             match self.parts.get(piece + 1).and_then(|it| it.1.as_ref()) {
-                Some(it) => bytes.extend(it.iter().take(range.end - start).skip(range.start.saturating_sub(start))),
+                Some(it) => bytes.extend(
+                    it.iter().take(range.end - start).skip(range.start.saturating_sub(start)),
+                ),
                 None => missing.push(piece as u16 + 1),
             }
         }

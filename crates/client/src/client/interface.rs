@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{EventId, Identity, Phase, Position, Refused, Round, Ticket};
 use murmuration_chain::topics::Topics;
+use murmuration_chain::types::{EventId, Identity, Phase, Position, Refused, Round, Ticket};
 use serde::{Deserialize, Serialize};
 
 use super::Fault;

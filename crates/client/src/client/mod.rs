@@ -16,13 +16,16 @@ mod whole;
 use std::time::Duration;
 
 use murmuration_chain::client_event::scope;
-use murmuration_chain::topics::Topics;
 use murmuration_chain::descent::Pin;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::recovery::Countersigned;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
-use murmuration_chain::types::{Identity, MAX_DATAGRAM_BYTES, Malformed, MAX_PAYLOAD_BYTES, Phase, Post, Refused, Round, Ticket, Time};
+use murmuration_chain::types::{
+    Identity, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer, Phase, Post, Refused, Round,
+    Ticket, Time,
+};
 
 use self::connections::{Connections, Needs};
 use self::directory::Directory;
@@ -74,9 +77,13 @@ impl Client {
     #[doc(hidden)]
     pub fn with_shared(config: Config, seed: [u8; 32], now: Time, shared: Shared) -> Self {
         let Config { link, identity, start, topics } = config;
-        let (scope, secret) = (scope(&link.world.id(), link.founding), blake3::derive_key("murmuration fresh keys", &seed));
+        let (scope, secret) = (
+            scope(&link.world.id(), link.founding),
+            blake3::derive_key("murmuration fresh keys", &seed),
+        );
         let outbox = Outbox::new(identity.clone(), scope, secret);
-        let hands = Hands { trust: Trust::new(&link, shared.scheme), inbox: Inbox::default(), outbox };
+        let hands =
+            Hands { trust: Trust::new(&link, shared.scheme), inbox: Inbox::default(), outbox };
         let reader: Box<dyn Reader> = match topics.clone() {
             Some(topics) => Box::new(SomeTopics::new(topics, start, link.world.round_ms)),
             None => Box::new(Whole::new(start, shared, link.world.round_ms)),
@@ -111,13 +118,22 @@ impl Client {
     /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
     ///
     /// Calls with the same idempotency key make one event, for ten minutes, whichever run or tab makes them.
-    pub fn publish(&mut self, now: Time, post: Post, idempotency_key: Option<&[u8]>) -> Result<Ticket, NotTaken> {
+    pub fn publish(
+        &mut self,
+        now: Time,
+        post: Post,
+        idempotency_key: Option<&[u8]>,
+    ) -> Result<Ticket, NotTaken> {
         self.wake(now);
         if post.payload.len() > MAX_PAYLOAD_BYTES {
             return Err(Refused::TooLarge.into());
         } else if self.ended.is_some() {
             return Err(Refused::NotLive(Phase::Stopped).into());
-        } else if self.topics.as_ref().is_some_and(|own| !post.topic.iter().any(|it| own.contains(it))) {
+        } else if self
+            .topics
+            .as_ref()
+            .is_some_and(|own| !post.topic.iter().any(|it| own.contains(it)))
+        {
             return Err(NotTaken::OtherTopic);
         }
         Ok(self.hands.outbox.call(now, post, idempotency_key)?)
@@ -211,6 +227,11 @@ impl Client {
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
     }
 
+    /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
+    pub fn sealed_snapshots(&self) -> &[Offer] {
+        self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)
+    }
+
     /// Its link, brought up to date. One that is saved for the next start has fewer handovers to follow.
     pub fn link(&self) -> Link {
         let mut gateways = Vec::from_iter(self.connections.ready().map(|it| it.address.clone()));
@@ -284,7 +305,9 @@ impl Client {
             Reply::Challenge(VERSION, _) => return Err(Malformed.into()),
             Reply::Challenge(version, _) => return Err(Fault::OtherVersion(*version).into()),
             Reply::Refused(why) => return Err(Fault::Refused(*why).into()),
-            Reply::NotCarried(key, why) => self.hands.outbox.on_not_carried(self.now, id, *key, *why),
+            Reply::NotCarried(key, why) => {
+                self.hands.outbox.on_not_carried(self.now, id, *key, *why)
+            }
             Reply::Head(round) => connection.head = Some(*round),
             Reply::Standing(standing) => self.on_standing(id, std::mem::take(standing))?,
             Reply::Round(round) => {
@@ -323,7 +346,8 @@ impl Client {
         if let Some(recovery) = news {
             self.on_recovery(recovery)?;
         }
-        let latest = self.hands.trust.recovery.as_ref().map(|it| it.terms.history).unwrap_or_default();
+        let latest =
+            self.hands.trust.recovery.as_ref().map(|it| it.terms.history).unwrap_or_default();
         let stale = Vec::from_iter(self.connections.ready().map(|it| it.id).chain([id]));
         for id in stale {
             if self.connections.get(id).is_some_and(|it| it.standing.history < latest) {
@@ -356,7 +380,9 @@ impl Client {
             _ if needs.is_waiting && needs.head == Round(0) => Phase::Joining,
             _ if now.since(self.progress.1) > standstill => Phase::Holding,
             None => self.phase,
-            Some(claim) if (needs.is_waiting && slack == 0) || needs.head + slack < claim => Phase::CatchingUp,
+            Some(claim) if (needs.is_waiting && slack == 0) || needs.head + slack < claim => {
+                Phase::CatchingUp
+            }
             Some(_) => Phase::Live,
         };
         if let Some(server) =

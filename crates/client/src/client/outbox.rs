@@ -12,7 +12,9 @@ use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms, Void
 use murmuration_chain::keys;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::types::codec::prefix;
-use murmuration_chain::types::{Event, EventId, Hash, HistoryId, Identity, Post, Refused, Round, Ticket, Time};
+use murmuration_chain::types::{
+    Event, EventId, Hash, HistoryId, Identity, Post, Refused, Round, Ticket, Time,
+};
 
 use super::connections::Connections;
 use super::{Output, Receipt};
@@ -52,7 +54,10 @@ impl Call {
 
 /// Whether to try again is of no use.
 fn lasts(why: &Void) -> bool {
-    matches!(why, Void::Unsupported | Void::ReadOnly | Void::Barred(_) | Void::Member | Void::Forged)
+    matches!(
+        why,
+        Void::Unsupported | Void::ReadOnly | Void::Barred(_) | Void::Member | Void::Forged
+    )
 }
 
 pub(super) struct Outbox {
@@ -83,8 +88,10 @@ impl Outbox {
         self.tickets += 1;
         let random = prefix(blake3::keyed_hash(&self.seed, &self.tickets.to_le_bytes()).as_bytes());
         let chosen = key.map(|it| Key::Chosen(keys::hash(self.identity.id(), it)));
-        let (ticket, key) = (Ticket(self.tickets), chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))));
-        let call = Call { ticket, post, key, made: now, signed: None, lives: 0, sent: None, doom: None };
+        let (ticket, key) =
+            (Ticket(self.tickets), chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))));
+        let call =
+            Call { ticket, post, key, made: now, signed: None, lives: 0, sent: None, doom: None };
         self.bytes += call.bytes();
         self.calls.push_back(call);
         Ok(ticket)
@@ -139,7 +146,13 @@ impl Outbox {
     }
 
     /// Answers what can be answered. If the client is live in a `history`, it also signs and sends what is due.
-    pub fn work(&mut self, now: Time, history: Option<HistoryId>, ledger: Option<&Ledger>, connections: &mut Connections) {
+    pub fn work(
+        &mut self,
+        now: Time,
+        history: Option<HistoryId>,
+        ledger: Option<&Ledger>,
+        connections: &mut Connections,
+    ) {
         if self.calls.front().is_some_and(|it| now.since(it.made) > LONGEST_CALL) {
             self.give_up(BUSY);
         }
@@ -174,10 +187,21 @@ impl Outbox {
                 let terms = Terms { history, key, follows, from, until: from + LIFE_ROUNDS };
                 let event = ClientEvent::sign(&scope, &identity, terms, call.post.clone());
                 match ledger.map(|it| (it.answer(&event), it.admits(&event))) {
-                    Some((Some(Ok(it)), _)) => return Some(accepted(call.ticket, it.id, Bookmark::new(it.position, history))),
+                    Some((Some(Ok(it)), _)) => {
+                        return Some(accepted(
+                            call.ticket,
+                            it.id,
+                            Bookmark::new(it.position, history),
+                        ));
+                    }
                     Some((Some(Err(why)), _)) => return Some(Output::Refused(call.ticket, why)),
-                    Some((_, Err(why))) if lasts(&why) => return Some(Output::Refused(call.ticket, Refused::Client(why))),
-                    _ => (call.signed, call.lives, is_after_new) = (Some(event), call.lives + 1, true),
+                    Some((_, Err(why))) if lasts(&why) => {
+                        return Some(Output::Refused(call.ticket, Refused::Client(why)));
+                    }
+                    _ => {
+                        (call.signed, call.lives, is_after_new) =
+                            (Some(event), call.lives + 1, true)
+                    }
                 }
             }
             // One that came before its forerunner was void.
@@ -191,7 +215,8 @@ impl Outbox {
         let oldest = self.calls.iter().find_map(|it| it.sent);
         let is_overdue = oldest.is_some_and(|it| now.since(it) >= TRY_ANOTHER_AFTER)
             | self.retry_at.take_if(|it| now >= *it).is_some();
-        let mut both = connections.server().into_iter().chain(connections.standby()).map(|it| it.id);
+        let mut both =
+            connections.server().into_iter().chain(connections.standby()).map(|it| it.id);
         if is_overdue || !both.clone().any(|it| Some(it) == self.carrier) {
             self.carrier = both.clone().find(|&it| Some(it) != self.carrier).or(both.next());
             self.calls.iter_mut().for_each(|it| it.sent = None);
@@ -213,5 +238,9 @@ fn accepted(ticket: Ticket, id: EventId, place: Bookmark) -> Output {
 /// Only a ledger can show that no earlier call with the same idempotency key was delivered.
 fn failed(call: &Call, why: Refused, has_ledger: bool) -> Output {
     let may_be_retry = matches!(call.key, Key::Chosen(_)) && !(has_ledger && call.lives > 0);
-    if call.signed.is_some() || may_be_retry { Output::Unknown(call.ticket) } else { Output::Refused(call.ticket, why) }
+    if call.signed.is_some() || may_be_retry {
+        Output::Unknown(call.ticket)
+    } else {
+        Output::Refused(call.ticket, why)
+    }
 }

@@ -37,10 +37,20 @@ pub(super) trait Reader: Send {
     fn on_move(&mut self, standing: &Standing);
 
     /// Decides where to go on from, if that is open. It loses events only if no other gateway can help.
-    fn choose(&mut self, trust: &Trust, standing: &Standing, is_last_hope: bool) -> Result<(), Trouble>;
+    fn choose(
+        &mut self,
+        trust: &Trust,
+        standing: &Standing,
+        is_last_hope: bool,
+    ) -> Result<(), Trouble>;
 
     /// Takes what a gateway has sent. Returns whether it was an object that it needed.
-    fn take(&mut self, hands: &mut Hands, from: ConnectionId, reply: Reply) -> Result<bool, Trouble>;
+    fn take(
+        &mut self,
+        hands: &mut Hands,
+        from: ConnectionId,
+        reply: Reply,
+    ) -> Result<bool, Trouble>;
 
     /// Checks a slice of what waits, and hands out what that proves.
     fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble>;
@@ -72,4 +82,3 @@ impl From<Ended> for Trouble {
         Self::End(ended)
     }
 }
-

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::recovery::Countersigned;
-use murmuration_chain::topics::{Head, RoundEnd, Sections, SignedHead, Tip, TopicReader, Topics, select_sections};
+use murmuration_chain::topics::{
+    Head, RoundEnd, Sections, SignedHead, Tip, TopicReader, Topics, select_sections,
+};
 use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{CheckpointId, Malformed, Offer, Position, Round};
 
@@ -59,7 +61,8 @@ fn place_in(trust: &Trust, end: &RoundEnd, position: Position) -> Bookmark {
 
 impl SomeTopics {
     pub fn new(topics: Topics, start: Start, round_ms: u32) -> Self {
-        let (cursor, (resume, sought, course)) = (Cursor::new(start.place(), round_ms), Default::default());
+        let (cursor, (resume, sought, course)) =
+            (Cursor::new(start.place(), round_ms), Default::default());
         Self { topics, start, stage: Stage::Choosing, cursor, resume, sought, course }
     }
 
@@ -73,13 +76,15 @@ impl SomeTopics {
         self.cursor.is_unconfirmed &= tip.end.position < self.cursor.place.position;
         let after = self.cursor.place.position - u64::from(self.cursor.is_unconfirmed);
         let reader = trust.topic_reader(self.topics.clone(), tip, after)?;
-        let following = Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
+        let following =
+            Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
         self.enter(Stage::Following(Box::new(following)));
         Ok(())
     }
 
     fn start_at(&mut self, trust: &Trust, position: Position) -> Bookmark {
-        self.cursor.place = Bookmark { position, history: trust.history_at(position), checksum: None };
+        self.cursor.place =
+            Bookmark { position, history: trust.history_at(position), checksum: None };
         self.start = Start::After(self.cursor.place);
         self.enter(Stage::Choosing);
         self.cursor.place
@@ -100,7 +105,12 @@ impl SomeTopics {
         Ok(())
     }
 
-    fn on_head(&mut self, hands: &mut Hands, from: ConnectionId, signed: &Arc<SignedHead>) -> Result<(), Trouble> {
+    fn on_head(
+        &mut self,
+        hands: &mut Hands,
+        from: ConnectionId,
+        signed: &Arc<SignedHead>,
+    ) -> Result<(), Trouble> {
         let (trust, head) = (&mut hands.trust, signed.head);
         let known = trust.pin.round();
         let following = match &mut self.stage {
@@ -113,7 +123,11 @@ impl SomeTopics {
                 return Ok(());
             }
             Stage::AwaitingHead if signed.trustees == known => {
-                return if trust.has_signed(signed) { self.on_first_head(trust, head) } else { Err(Malformed.into()) };
+                return if trust.has_signed(signed) {
+                    self.on_first_head(trust, head)
+                } else {
+                    Err(Malformed.into())
+                };
             }
             // A head may have been sent before the gateway heard where this client now follows from.
             Stage::Following(it) if head.tip.end.round <= it.passed => it,
@@ -132,13 +146,15 @@ impl SomeTopics {
             }
         }
         hands.outbox.on_rounds(following.proved + 1..=head.end.round);
-        (following.proved, following.passed) = (head.end.round, following.passed.max(head.end.round));
+        (following.proved, following.passed) =
+            (head.end.round, following.passed.max(head.end.round));
         if following.passed == following.proved {
             following.senders = BTreeSet::from([from]);
         }
         // A reader of quiet topics should not have to go back to their last event. A chain's start has no checksum.
         if head.tip.end.position > self.cursor.place.position && head.tip.end.checksum != [0; 4] {
-            (self.cursor.place, self.cursor.is_unconfirmed) = (place_in(trust, &head.tip.end, head.tip.end.position), false);
+            (self.cursor.place, self.cursor.is_unconfirmed) =
+                (place_in(trust, &head.tip.end, head.tip.end.position), false);
         }
         self.cursor.reach(head.end.position, Moment::after_rounds(head.end.time().end));
         self.cursor.hand_out(&mut hands.inbox);
@@ -147,7 +163,9 @@ impl SomeTopics {
 
     /// Drops what is not proved. Nobody is blamed if two gateways had a part in that.
     fn on_falsehood(&mut self, from: ConnectionId) -> Result<(), Trouble> {
-        let Stage::Following(it) = std::mem::replace(&mut self.stage, Stage::Choosing) else { return Ok(()) };
+        let Stage::Following(it) = std::mem::replace(&mut self.stage, Stage::Choosing) else {
+            return Ok(());
+        };
         self.resume = it.reader.head().map(|_| (it.reader.tip(), it.proved));
         if it.senders.iter().all(|&it| it == from) { Err(Trouble::Liar(from)) } else { Ok(()) }
     }
@@ -156,7 +174,8 @@ impl SomeTopics {
         let Stage::FetchingSnapshot(offer, download, missing) = &mut self.stage else { return };
         let read = |range| download.read(range).map_err(|parts| *missing = parts).ok();
         if let Some(topics) = select_sections(offer, &self.topics, read) {
-            let (position, bytes) = (offer.position, Sections { topics, ..Sections::default() }.join());
+            let (position, bytes) =
+                (offer.position, Sections { topics, ..Sections::default() }.join());
             let place = self.start_at(&hands.trust, position);
             hands.inbox.push(Reading::Snapshot { place, bytes, before: Vec::new() });
         }
@@ -180,11 +199,16 @@ impl Reader for SomeTopics {
     fn needs(&self) -> Needs {
         let needs = Needs { course: self.course, is_waiting: true, ..Needs::default() };
         match &self.stage {
-            Stage::Choosing => Needs { head: self.resume.map(|it| it.1).unwrap_or_default(), ..needs },
-            Stage::AwaitingHead => Needs { follow: Some(Request::Follow(Round(u64::MAX))), ..needs },
-            Stage::FetchingSnapshot(offer, _, parts) => {
-                Needs { objects: parts.iter().map(|&it| Object::Snapshot(*offer, it)).collect(), ..needs }
+            Stage::Choosing => {
+                Needs { head: self.resume.map(|it| it.1).unwrap_or_default(), ..needs }
             }
+            Stage::AwaitingHead => {
+                Needs { follow: Some(Request::Follow(Round(u64::MAX))), ..needs }
+            }
+            Stage::FetchingSnapshot(offer, _, parts) => Needs {
+                objects: parts.iter().map(|&it| Object::Snapshot(*offer, it)).collect(),
+                ..needs
+            },
             Stage::FetchingTip(id) => Needs { objects: vec![Object::Tip(id.round)], ..needs },
             Stage::Following(it) => Needs {
                 follow: Some(Request::Follow(it.passed + 1)),
@@ -205,7 +229,12 @@ impl Reader for SomeTopics {
 
     fn on_move(&mut self, _: &Standing) {}
 
-    fn choose(&mut self, trust: &Trust, standing: &Standing, is_last_hope: bool) -> Result<(), Trouble> {
+    fn choose(
+        &mut self,
+        trust: &Trust,
+        standing: &Standing,
+        is_last_hope: bool,
+    ) -> Result<(), Trouble> {
         if !matches!(self.stage, Stage::Choosing) {
             return Ok(());
         } else if trust.pin.round() < std::mem::take(&mut self.sought) || trust.trustees.is_none() {
@@ -216,27 +245,44 @@ impl Reader for SomeTopics {
         let stage = match self.cursor() {
             None => Stage::AwaitingHead,
             Some(cursor) => {
-                let choice = trust.checkpoint_for(cursor.place.position, cursor.is_unconfirmed, standing.oldest);
-                Stage::FetchingTip(choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?)
+                let choice = trust.checkpoint_for(
+                    cursor.place.position,
+                    cursor.is_unconfirmed,
+                    standing.oldest,
+                );
+                Stage::FetchingTip(
+                    choice.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?,
+                )
             }
         };
         self.enter(stage);
         Ok(())
     }
 
-    fn take(&mut self, hands: &mut Hands, from: ConnectionId, reply: Reply) -> Result<bool, Trouble> {
+    fn take(
+        &mut self,
+        hands: &mut Hands,
+        from: ConnectionId,
+        reply: Reply,
+    ) -> Result<bool, Trouble> {
         match (reply, &mut self.stage) {
             (Reply::SignedHead(signed), _) => self.on_head(hands, from, &signed)?,
-            (Reply::Slice(after, slice), Stage::Following(it)) if (after..slice.end.round).contains(&it.passed) => {
+            (Reply::Slice(after, slice), Stage::Following(it))
+                if (after..slice.end.round).contains(&it.passed) =>
+            {
                 it.senders.insert(from);
                 it.passed = slice.end.round;
                 it.reader.take_slice(&slice).or_else(|_| self.on_falsehood(from))?;
             }
-            (Reply::NoTopics(after, through), Stage::Following(it)) if (after..through).contains(&it.passed) => {
+            (Reply::NoTopics(after, through), Stage::Following(it))
+                if (after..through).contains(&it.passed) =>
+            {
                 it.senders.insert(from);
                 it.passed = through;
             }
-            (Reply::Object(Object::Tip(round), Some(bytes)), &mut Stage::FetchingTip(id)) if id.round == round => {
+            (Reply::Object(Object::Tip(round), Some(bytes)), &mut Stage::FetchingTip(id))
+                if id.round == round =>
+            {
                 let tip: Tip = unpack(&bytes)?;
                 if tip.end.position > self.cursor.place.position {
                     self.cursor.skip_to(id.position, hands.trust.history());
@@ -247,7 +293,10 @@ impl Reader for SomeTopics {
                 }
                 return Ok(true);
             }
-            (Reply::Object(Object::Snapshot(its, part), Some(bytes)), Stage::FetchingSnapshot(offer, download, _)) if its == *offer => {
+            (
+                Reply::Object(Object::Snapshot(its, part), Some(bytes)),
+                Stage::FetchingSnapshot(offer, download, _),
+            ) if its == *offer => {
                 let is_new = download.take(part, bytes)?;
                 self.on_part(hands);
                 return Ok(is_new);

@@ -9,7 +9,9 @@ use murmuration_chain::ledger::Ledger;
 use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{SignedHead, Tip, TopicReader, Topics};
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, HistoryId, Malformed, Position, Round, Scheme, World};
+use murmuration_chain::types::{
+    CheckpointId, HistoryId, Malformed, Position, Round, Scheme, World,
+};
 
 use crate::Link;
 use crate::wire::Object;
@@ -74,7 +76,12 @@ impl Trust {
 
     /// The last checkpoint from a round on that loses nothing after a position, or else the first from that round on.
     /// One from `before` the position is preferred, if that is asked.
-    pub fn checkpoint_for(&self, position: Position, before: bool, least: Round) -> Result<CheckpointId, Option<CheckpointId>> {
+    pub fn checkpoint_for(
+        &self,
+        position: Position,
+        before: bool,
+        least: Round,
+    ) -> Result<CheckpointId, Option<CheckpointId>> {
         let mut all = self.checkpoints.iter().copied().filter(|it| it.round >= least);
         let earlier = all.clone().rfind(|it| before && it.position < position);
         earlier.or(all.clone().rfind(|it| it.position <= position)).ok_or(all.next())
@@ -97,7 +104,12 @@ impl Trust {
         self.trustees.as_ref().is_some_and(|it| head.is_by(&mut self.notary, it))
     }
 
-    pub fn topic_reader(&self, topics: Topics, tip: Tip, after: Position) -> Result<TopicReader, Malformed> {
+    pub fn topic_reader(
+        &self,
+        topics: Topics,
+        tip: Tip,
+        after: Position,
+    ) -> Result<TopicReader, Malformed> {
         let trustees = self.trustees.clone().ok_or(Malformed)?;
         TopicReader::new(self.world.id(), self.notary.scheme, trustees, topics, tip, after)
     }

@@ -2,8 +2,8 @@
 
 use murmuration_chain::block::Block;
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::memo::Shared;
+use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position, Round};
 
@@ -72,21 +72,14 @@ impl Whole {
         Self { start, stage, shared, round_ms, follower, is_stranded, cursor, awaited, course }
     }
 
-
-
     fn following(&self) -> Option<&Follower> {
         self.follower.as_ref().filter(|_| matches!(self.stage, Stage::Following))
     }
-
-
 
     /// Whether the reader has been handed anything, or has a place of its own.
     fn has_place(&self) -> bool {
         matches!(self.start, Start::After(_))
     }
-
-
-
 
     /// Starts from a checkpoint whose hash is known to be true.
     fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
@@ -124,7 +117,6 @@ impl Whole {
         (self.stage, self.course) = (Stage::Following, self.course + 1);
         Ok(())
     }
-
 
     fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Trouble> {
         let follower = self.follower.as_mut().expect("the caller has looked");
@@ -225,6 +217,7 @@ impl Reader for Whole {
         }
         let follower = self.following();
         Needs {
+            unproved: Round(0),
             objects,
             follow: follower.map(|it| Request::Follow(it.next())),
             course: self.course,
@@ -343,8 +336,12 @@ impl Reader for Whole {
             self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
             self.cursor.hand_out(&mut hands.inbox);
         }
-        let mut far =
-            hands.trust.checkpoints.iter().rev().take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
+        let mut far = hands
+            .trust
+            .checkpoints
+            .iter()
+            .rev()
+            .take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
         if self.is_stranded && !has_work {
             hands.trust.renew();
             self.stage = Stage::Choosing;
@@ -353,5 +350,4 @@ impl Reader for Whole {
         }
         outcome
     }
-
 }

@@ -11,7 +11,7 @@ use murmuration_chain::types::{PeerId, Round, Time, Validity};
 
 use super::bucket::Bucket;
 use super::store::{Entry, Name, Served};
-use crate::wire::{Object, Reply, WINDOW_BYTES, frame};
+use crate::wire::{Frames, Object, Reply, WINDOW_BYTES, frame};
 
 const TIME_FOR_HELLO: Duration = Duration::from_secs(5);
 /// What one client may send. It is twice a publisher's default limit.
@@ -115,14 +115,18 @@ impl Guest {
             (Name::Round(round), Entry::Round(it)) => self.serve_round(round, it),
             (Name::Round(round), _) => self.next.take().map(|_| frame(&Reply::Lacks(round))),
             (Name::Object(_), Entry::Object(it)) => self.fetches.pop_front().map(|_| it.clone()),
-            (Name::Object(_), _) => self.fetches.pop_front().map(|it| frame(&Reply::Object(it, None))),
+            (Name::Object(_), _) => {
+                self.fetches.pop_front().map(|it| frame(&Reply::Object(it, None)))
+            }
         }
     }
 
     fn serve_round(&mut self, round: Round, served: &Served) -> Option<Bytes> {
         (self.next, self.newest) = (Some(round + 1), self.newest.max(round));
         let reply = match (&self.topics, &served.index) {
-            (None, _) if std::mem::replace(&mut self.has_proof, true) => return Some(served.sequel.clone()),
+            (None, _) if std::mem::replace(&mut self.has_proof, true) => {
+                return Some(served.sequel.clone());
+            }
             (None, _) => return Some(served.frame.clone()),
             (Some(topics), Some(index)) => {
                 let slice = index.slice(topics);
@@ -137,7 +141,8 @@ impl Guest {
     }
 
     fn signed_head<'a>(&self, heads: &'a Heads) -> Option<&'a (Round, Bytes)> {
-        let next = self.next.filter(|_| self.topics.is_some() && self.sent - self.acked < WINDOW_BYTES)?;
+        let next =
+            self.next.filter(|_| self.topics.is_some() && self.sent - self.acked < WINDOW_BYTES)?;
         let latest = heads.signed.iter().rfind(|it| it.0 < next)?;
         let wait = |proved| if self.eventful > proved { 1 } else { ROUNDS_PER_HEAD };
         self.proved.is_none_or(|it| latest.0 >= it + wait(it)).then_some(latest)

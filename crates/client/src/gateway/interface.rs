@@ -81,4 +81,3 @@ pub struct Stats {
     /// The clients that it has refused or dropped for lack of room.
     pub turned_away: u64,
 }
-

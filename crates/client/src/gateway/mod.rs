@@ -22,10 +22,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::block::Block;
-use murmuration_chain::gate::Gate;
 use murmuration_chain::client_event::{ClientEvent, Key, Void};
-use murmuration_chain::topics::{SignedHead, Topics};
+use murmuration_chain::gate::Gate;
 use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
+use murmuration_chain::topics::{SignedHead, Topics};
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Refused, Time, World};
 
@@ -34,8 +34,8 @@ use self::guest::{Guest, Heads};
 pub use self::interface::{Found, Member, Output, Stats, Want};
 use self::store::{Name, Store};
 use crate::wire::{
-    BEAT, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Refusal, Reply,
-    Request, Standing, VERSION, frame,
+    BEAT, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Refusal, Reply, Request, VERSION,
+    frame,
 };
 use crate::{ConnectionId, Pass};
 
@@ -132,7 +132,8 @@ impl Gateway {
 
     /// Says how the member stands. Call it at the start, and then about twice a second.
     pub fn handle_member(&mut self, now: Time, mut member: Member) {
-        (self.now, self.gate, self.heads.delivered) = (now, member.gate, self.heads.delivered.max(member.head));
+        (self.now, self.gate, self.heads.delivered) =
+            (now, member.gate, self.heads.delivered.max(member.head));
         self.uplink.per_s = member.budget_bytes_per_s as f64;
         member.standing.others.truncate(MAX_REFERRALS);
         let standing = frame(&Reply::Standing(Box::new(member.standing)));
@@ -234,7 +235,13 @@ impl Gateway {
         let followers = self.guests.values().filter(|it| it.next.is_some()).count();
         let budget_bytes_per_s = self.uplink.per_s as u64;
         let of_topics = self.guests.values().filter(|it| it.topics.is_some()).count();
-        Stats { connections: self.guests.len(), followers, of_topics, budget_bytes_per_s, ..self.stats }
+        Stats {
+            connections: self.guests.len(),
+            followers,
+            of_topics,
+            budget_bytes_per_s,
+            ..self.stats
+        }
     }
 
     fn challenge(&self, id: ConnectionId) -> [u8; 16] {
@@ -248,7 +255,11 @@ impl Gateway {
     fn read(&mut self, id: ConnectionId, bytes: &[u8]) -> Result<(), Refusal> {
         let now = self.now;
         let Some(guest) = self.guests.get_mut(&id) else { return Ok(()) };
-        guest.input.covers(now, bytes.len().max(LEAST_MESSAGE_BYTES)).then_some(()).ok_or(Refusal::Misbehaved)?;
+        guest
+            .input
+            .covers(now, bytes.len().max(LEAST_MESSAGE_BYTES))
+            .then_some(())
+            .ok_or(Refusal::Misbehaved)?;
         guest.frames.push(bytes);
         while let Some(request) =
             self.guest(id).frames.pop(MAX_REQUEST_BYTES).map_err(|_| Refusal::Misbehaved)?
@@ -310,7 +321,12 @@ impl Gateway {
         }
     }
 
-    fn on_hello(&mut self, id: ConnectionId, hello: &Hello, topics: Option<Topics>) -> Result<(), Refusal> {
+    fn on_hello(
+        &mut self,
+        id: ConnectionId,
+        hello: &Hello,
+        topics: Option<Topics>,
+    ) -> Result<(), Refusal> {
         if !hello.has_pass(&self.pass, &self.challenge(id)) {
             return Err(Refusal::OtherWorld);
         } else if !self.hellos.covers(self.now, 1) {
@@ -334,7 +350,8 @@ impl Gateway {
     /// What a guest takes of the uplink, once it has caught up.
     fn demand_of(&self, guest: &Guest) -> f64 {
         let beats = (PACKET_OVERHEAD_BYTES + 16) as f64 / BEAT.as_secs_f64();
-        let news = if guest.topics.is_some() { guest.news_bytes_per_s } else { self.stream_bytes_per_s };
+        let news =
+            if guest.topics.is_some() { guest.news_bytes_per_s } else { self.stream_bytes_per_s };
         beats + if guest.next.is_some() { news } else { 0.0 }
     }
 

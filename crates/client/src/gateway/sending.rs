@@ -89,7 +89,10 @@ impl Gateway {
         let start = self.guest(id).sent;
         for step in 0..TURN_STEPS {
             let guest = self.guests.get_mut(&id).expect("the caller has found it");
-            let Some(name) = guest.wish(&self.heads).filter(|_| guest.sent < start + TURN_BYTES) else { break };
+            let Some(name) = guest.wish(&self.heads).filter(|_| guest.sent < start + TURN_BYTES)
+            else {
+                break;
+            };
             let Some(entry) = self.store.get(name) else {
                 // Reading now would let it go before those who have waited for the disk.
                 if step > 0 {

@@ -32,7 +32,9 @@ impl Name {
         match self {
             Self::Round(round) => Want::Blocks(round),
             Self::Object(Object::Handovers(round)) => Want::Handovers(round),
-            Self::Object(Object::Checkpoint(round, _) | Object::Tip(round)) => Want::Checkpoint(round),
+            Self::Object(Object::Checkpoint(round, _) | Object::Tip(round)) => {
+                Want::Checkpoint(round)
+            }
             Self::Object(Object::Snapshot(offer, part)) => Want::Snapshot(offer, part),
         }
     }
@@ -61,7 +63,11 @@ impl Served {
         let with =
             |proof| frame(&Reply::Round(SealedRound { round, parcels: parcels.clone(), proof }));
         let frame = with(proof);
-        Self { sequel: if is_shared { with(None) } else { frame.clone() }, frame, index: Index::of(block) }
+        Self {
+            sequel: if is_shared { with(None) } else { frame.clone() },
+            frame,
+            index: Index::of(block),
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::memo::Shared;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
 use murmuration_client::gateway::{self, BLOCKS_READ, Found, Member, Want};
 use murmuration_client::wire::{Frames, Reply, Standing, frame};
@@ -73,6 +74,10 @@ pub fn identity(number: usize) -> Identity {
 
 pub fn owner() -> Identity {
     identity(999)
+}
+
+pub fn ore() -> Option<Topic> {
+    "ore".parse().ok()
 }
 
 pub fn pass() -> Pass {
@@ -207,7 +212,12 @@ impl Town {
     }
 
     pub fn config(&self, start: Start) -> Config {
-        Config { link: self.link(0), identity: identity(1000 + self.players.len()), start, topics: None }
+        Config {
+            link: self.link(0),
+            identity: identity(1000 + self.players.len()),
+            start,
+            topics: None,
+        }
     }
 
     pub fn join(&mut self, config: Config) -> usize {
@@ -217,7 +227,8 @@ impl Town {
             client,
             items: Vec::new(),
             snapshot: None,
-            answers: BTreeMap::new(), reads: true,
+            answers: BTreeMap::new(),
+            reads: true,
             ended: None,
         });
         self.players.len() - 1
@@ -227,16 +238,27 @@ impl Town {
         self.join(self.config(Start::After(Bookmark::default())))
     }
 
+    pub fn join_for_ore(&mut self, start: Start) -> usize {
+        self.join(Config { topics: Topics::new(ore()).ok(), ..self.config(start) })
+    }
+
+    pub fn events_of_ore(&self) -> Vec<Event> {
+        let house = self.houses.iter().find(|it| !it.is_down).unwrap();
+        house.events.iter().filter(|it| it.topic == ore()).cloned().collect()
+    }
+
     pub fn server_of(&self, player: usize) -> usize {
         let address = self.players[player].client.status().gateway.unwrap();
         (0..self.houses.len()).find(|&it| address == socket(it).into()).unwrap()
     }
 
-    /// The first house that is up publishes an event of this size in each round.
+    /// The first house that is up publishes an event of this size in each round, in three topics by turns.
     pub fn chatter(&mut self, seconds: f64, bytes: usize) {
         for _ in 0..(seconds * 10.0) as usize {
             let (now, house) = (self.now, self.houses.iter_mut().find(|it| !it.is_down).unwrap());
-            house.peer.broadcast(now, Bytes::from(vec![now.0 as u8; bytes]), None).unwrap();
+            let topic = ["ore", "timber", "wool"][(now.0 / 100_000 % 3) as usize].parse().ok();
+            let post = Post { topic, payload: vec![(now.0 / 100_000) as u8; bytes].into() };
+            house.peer.publish(now, post, None, false).unwrap();
             self.run(0.1);
         }
     }
@@ -329,7 +351,9 @@ impl Town {
                 gateway::Output::Close(id) => Some(Flight::Down(id, None)),
                 gateway::Output::Carry(id, event) => {
                     let key = event.terms.key;
-                    if !house.censors && let Err(why) = house.peer.carry(now, *event) {
+                    if !house.censors
+                        && let Err(why) = house.peer.carry(now, *event)
+                    {
                         house.gateway.handle_not_carried(id, key, why);
                     }
                     None

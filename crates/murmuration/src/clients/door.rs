@@ -35,9 +35,11 @@ pub(super) struct Caller {
 /// One of a listener's places. Dropping it frees that.
 pub(super) struct Place(Places, Option<IpAddr>);
 
-/// How many connections there are from each source.
+/// How many connections there are, and from each source.
 #[derive(Clone, Default)]
-struct Places(Arc<Mutex<(usize, HashMap<Option<IpAddr>, usize>)>>);
+struct Places(Arc<Mutex<(usize, BySource)>>);
+
+type BySource = HashMap<Option<IpAddr>, usize>;
 
 impl Places {
     fn take(&self, from: IpAddr, most: usize) -> Option<Place> {
@@ -71,7 +73,8 @@ impl Door {
             let udp = UdpSocket::bind(addr)?;
             TcpListener::bind(udp.local_addr()?).map(|tcp| Self(udp, tcp))
         };
-        (1..if addr.port() == 0 { TRIES } else { 1 }).fold(bind(), |door, _| door.or_else(|_| bind()))
+        (1..if addr.port() == 0 { TRIES } else { 1 })
+            .fold(bind(), |door, _| door.or_else(|_| bind()))
     }
 
     pub fn addr(&self) -> io::Result<SocketAddr> {
@@ -85,7 +88,8 @@ impl Door {
         // A crowd's acknowledgements of one round all come at once.
         _ = socket2::SockRef::from(&self.0).set_recv_buffer_size(2 << 20);
         let config = ServerConfig::builder().with_bind_socket(self.0);
-        let endpoint = Endpoint::server(config.with_custom_tls_and_transport(tls(key), limits()).build())?;
+        let endpoint =
+            Endpoint::server(config.with_custom_tls_and_transport(tls(key), limits()).build())?;
         tokio::spawn(accept_web_transports(endpoint, callers));
         Ok(())
     }
@@ -135,7 +139,9 @@ async fn accept_web_transports(
     let (places, handshakes) = (Places::default(), Arc::new(()));
     loop {
         let incoming = endpoint.accept().await;
-        if !incoming.remote_address_validated() && Arc::strong_count(&handshakes) > UNVALIDATED_HANDSHAKES {
+        if !incoming.remote_address_validated()
+            && Arc::strong_count(&handshakes) > UNVALIDATED_HANDSHAKES
+        {
             incoming.retry();
             continue;
         }
@@ -164,10 +170,16 @@ fn limits() -> QuicTransportConfig {
 }
 
 fn tls(key: TlsKey) -> rustls::ServerConfig {
+    #[expect(
+        deprecated,
+        reason = "members' links use the same provider, which needs no C++ or CMake"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let builder = rustls::ServerConfig::builder_with_provider(provider);
-    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3");
-    let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(Weekly(key, Mutex::default())));
+    let builder =
+        builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3");
+    let mut config =
+        builder.with_no_client_auth().with_cert_resolver(Arc::new(Weekly(key, Mutex::default())));
     config.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.to_vec()];
     config
 }
@@ -187,7 +199,10 @@ impl ResolvesServerCert for Weekly {
         if last.as_ref().is_none_or(|it| it.0 != week) {
             let secret = rustls::pki_types::PrivatePkcs8KeyDer::from(self.0.pkcs8()).into();
             let signer = rustls::crypto::ring::sign::any_ecdsa_type(&secret).ok()?;
-            *last = Some((week, CertifiedKey::new(vec![self.0.certificate(week).into()], signer).into()));
+            *last = Some((
+                week,
+                CertifiedKey::new(vec![self.0.certificate(week).into()], signer).into(),
+            ));
         }
         last.as_ref().map(|it| it.1.clone())
     }

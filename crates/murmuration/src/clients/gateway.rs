@@ -6,11 +6,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use murmuration_chain::client_event::Key;
+use murmuration_chain::topics::SignedHead;
 use murmuration_client::gateway::{Found, Output, Stats, Want};
 use murmuration_client::{ConnectionId, Gateway, Pass, TlsKey};
 use murmuration_core::Block;
-use murmuration_chain::topics::SignedHead;
-use murmuration_chain::client_event::Key;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
@@ -23,7 +23,9 @@ use crate::net::forwarder::{Forwarder, Leases};
 use crate::net::reach::{Opener, RENEW_EVERY};
 use crate::node::State;
 use crate::publishing::{Request, carry};
-use crate::{Address, Link, Node, Options, PeerId, PublishError, Receipt, StartError, lock, random};
+use crate::{
+    Address, Link, Node, Options, PeerId, PublishError, Receipt, StartError, lock, random,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// It announces itself at one look in so many.
@@ -54,11 +56,17 @@ pub(crate) struct Handle {
 pub(crate) struct Bound(Door, mpsc::Receiver<News>, Opener);
 
 /// Takes the gateway's ports, if the peer is to have one. Links name the port, so it is kept for the next run.
-pub(crate) fn bind(options: &Options, (me, own): (PeerId, SocketAddr), leases: &Leases) -> Result<Option<(Handle, Bound)>, StartError> {
+pub(crate) fn bind(
+    options: &Options,
+    (me, own): (PeerId, SocketAddr),
+    leases: &Leases,
+) -> Result<Option<(Handle, Bound)>, StartError> {
     let Some(addr) = options.gateway else { return Ok(None) };
     let file = options.data_dir.join("gateway-port");
     let last = std::fs::read_to_string(&file).ok().and_then(|it| it.trim().parse().ok());
-    let again = last.filter(|_| addr.port() == 0).and_then(|port| Door::bind((addr.ip(), port).into()).ok());
+    let again = last
+        .filter(|_| addr.port() == 0)
+        .and_then(|port| Door::bind((addr.ip(), port).into()).ok());
     let failed = |error: io::Error| match error.kind() {
         io::ErrorKind::AddrInUse => StartError::AddressInUse(addr),
         _ => StartError::Network(addr, error),
@@ -68,7 +76,8 @@ pub(crate) fn bind(options: &Options, (me, own): (PeerId, SocketAddr), leases: &
     if last != Some(port) {
         write_whole(&file, format!("{port}\n").as_bytes(), true)?;
     }
-    let forwarder = Forwarder::for_host(me, options.data_dir.join("gateway-ports"), leases.clone())?;
+    let forwarder =
+        Forwarder::for_host(me, options.data_dir.join("gateway-ports"), leases.clone())?;
     let own = SocketAddr::new(if addr.ip().is_unspecified() { own.ip() } else { addr.ip() }, port);
     let ((news, queued), (opened, stats)) = (mpsc::channel(QUEUED_NEWS), Default::default());
     let handle = Handle { news, own, told: options.gateway_address.clone(), opened, stats };
@@ -82,9 +91,14 @@ impl Handle {
 
     /// What clients should dial, if the member gives out this address of its own.
     fn address(&self, state: &State, member: SocketAddr) -> Address {
-        let reached = if self.own.ip().is_loopback() { self.own } else { (member.ip(), self.own.port()).into() };
+        let reached = if self.own.ip().is_loopback() {
+            self.own
+        } else {
+            (member.ip(), self.own.port()).into()
+        };
         let addr = lock(&self.opened).unwrap_or(reached);
-        let named = state.public_name.as_ref().and_then(|it| format!("{it}:{}", addr.port()).parse().ok());
+        let named =
+            state.public_name.as_ref().and_then(|it| format!("{it}:{}", addr.port()).parse().ok());
         self.told.clone().or(named).unwrap_or(addr.into())
     }
 }
@@ -106,7 +120,8 @@ impl Node {
         let others = other_gateways(&lock(&self.state.peer)).into_iter().take(OTHERS_IN_A_LINK);
         let own = self.gateway().map(|it| it.0);
         // Not every router lets its own network in by the outside address.
-        let inside = self.state.gateway.iter().filter(|it| it.told.is_none()).map(|it| it.own.into());
+        let inside =
+            self.state.gateway.iter().filter(|it| it.told.is_none()).map(|it| it.own.into());
         let mut all = Vec::from_iter(own.into_iter().chain(inside).chain(others));
         all.dedup();
         all
@@ -114,14 +129,31 @@ impl Node {
 }
 
 impl Bound {
-    pub fn start(self, state: &Arc<State>, options: &Options, member: mpsc::Sender<Request>) -> io::Result<Running> {
-        let (Self(door, news, opener), state, (order, stop)) = (self, state.clone(), oneshot::channel());
+    pub fn start(
+        self,
+        state: &Arc<State>,
+        options: &Options,
+        member: mpsc::Sender<Request>,
+    ) -> io::Result<Running> {
+        let (Self(door, news, opener), state, (order, stop)) =
+            (self, state.clone(), oneshot::channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (pass, budget) = (Pass::of(&state.world_file.invite), Budget::new(options.upload_limit));
+        let (pass, budget) =
+            (Pass::of(&state.world_file.invite), Budget::new(options.upload_limit));
         let gateway = Gateway::new(&state.world_file.world, pass, random(), state.now());
         let ((called, callers), (arrive, arrivals)) = (mpsc::channel(16), mpsc::channel(256));
         let (outlets, finds, calls, carried) = Default::default();
-        let server = Server { state: state.clone(), gateway, budget, outlets, arrive, finds, calls, member, carried };
+        let server = Server {
+            state: state.clone(),
+            gateway,
+            budget,
+            outlets,
+            arrive,
+            finds,
+            calls,
+            member,
+            carried,
+        };
         let serve = async move {
             if let Err(error) = door.open(TlsKey::of(&pass), called) {
                 return tracing::error!(%error, "the gateway cannot start, so this peer serves no clients");
@@ -129,10 +161,11 @@ impl Bound {
             tokio::spawn(keep_port_open(state, opener));
             tokio::select! { _ = stop => {}, () = server.run(news, callers, arrivals) => {} }
         };
-        let thread = std::thread::Builder::new().name("murmuration-gateway".into()).spawn(move || {
-            runtime.block_on(serve);
-            runtime.shutdown_background();
-        });
+        let thread =
+            std::thread::Builder::new().name("murmuration-gateway".into()).spawn(move || {
+                runtime.block_on(serve);
+                runtime.shutdown_background();
+            });
         Ok(Running(order, thread?))
     }
 }
@@ -227,7 +260,8 @@ impl Server {
 
     fn on_caller(&mut self, Caller { from, pipe, place }: Caller) {
         self.calls += 1;
-        let (id, (outlet, pump), arrive) = (ConnectionId(self.calls), outlet(), self.arrive.clone());
+        let (id, (outlet, pump), arrive) =
+            (ConnectionId(self.calls), outlet(), self.arrive.clone());
         self.outlets.insert(id, outlet);
         self.gateway.handle_open(self.state.now(), id, from);
         tokio::spawn(async move {

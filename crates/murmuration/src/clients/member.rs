@@ -31,7 +31,8 @@ impl Budget {
             let rate = sent.saturating_sub(before) as f64 / then.elapsed().as_secs_f64().max(0.1);
             self.own_bytes_per_s += (rate - self.own_bytes_per_s) / LOOKS;
         }
-        let given = (line_bytes_per_s as f64 * GIVEN_SHARE).min(self.limit.unwrap_or(u64::MAX) as f64);
+        let given =
+            (line_bytes_per_s as f64 * GIVEN_SHARE).min(self.limit.unwrap_or(u64::MAX) as f64);
         (given - self.own_bytes_per_s) as u64
     }
 }
@@ -52,7 +53,8 @@ pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
         snapshot: held.iter().map(|it| it.offer()).rfind(|it| peer.sealed_snapshots().contains(it)),
         others: other_gateways(&peer),
     };
-    let sent = status.counters.bytes_sent + status.counters.datagrams_sent * PACKET_OVERHEAD_BYTES as u64;
+    let sent =
+        status.counters.bytes_sent + status.counters.datagrams_sent * PACKET_OVERHEAD_BYTES as u64;
     let budget_bytes_per_s = budget.review(status.uplink_bytes_per_s, sent);
     Member { head: status.round, gate: peer.gate(), standing, budget_bytes_per_s }
 }
@@ -75,7 +77,8 @@ pub(super) async fn find(state: Arc<State>, want: Want) -> Option<Found> {
         }
         Want::Snapshot(offer, part) => {
             let range = offer.piece(part - 1)?;
-            let read = tokio::task::spawn_blocking(move || state.snapshot_store.serve(offer, range));
+            let read =
+                tokio::task::spawn_blocking(move || state.snapshot_store.serve(offer, range));
             read.await.ok().filter(|it| !it.is_empty()).map(Found::Bytes)
         }
     }

@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
-use murmuration_client::{self as client, Config, Ended, NotTaken, Output, Reading, Start, Status, TlsKey};
+use murmuration_client::{
+    self as client, Config, Ended, NotTaken, Output, Reading, Start, Status, TlsKey,
+};
 use murmuration_core::{Ticket, Time};
 use tokio::sync::{mpsc, watch};
 
@@ -42,8 +44,14 @@ impl Inner {
 impl Client {
     /// Starts a client on the caller's tokio runtime.
     pub fn spawn(config: Config, transports: Transports) -> Self {
-        let (key, client) = (TlsKey::of(&config.link.pass), client::Client::new(config, random(), Time(0)));
-        let inner = Arc::new(Mutex::new(Inner { client, origin: Instant::now(), calls: HashMap::new(), ended: None }));
+        let (key, client) =
+            (TlsKey::of(&config.link.pass), client::Client::new(config, random(), Time(0)));
+        let inner = Arc::new(Mutex::new(Inner {
+            client,
+            origin: Instant::now(),
+            calls: HashMap::new(),
+            ended: None,
+        }));
         let ((wake, woken), (turned, turns)) = (mpsc::channel(1), watch::channel(()));
         tokio::spawn(drive(Arc::downgrade(&inner), (key, transports), woken, turned));
         Self { inner, wake, turns }
@@ -61,8 +69,13 @@ impl Client {
 
     /// Publishes an event under the client's own key, after those of earlier calls. It waits for up to 30 s while
     /// the client is not live. Calls with the same idempotency key make one event, for ten minutes.
-    pub fn publish(&self, post: impl Into<Post>, idempotency_key: Option<&[u8]>) -> Result<Pending<Result<Receipt, PublishError>>, NotTaken> {
-        let ((reply, answer), inner) = (Pending::new(Err(PublishError::Unknown)), &mut *lock(&self.inner));
+    pub fn publish(
+        &self,
+        post: impl Into<Post>,
+        idempotency_key: Option<&[u8]>,
+    ) -> Result<Pending<Result<Receipt, PublishError>>, NotTaken> {
+        let ((reply, answer), inner) =
+            (Pending::new(Err(PublishError::Unknown)), &mut *lock(&self.inner));
         let ticket = inner.client.publish(inner.now(), post.into(), idempotency_key)?;
         inner.calls.insert(ticket, reply);
         _ = self.wake.try_send(());
@@ -87,7 +100,10 @@ impl Client {
         lock(&self.inner).client.link()
     }
 
-    async fn wait_for<T>(&self, look: impl Fn(&mut client::Client, Time) -> Option<T>) -> Result<T, Ended> {
+    async fn wait_for<T>(
+        &self,
+        look: impl Fn(&mut client::Client, Time) -> Option<T>,
+    ) -> Result<T, Ended> {
         let mut turns = self.turns.clone();
         loop {
             turns.mark_unchanged();
@@ -110,26 +126,32 @@ async fn drive(
     mut woken: mpsc::Receiver<()>,
     turned: watch::Sender<()>,
 ) {
-    let ((arrive, mut arrivals), mut outlets, mut batch) = (mpsc::channel(64), HashMap::new(), Vec::new());
+    let ((arrive, mut arrivals), mut outlets, mut batch) =
+        (mpsc::channel(64), HashMap::new(), Vec::new());
     while let Some(inner) = shared.upgrade() {
         let alarm = {
             let inner = &mut *lock(&inner);
             for (id, bytes) in batch.drain(..) {
                 match bytes {
-                    Some::<bytes::Bytes>(bytes) => inner.client.handle_bytes(inner.now(), id, &bytes),
+                    Some::<bytes::Bytes>(bytes) => {
+                        inner.client.handle_bytes(inner.now(), id, &bytes)
+                    }
                     None => inner.client.handle_closed(inner.now(), id),
                 }
             }
             inner.client.handle_timeout(inner.now());
             while let Some(output) = inner.client.poll_output() {
-                let mut answer = |ticket, it| drop(inner.calls.remove(&ticket).map(|reply| reply.send(it)));
+                let mut answer =
+                    |ticket, it| drop(inner.calls.remove(&ticket).map(|reply| reply.send(it)));
                 match output {
                     Output::Dial(id, address) => {
-                        let ((outlet, pump), opening) = (outlet(), dial(address, key.hashes(today()), transports));
+                        let ((outlet, pump), opening) =
+                            (outlet(), dial(address, key.hashes(today()), transports));
                         outlets.insert(id, outlet);
                         tokio::spawn(pump.run(id, opening, arrive.clone()));
                     }
-                    Output::Send(id, bytes) if outlets.get(&id).is_some_and(|it| it.send(bytes.clone())) => {}
+                    Output::Send(id, bytes)
+                        if outlets.get(&id).is_some_and(|it| it.send(bytes.clone())) => {}
                     Output::Send(id, _) | Output::Close(id) => drop(outlets.remove(&id)),
                     Output::Accepted(ticket, receipt) => answer(ticket, Ok(receipt)),
                     Output::Refused(ticket, why) => answer(ticket, Err(why.into())),

@@ -34,11 +34,18 @@ pub(super) struct Pipe {
 pub(super) fn web_socket_limits() -> Option<WebSocketConfig> {
     let most = Some(2 * CHUNK_BYTES);
     let config = WebSocketConfig::default().max_message_size(most).max_frame_size(most);
-    Some(config.read_buffer_size(4 << 10).write_buffer_size(0).max_write_buffer_size(4 * CHUNK_BYTES))
+    Some(
+        config
+            .read_buffer_size(4 << 10)
+            .write_buffer_size(0)
+            .max_write_buffer_size(4 * CHUNK_BYTES),
+    )
 }
 
 impl Pipe {
-    pub fn of_web_socket(socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>) -> Self {
+    pub fn of_web_socket(
+        socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+    ) -> Self {
         let (sink, stream) = socket.split();
         let sink = sink.sink_map_err(drop).with(|bytes| future::ok(Message::Binary(bytes)));
         // A proxy's pings count as empty messages, which are charged for too.
@@ -52,7 +59,10 @@ impl Pipe {
         Self { sink: Box::pin(sink), stream: stream.boxed() }
     }
 
-    pub fn of_web_transport(connection: Connection, (send, receive): (SendStream, RecvStream)) -> Self {
+    pub fn of_web_transport(
+        connection: Connection,
+        (send, receive): (SendStream, RecvStream),
+    ) -> Self {
         let sink = sink::unfold((send, connection), async |mut state, bytes: Bytes| {
             state.0.write_all(&bytes).await.map(|()| state).map_err(drop)
         });
@@ -91,7 +101,8 @@ fn weight(bytes: &Bytes) -> usize {
 impl Outlet {
     /// Returns false if the connection should be dropped.
     pub fn send(&self, bytes: Bytes) -> bool {
-        self.unsent.fetch_add(weight(&bytes), Relaxed) < MAX_UNSENT_BYTES && self.queue.send(bytes).is_ok()
+        self.unsent.fetch_add(weight(&bytes), Relaxed) < MAX_UNSENT_BYTES
+            && self.queue.send(bytes).is_ok()
     }
 }
 
