@@ -90,6 +90,10 @@ export interface PeerOptions extends Abortable {
   noPortMapping?: boolean;
   /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
   searchLan?: boolean;
+  /** Serve browsers and other clients on this UDP and TCP address, such as "0.0.0.0:0". */
+  gateway?: string;
+  /** What clients should dial, if a forwarded port or a proxy stands in front of `gateway`. */
+  gatewayAddress?: string;
   /** The owner's certificate for this peer's key, if the world asks for one. */
   certificate?: string;
   /** How much log to keep. 1 GiB by default. */
@@ -181,6 +185,11 @@ export class Peer implements AsyncDisposable {
   /** A string with which a friend can join. Share it as you would a password, and see `reach` in the status. */
   async ticket(): Promise<string> {
     return (await this.#call({ call: "ticket" })).ok;
+  }
+
+  /** A string with which a client can join, unless this peer knows of no gateway. */
+  async link(): Promise<string | null> {
+    return (await this.#call({ call: "link" })).ok;
   }
 
   /** The present state, and then each change, until `signal` or the peer's stop. A slow reader skips some. */

@@ -1,5 +1,6 @@
 /** What a game supplies, and the shell that runs it as the native game layer orders. */
 
+import { warn } from "./platform.js";
 import { adopt, adoptFields, type Changes, transact, undo, unwrap, wrap } from "./state.js";
 
 /** Throw it to refuse a move. Its message is stored, so it must be the same at every peer. */
@@ -79,7 +80,7 @@ function wholeMs(ms: number): number {
 }
 
 /** Text with no half of a surrogate pair. */
-const wellFormed = (text: string): string => Buffer.from(String(text)).toString();
+const wellFormed = (text: string): string => String(text).replace(/\p{Surrogate}/gu, "\ufffd");
 
 /** Holds the final state and the predicted one. `crates/game/src/shell` has the orders. */
 export class Shell {
@@ -141,7 +142,7 @@ export class Shell {
       if (isGuess) this.#guesses.push({ changes, state, game });
     } catch (error) {
       if (error instanceof Illegal) return JSON.stringify({ illegal: wellFormed(error.message) });
-      if (index === 0) process.emitWarning(`a rule failed: ${(error as Error)?.stack}`);
+      if (index === 0) warn(`a rule failed: ${(error as Error)?.stack}`);
       return JSON.stringify({ failed: wellFormed((error as Error)?.message) });
     }
     return index === 0 && asked.timers.length + asked.told.length > 0 ? JSON.stringify({ asked }) : "";

@@ -1,11 +1,8 @@
 /** A game on a peer. */
 
-import { EventEmitter } from "node:events";
-
-import { type Call, internals, type Peer } from "./peer.js";
+import { type Call, EventEmitter, internals, type Peer, soon, Stopped } from "./platform.js";
 import { type Context, type Game, type GameClass, isMove, Shell } from "./rules.js";
 import { adopt } from "./state.js";
-import { Stopped } from "./types.js";
 
 /** What became of a move. `ok` is null if that is no longer known, as after restoring a backup of the folder. */
 export interface Outcome {
@@ -70,7 +67,7 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
     const names = [...this.#shell.classes.values()].flatMap((it) => Object.keys(it.moves));
     this.moves = Object.fromEntries(names.map((name) => [name, this.play.bind(this, name)])) as Moves<G>;
     [this.account, this.unsettled] = this.#ask("open", this.#shell.versions);
-    setImmediate(() => this.#follow());
+    soon(() => this.#follow());
   }
 
   /** The final state. Ask each time, since a snapshot or a patch replaces the object. */

@@ -71,6 +71,10 @@ class Options(TypedDict, total=False):
     """Never ask the home router to forward a port."""
     search_lan: bool | None
     """Look for the world's peers on the local network. By default hosts and their guests do."""
+    gateway: str | None
+    """Serve browsers and other clients on this UDP and TCP address, such as `0.0.0.0:0`."""
+    gateway_address: str | None
+    """What clients should dial, if a forwarded port or a proxy stands in front of `gateway`."""
     certificate: str | None
     """The owner's certificate for this peer's key, if the world asks for one."""
     retention_bytes: int | None

@@ -109,6 +109,7 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::Link => ready(ok(node?.link().map(|it| it.to_string()))).boxed(),
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
             Request::Publish { key, is_key_new, topic } => {
                 let (node, post) = (node?, Post { topic, payload: data });

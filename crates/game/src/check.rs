@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::{Duration, SystemTime};
 
-use murmuration::{Bytes, Event, EventId, OwnerKey, PeerId, Presence, Revealed, Timestamp, World};
+use bytes::Bytes;
+use murmuration_chain::types::{Event, EventId, Identity, PeerId, Timestamp, World};
+use murmuration_client::Presence;
+use murmuration_client::showdown::Revealed;
 
 use crate::context::millis;
 use crate::envelope::{Body, Turn, wrap};
@@ -142,7 +145,7 @@ pub(crate) fn check(host: &mut dyn Host, steps: &[Step]) -> Result<Checked<()>, 
 struct Run<'a> {
     host: &'a mut dyn Host,
     manner: Manner,
-    owner: OwnerKey,
+    owner: Identity,
     replica: Replica,
     now_ms: u64,
     committed: BTreeMap<TimerId, BTreeMap<PeerId, Bytes>>,
@@ -151,9 +154,9 @@ struct Run<'a> {
 
 impl<'a> Run<'a> {
     fn begin(host: &'a mut dyn Host, manner: Manner) -> Result<Self, GameError> {
-        let owner: OwnerKey = "07".repeat(32).parse().expect("any 64 hex digits are a key");
+        let owner = Identity::from_secret([7; 32]);
         let (mut replica, oldest) =
-            (Replica::new(World::new(owner.identity().id())), *host.versions().start());
+            (Replica::new(World::new(owner.id())), *host.versions().start());
         replica.begin(host, oldest)?;
         Ok(Self {
             host,
@@ -222,7 +225,7 @@ impl<'a> Run<'a> {
             }
             Step::Wait(ms) => self.wait(*ms),
             Step::Activate => {
-                let owner = self.owner.identity().id();
+                let owner = self.owner.id();
                 let body = Body::activation(
                     &World::new(owner),
                     &self.owner,

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use murmuration::{PeerId, Position, Revealed};
+use murmuration_chain::types::{PeerId, Position};
+use murmuration_client::showdown::Revealed;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 

@@ -16,21 +16,18 @@ use murmuration::{
 };
 
 use crate::context::millis;
-use crate::envelope::{Body, MAX_MOVE_BYTES};
+use crate::envelope::Body;
 use crate::host::{Call, Host};
-use crate::outbox::{MAX_WAITING, Outbox};
-use crate::prediction::Prediction;
+use crate::news::GOING_BACK;
+use crate::outbox::Outbox;
+use crate::player::Player;
 use crate::record::TimerId;
-use crate::replica::{Replica, first_version, migration_failed};
+use crate::replica::{first_version, migration_failed};
 use crate::restore::{self, Found, Saver};
 use crate::sender::Sender;
 use crate::signal::Signal;
 use crate::tentative::Guesses;
 use crate::{GameError, MoveId, News, Wait};
-
-/// A run numbers its moves from the world's time in milliseconds, times this. No run makes moves faster, so
-/// it starts past all earlier ones even if their outbox is lost.
-const NUMBERS_PER_MS: u64 = 1 << 10;
 
 /// A game that is behind works for this long at a time: half a frame at 60 Hz.
 pub(crate) const SLICE: Duration = Duration::from_millis(8);
@@ -39,15 +36,12 @@ type Progress = Poll<Result<(), GameError>>;
 
 pub(crate) struct Engine {
     pub node: Node,
-    pub account: String,
+    pub player: Player,
     pub signal: Arc<Signal>,
     waker: Waker,
-    replica: Replica,
     source: Source,
     saver: Saver,
-    outbox: Outbox,
     others: Guesses,
-    prediction: Prediction,
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up.
     goal: Option<Position>,
@@ -76,18 +70,12 @@ fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
 impl Engine {
     pub fn new(node: Node) -> Result<Self, GameError> {
         let signal = Arc::<Signal>::default();
-        let (mut outbox, proof) =
-            (Outbox::open(&node.options().data_dir, node.id())?, node.account_proof());
-        let name = proof.as_ref().and_then(|it| it.account_of(node.world(), node.id()));
-        proof.map(|it| outbox.push(Body::Account(it.into()))).transpose()?;
+        let outbox = Outbox::open(&node.options().data_dir, node.id())?;
         Ok(Self {
-            account: name.map_or_else(|| node.id().to_string(), Into::into),
-            outbox,
-            replica: Replica::new(node.world().clone()),
+            player: Player::new(node.world(), node.id(), node.account_proof(), outbox)?,
             source: Source::Restoring(restore::newest(node.clone()).boxed()),
             saver: Saver::default(),
             others: Guesses::default(),
-            prediction: Prediction::default(),
             states: states_of(&node),
             goal: None,
             sender: None,
@@ -99,16 +87,16 @@ impl Engine {
     }
 
     pub fn position(&self) -> Position {
-        self.replica.record.position
+        self.player.replica.record.position
     }
 
     pub fn version(&self) -> u32 {
-        self.replica.record.version
+        self.player.replica.record.version
     }
 
     /// The world's time, as far as the state has got.
     pub fn time(&self) -> Duration {
-        let applied = Duration::from_millis(self.replica.record.time_ms);
+        let applied = Duration::from_millis(self.player.replica.record.time_ms);
         match &self.source {
             Source::Stream(it) if it.held.is_none() => applied.max(it.stream.time()),
             _ => applied,
@@ -120,7 +108,7 @@ impl Engine {
     }
 
     pub fn unsettled(&self) -> usize {
-        self.outbox.moves.len()
+        self.player.outbox.moves.len()
     }
 
     pub fn show_tentative(&mut self, is_wanted: bool) {
@@ -129,12 +117,7 @@ impl Engine {
     }
 
     pub fn play(&mut self, json: Bytes) -> Result<MoveId, GameError> {
-        if json.len() > MAX_MOVE_BYTES {
-            return Err(GameError::TooLarge);
-        } else if self.unsettled() >= MAX_WAITING {
-            return Err(GameError::OutboxFull);
-        }
-        self.post(Body::Move(json))
+        self.post(|player| player.play(json))
     }
 
     /// Tries the migration on a copy first, since one that fails would stop every game.
@@ -145,43 +128,45 @@ impl Engine {
             return Err(GameError::bad_request("wait until the game is ready, and then activate"));
         }
         let newest = *host.versions().end();
-        self.prediction.expire();
+        self.player.prediction.expire();
         host.rebase(self.version())?;
         for version in self.version() + 1..=newest {
-            if let Some(why) = host.guess(&mut self.replica.occasion(None), &Call::Migrate)? {
+            if let Some(why) =
+                host.guess(&mut self.player.replica.occasion(None), &Call::Migrate)?
+            {
                 return Err(migration_failed(version, &why));
             }
         }
-        self.post(Body::activation(self.node.world(), owner, newest))
+        let body = Body::activation(self.node.world(), &owner.identity(), newest);
+        self.post(|player| player.outbox.push(body))
     }
 
-    fn post(&mut self, body: Body) -> Result<MoveId, GameError> {
+    fn post(
+        &mut self,
+        push: impl FnOnce(&mut Player) -> Result<MoveId, GameError>,
+    ) -> Result<MoveId, GameError> {
         self.ended.clone().map_or(Ok(()), Err)?;
-        let id = self.outbox.push(body)?;
+        let id = push(&mut self.player)?;
         if let Some(sender) = &mut self.sender {
-            sender.poll(&mut Context::from_waker(&self.waker), &self.node, &mut self.outbox);
+            sender.poll(&mut Context::from_waker(&self.waker), &self.node, &mut self.player.outbox);
         }
         Ok(id)
     }
 
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
-        let (_, showdown) = self.replica.record.open_showdown(name, self.node.time())?;
-        showdown.check(Some(value)).map_err(GameError::bad_request)?;
-        if !showdown.players.is_empty() && !showdown.players.contains(&self.node.id()) {
-            return Err(GameError::BadRequest(format!(
-                "this player is not in the showdown {name:?}"
-            )));
-        }
+        let showdown = self.player.terms_for(name, value, self.node.time())?;
         drop(self.node.commit_reveal(&showdown, Some(value)));
         Ok(())
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
     pub fn predict(&mut self, host: &mut dyn Host) -> Result<bool, GameError> {
-        let (present, moves) =
-            ((self.node.id(), &*self.account, self.time()), (&self.outbox, &self.others));
-        let has_state = self.version() > 0;
-        Ok(has_state && self.prediction.refresh(host, &self.replica, moves, present)?)
+        let (time, others) = (self.time(), self.others.open.iter());
+        self.player.predict(
+            host,
+            others.map(|(id, it)| (it.serial, id.broadcaster, &it.json)),
+            time,
+        )
     }
 
     /// The news of one slice of work. An error waits until the news before it has been taken.
@@ -209,7 +194,7 @@ impl Engine {
     ) -> Result<Option<News>, GameError> {
         let waker = self.waker.clone();
         loop {
-            if let Some(news) = self.replica.news.pop_front() {
+            if let Some(news) = self.player.replica.news.pop_front() {
                 return Ok(Some(news));
             }
             self.ended.clone().map_or(Ok(()), Err)?;
@@ -225,8 +210,8 @@ impl Engine {
                 Poll::Ready(Ok(())) => {}
                 Poll::Ready(Err(error)) => self.recover_from(error),
                 Poll::Pending => {
-                    self.outbox.note_settled();
-                    return Ok(self.replica.news.pop_front());
+                    self.player.outbox.note_settled();
+                    return Ok(self.player.replica.news.pop_front());
                 }
             }
         }
@@ -244,9 +229,7 @@ impl Engine {
         }
         // The game may not call again for a while, and the world waits for its snapshot's hash.
         _ = self.saver.poll(cx, &self.node);
-        if let Some(turns) = self.replica.record.players.get(&self.node.id()) {
-            self.outbox.settle(turns, &mut self.replica.news);
-        }
+        self.player.settle();
         Poll::Ready(Ok(()))
     }
 
@@ -268,17 +251,18 @@ impl Engine {
         }
         let has_caught_up = self.goal.is_some_and(|goal| goal <= self.position());
         if has_caught_up && !self.is_ready() && matches!(self.source, Source::Stream(_)) {
-            let last = self.replica.record.last_move(self.node.id());
-            self.outbox.number_from(last.max(millis(self.node.time()) * NUMBERS_PER_MS))?;
+            self.player.become_ready(self.node.time())?;
             self.sender = Some(Sender::default());
-            self.replica.news.push_back(News::Ready);
         }
         if let Some(sender) = &mut self.sender {
-            sender.poll(cx, &self.node, &mut self.outbox);
-            self.others.poll(cx, &self.node, &mut self.replica);
+            sender.poll(cx, &self.node, &mut self.player.outbox);
+            self.others.poll(cx, &self.node, &mut self.player.replica);
         }
-        if self.others.withdraw(self.is_ready().then(|| self.position()), &mut self.replica.news) {
-            self.prediction.expire();
+        if self
+            .others
+            .withdraw(self.is_ready().then(|| self.position()), &mut self.player.replica.news)
+        {
+            self.player.prediction.expire();
         }
         Ok(())
     }
@@ -288,7 +272,7 @@ impl Engine {
         let Source::Stream(reading) = &mut self.source else {
             unreachable!("the caller has looked")
         };
-        let replica = &mut self.replica;
+        let replica = &mut self.player.replica;
         for id in replica.opened.drain(..) {
             let follow = |terms| (id, self.node.commit_reveal(&terms, None));
             reading.showdowns.extend(replica.record.showdown(id).map(follow));
@@ -318,29 +302,25 @@ impl Engine {
             };
             reading.showdowns.remove(&id);
             replica.fire(host, revealed)?;
+            self.player.prediction.expire();
         } else {
-            match reading.held.take() {
-                Some(Delivery::Event(event)) => {
-                    replica.event(host, time_ms, &event)?;
-                    self.others.confirm(event.id, &mut replica.news);
-                }
-                Some(Delivery::Presence(presence)) => replica.presence(host, time_ms, presence)?,
-                _ => return Poll::Ready(Ok(())),
+            let delivery = reading.held.take().expect("it was just read");
+            let snapshot = self.player.apply(host, time_ms, &delivery)?;
+            if let Delivery::Event(event) = delivery {
+                self.others.confirm(event.id, &mut self.player.replica.news);
             }
-            self.saver
-                .queue
-                .extend(replica.snapshot.take().map(|it| (reading.stream.bookmark(), it)));
+            self.saver.queue.extend(snapshot.map(|it| (reading.stream.bookmark(), it)));
         }
-        self.prediction.expire();
         Poll::Ready(Ok(()))
     }
 
     fn resume(&mut self, host: &mut dyn Host, found: Found) -> Result<(), GameError> {
         let (place, loaded) = match found {
-            Found::Snapshot(it) => (it.bookmark(), self.replica.restore(host, &it.bytes)),
-            Found::Beginning => {
-                (Bookmark::default(), self.replica.begin(host, first_version(self.node.world())))
-            }
+            Found::Snapshot(it) => (it.bookmark(), self.player.replica.restore(host, &it.bytes)),
+            Found::Beginning => (
+                Bookmark::default(),
+                self.player.replica.begin(host, first_version(self.node.world())),
+            ),
             Found::Peer(node) => {
                 (self.states, self.node) = (states_of(&node), node.clone());
                 self.restore(restore::newest(node));
@@ -352,21 +332,18 @@ impl Engine {
             return Ok(());
         }
         loaded?;
-        if place.position != self.position() {
-            return Err(GameError::Broken("was given a snapshot of another position".into()));
-        }
+        self.player.check_loaded(place.position)?;
         let (mut stream, desynced) = (self.node.subscribe(place), self.node.desynced());
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
         let reading = Reading { stream, held: None, desynced, showdowns: BTreeMap::new() };
         self.source = Source::Stream(Box::new(reading));
         self.goal = self.goal.map(|_| self.node.place().position);
-        self.prediction.expire();
+        self.player.prediction.expire();
         Ok(())
     }
 
     fn recover_from(&mut self, error: GameError) {
-        const GOING_BACK: &str = "the world has given up some moves, so this game is going back";
         let node = self.node.clone();
         match error {
             GameError::Stopped(Stopped::GivenUp(GivenUp { needs_repair: true, .. }))
@@ -406,14 +383,14 @@ impl Engine {
 
     fn wait(&mut self, why: Wait, words: String) {
         self.sender = None;
-        self.replica.news.push_back(News::Waiting(why, words));
+        self.player.replica.news.push_back(News::Waiting(why, words));
     }
 }
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        if self.replica.news.is_empty() {
-            self.outbox.note_settled();
+        if self.player.replica.news.is_empty() {
+            self.player.outbox.note_settled();
         }
         self.waker.wake_by_ref();
     }

@@ -1,8 +1,8 @@
 //! A move as an event's payload. `docs/wire.md` has the format.
 
-use murmuration::{
-    AccountProof, Bytes, MAX_PAYLOAD_BYTES, OwnerKey, SHOWDOWN_PREFIX, Signature, World,
-};
+use bytes::Bytes;
+use murmuration_chain::types::{AccountProof, Identity, MAX_PAYLOAD_BYTES, Signature, World};
+use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 
 /// The first byte occurs in no UTF-8 text, and the second is the format.
@@ -38,8 +38,8 @@ impl Turn {
 }
 
 impl Body {
-    pub fn activation(world: &World, owner: &OwnerKey, version: u32) -> Self {
-        Self::Activation(version, owner.identity().sign(&activation_text(world, version)))
+    pub fn activation(world: &World, owner: &Identity, version: u32) -> Self {
+        Self::Activation(version, owner.sign(&activation_text(world, version)))
     }
 
     pub fn json(&self) -> Bytes {

@@ -1,8 +1,9 @@
 //! Why a game cannot go on, or a call did nothing.
 
-use std::sync::Arc;
-
-use murmuration::{Coded, ErrorCode, Position, StartError, Stopped};
+#[cfg(feature = "member")]
+use murmuration::{Coded, ErrorCode, StartError, Stopped};
+use murmuration_chain::types::Position;
+use murmuration_client::Ended;
 
 use crate::envelope::MAX_MOVE_BYTES;
 use crate::outbox::MAX_WAITING;
@@ -13,7 +14,11 @@ use crate::outbox::MAX_WAITING;
 pub enum GameError {
     /// The peer has stopped.
     #[error(transparent)]
+    #[cfg(feature = "member")]
     Stopped(#[from] Stopped),
+    /// The client has stopped.
+    #[error(transparent)]
+    Client(Ended),
     /// The world plays by a later version of the rules than this game has.
     #[error(
         "this world plays by version {needs} of the rules, and this game has only version {has}; update the game"
@@ -49,7 +54,8 @@ pub enum GameError {
     Disk(String),
     /// The peer could not be repaired and started again after the owner's recovery.
     #[error(transparent)]
-    Restart(Arc<StartError>),
+    #[cfg(feature = "member")]
+    Restart(std::sync::Arc<StartError>),
     /// The check for determinism has found a fault.
     #[error("the rules are not deterministic: at step {step} (position {position}), {fault}")]
     Nondeterministic {
@@ -68,12 +74,14 @@ impl GameError {
     }
 }
 
+#[cfg(feature = "member")]
 impl Coded for GameError {
     fn code(&self) -> ErrorCode {
         match self {
             Self::Stopped(stopped) => stopped.code(),
             Self::NeedsUpdate { .. } | Self::NeedsOlderRules(_) => ErrorCode::OtherRules,
             Self::Broken(_) | Self::BadRequest(_) => ErrorCode::BadRequest,
+            Self::Client(_) => ErrorCode::Stopped,
             Self::TooLarge => ErrorCode::TooLarge,
             Self::OutboxFull => ErrorCode::Busy,
             Self::InUse => ErrorCode::DirectoryInUse,

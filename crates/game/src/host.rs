@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use murmuration::Bytes;
+use bytes::Bytes;
 
 use crate::{Context, GameError};
 

@@ -8,7 +8,9 @@
 //! |---|---|
 //! | `envelope`, `record`, `replica` | What every peer computes alike from the stream |
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
-//! | `engine`, `restore` | Keeping a replica in step with a peer |
+//! | `player` | One player's side of a game, on a member or on a client |
+//! | `engine`, `restore` | Keeping that in step with a member |
+//! | `client` | Keeping it in step with a client, without I/O |
 //! | `tentative`, `prediction` | Showing moves before they are final |
 //! | `host` | All that those ask of a game, in any language |
 //! | `rules`, `native`, `session` | A game in Rust |
@@ -18,7 +20,9 @@
 #![forbid(unsafe_code)]
 
 mod check;
+mod client;
 mod context;
+#[cfg(feature = "member")]
 mod engine;
 mod envelope;
 mod error;
@@ -26,15 +30,21 @@ mod host;
 mod native;
 mod news;
 mod outbox;
+mod player;
 mod prediction;
 mod record;
 mod replica;
+#[cfg(feature = "member")]
 mod restore;
 mod rules;
+#[cfg(feature = "member")]
 mod sender;
+#[cfg(feature = "member")]
 mod session;
 pub mod shell;
+#[cfg(feature = "member")]
 mod signal;
+#[cfg(feature = "member")]
 mod tentative;
 
 pub use check::{Checked, Script, check_determinism, player};
@@ -43,6 +53,7 @@ pub use error::GameError;
 pub use news::{MoveId, News, Outcome, Wait};
 pub use record::SNAPSHOT_STEP;
 pub use rules::{Patch, Patched, Rules, Versions};
+#[cfg(feature = "member")]
 pub use session::Session;
 
 #[cfg(doctest)]

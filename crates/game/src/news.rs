@@ -1,7 +1,10 @@
 //! What a session tells its game's screen.
 
-use murmuration::{Bytes, EventId, Position};
+use bytes::Bytes;
+use murmuration_chain::types::{EventId, Position};
 use serde::Serialize;
+
+pub(crate) const GOING_BACK: &str = "the world has given up some moves, so this game is going back";
 
 /// Names one of the player's own moves, within one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]

@@ -4,14 +4,17 @@
 
 use std::time::Duration;
 
-use murmuration::{Bytes, PeerId};
+use bytes::Bytes;
+use murmuration_chain::types::PeerId;
 
 use crate::envelope::Body;
 use crate::host::{Call, Host, Occasion};
 use crate::outbox::Outbox;
 use crate::replica::Replica;
-use crate::tentative::Guesses;
 use crate::{GameError, MoveId};
+
+/// Another player's move that is not final, after its place among all that were shown.
+pub(crate) type Shown<'a> = (u64, PeerId, &'a Bytes);
 
 #[derive(Default)]
 pub(crate) struct Prediction {
@@ -33,14 +36,14 @@ impl Prediction {
     /// Brings the host's second state up to date. It returns false if the final state will do.
     ///
     /// Until the final state next changes, new moves are put last, so a frame pays only for those.
-    pub fn refresh(
+    pub fn refresh<'a>(
         &mut self,
         host: &mut dyn Host,
         replica: &Replica,
-        (outbox, others): (&Outbox, &Guesses),
+        (outbox, others): (&Outbox, impl ExactSizeIterator<Item = Shown<'a>>),
         (me, my_account, now): (PeerId, &str, Duration),
     ) -> Result<bool, GameError> {
-        if outbox.moves.is_empty() && others.open.is_empty() && !host.follows_cheaply() {
+        if outbox.moves.is_empty() && others.len() == 0 && !host.follows_cheaply() {
             return Ok(false);
         }
         if !self.is_rebased {
@@ -56,10 +59,11 @@ impl Prediction {
             }
             host.guess(&mut at, &Call::Move(json.clone()))
         };
-        for (id, it) in others.open.iter().filter(|(_, it)| it.serial > self.others) {
-            guess(id.broadcaster, &it.json)?;
+        let known = self.others;
+        for (serial, player, json) in others.filter(|it| it.0 > known) {
+            self.others = self.others.max(serial);
+            guess(player, json)?;
         }
-        self.others = others.shown;
         for waiting in
             outbox.moves.range(outbox.moves.partition_point(|it| Some(it.id) <= self.own)..)
         {

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use murmuration::{Bytes, PeerId, Position, Showdown};
+use bytes::Bytes;
+use murmuration_chain::types::{PeerId, Position};
+use murmuration_client::showdown::Showdown;
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Terms, Wish};

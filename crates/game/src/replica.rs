@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use murmuration::{
-    AccountProof, Bytes, Event, PeerId, Position, Presence, Revealed, Signature, World,
-};
+use bytes::Bytes;
+use murmuration_chain::types::{AccountProof, Event, PeerId, Position, Signature, World};
+use murmuration_client::Presence;
+use murmuration_client::showdown::Revealed;
 
 use crate::envelope::{Body, activation_text, unwrap};
 use crate::host::{Call, Host, Occasion, Refusal};
@@ -16,7 +17,7 @@ use crate::{GameError, News, Outcome};
 const MAX_REASON_BYTES: usize = 200;
 
 pub(crate) struct Replica {
-    world: World,
+    pub world: World,
     pub record: Record,
     pub news: VecDeque<News>,
     /// The showdowns that have opened since this was last emptied.
@@ -91,6 +92,7 @@ impl Replica {
         it: Presence,
     ) -> Result<(), GameError> {
         self.record.pass(it.position, time_ms, 0);
+        self.record.players.entry(it.peer).or_default();
         self.greet(host, it.peer, it.joined)?;
         self.take_snapshot(host, false)
     }
@@ -103,6 +105,11 @@ impl Replica {
     ) -> Result<(), GameError> {
         self.record.pass(event.position, time_ms, event.payload.len());
         let (player, version) = (event.id.broadcaster, self.record.version);
+        // A client is on no roster, so it joins with its first event.
+        if self.world.presence && !self.record.players.contains_key(&player) {
+            self.record.players.entry(player).or_default();
+            self.greet(host, player, true)?;
+        }
         if let Some((turn, body)) = unwrap(&event.payload)
             && turn.is_none_or(|turn| self.record.players.entry(player).or_default().admit(turn))
         {

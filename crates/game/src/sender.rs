@@ -10,9 +10,7 @@ use futures_timer::Delay;
 use futures_util::FutureExt;
 use murmuration::{Coded, Node, Pending, PublishError, Receipt};
 
-use crate::envelope::{Turn, wrap};
 use crate::outbox::Outbox;
-use crate::record::WINDOW;
 
 /// The least pause after a call that failed: one round of a usual world.
 const RETRY: Duration = Duration::from_millis(100);
@@ -41,20 +39,14 @@ impl Sender {
     }
 
     fn send(&mut self, node: &Node, outbox: &mut Outbox) {
-        let due = outbox.moves.partition_point(|it| it.number < self.unsent)
-            ..outbox.moves.len().min(WINDOW);
-        if due.is_empty() {
-            return;
+        let (numbers, events): (Vec<_>, Vec<_>) =
+            outbox.envelopes_from(self.unsent).into_iter().unzip();
+        if let Some(last) = numbers.last() {
+            self.unsent = last + 1;
+            self.calls.extend(
+                numbers.into_iter().zip(node.publish_all(events.into_iter().map(|it| (it, None)))),
+            );
         }
-        outbox.note_settled();
-        let moves = &outbox.moves;
-        let events = due.clone().map(|index| {
-            let follows = index.checked_sub(1).map_or(0, |before| moves[before].number);
-            let turn = Turn { number: moves[index].number, follows, unsettled: moves[0].number };
-            (wrap(turn, &moves[index].body), None)
-        });
-        self.unsent = moves[due.end - 1].number + 1;
-        self.calls.extend(moves.range(due).map(|it| it.number).zip(node.publish_all(events)));
     }
 
     fn first_failure(&mut self, cx: &mut Context<'_>) -> Option<(u64, PublishError)> {

@@ -110,7 +110,7 @@ impl<G: Versions> Session<G> {
 
     /// This player's [account](crate::Context::account).
     pub fn account(&self) -> &str {
-        &self.engine.account
+        &self.engine.player.account
     }
 
     /// The last position that the state includes.

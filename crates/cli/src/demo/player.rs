@@ -35,6 +35,8 @@ pub struct Report {
     /// Whether it sits on the council.
     pub seated: bool,
     reason: String,
+    /// With this a page joins as a client.
+    link: Option<String>,
     note: Option<String>,
     position: Position,
     day: u64,
@@ -127,6 +129,7 @@ impl News {
             state: status.phase,
             seated: status.council.seated,
             reason: status.reason,
+            link: node.link().map(|it| it.to_string()),
             note: self.note.clone(),
             position: game.position(),
             day: economy.day(),

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use murmuration::PeerId;
+use murmuration_chain::types::PeerId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 

@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use super::vetting::vetted;
+use crate::player::Player;
 use crate::{MoveId, News, Outcome, Wait};
 
 #[derive(Serialize)]
@@ -15,6 +16,25 @@ pub(super) struct Update<'a> {
     pub is_ready: bool,
     pub unsettled: usize,
     pub news: Vec<NewsReport<'a>>,
+}
+
+impl<'a> Update<'a> {
+    pub fn json(
+        player: &Player,
+        (seen, time_ms, is_ready): (u64, u64, bool),
+        news: &'a [News],
+    ) -> String {
+        let (position, unsettled) = (player.position().0, player.unsettled());
+        let update = Self {
+            seen,
+            position,
+            time_ms,
+            is_ready,
+            unsettled,
+            news: news.iter().map(Into::into).collect(),
+        };
+        serde_json::to_string(&update).expect("news is plain data")
+    }
 }
 
 #[derive(Serialize)]

@@ -170,10 +170,7 @@ fn limits() -> QuicTransportConfig {
 }
 
 fn tls(key: TlsKey) -> rustls::ServerConfig {
-    #[expect(
-        deprecated,
-        reason = "members' links use the same provider, which needs no C++ or CMake"
-    )]
+    #[expect(deprecated, reason = "post-quantum key shares would double a handshake's packets")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let builder = rustls::ServerConfig::builder_with_provider(provider);
     let builder =
