@@ -75,7 +75,6 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
     const host = new node.Session(await node.Peer.start(options), market(node));
     try {
       await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
-      await until(async () => (await host.peer.status()).sealed_snapshot);
       const link = await host.peer.link();
       const play = (page) =>
         page.evaluate(async (link) => {
@@ -85,6 +84,11 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
           return game.account;
         }, link);
       const [ann, bob] = [await chromium.tab(), await chromium.tab()];
+      const startsWithSnapshot = async (link) => {
+        const client = await m.Client.join(link);
+        for await (const item of client) return client.close(), item.type === "snapshot";
+      };
+      await until(() => bob.evaluate(startsWithSnapshot, link));
       const accounts = [await play(ann), await play(bob)];
       await assert.rejects(play(await chromium.load(await ann.context().newPage())), /in another tab/);
 

@@ -28,6 +28,9 @@ const ECDSA_WITH_SHA256: &[u8] = b"\x30\x0a\x06\x08\x2a\x86\x48\xce\x3d\x04\x03\
 const P256_KEY: &[u8] =
     b"\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07";
 const NAME: &[u8] = b"\x30\x16\x31\x14\x30\x12\x06\x03\x55\x04\x03\x0c\x0bmurmuration";
+/// Chromium refuses a certificate with no extension, so this has an alternative name.
+const EXTENSIONS: &[u8] =
+    b"\xa3\x16\x30\x14\x30\x12\x06\x03\x55\x1d\x11\x04\x0b\x30\x09\x82\x07gateway";
 
 /// The TLS key of all gateways of one world.
 pub struct TlsKey(SigningKey);
@@ -57,8 +60,10 @@ impl TlsKey {
         let validity = der(SEQUENCE, &[&time(ends[0]), &time(ends[1])]);
         let point = self.0.verifying_key().to_encoded_point(false);
         let key = der(SEQUENCE, &[P256_KEY, &der(BIT_STRING, &[&[0], point.as_bytes()])]);
-        let terms =
-            der(SEQUENCE, &[VERSION_3_SERIAL_1, ECDSA_WITH_SHA256, NAME, &validity, NAME, &key]);
+        let terms = der(
+            SEQUENCE,
+            &[VERSION_3_SERIAL_1, ECDSA_WITH_SHA256, NAME, &validity, NAME, &key, EXTENSIONS],
+        );
         let signature: DerSignature = self.0.sign(&terms);
         der(SEQUENCE, &[&terms, ECDSA_WITH_SHA256, &der(BIT_STRING, &[&[0], signature.as_bytes()])])
     }

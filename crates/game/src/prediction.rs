@@ -50,6 +50,12 @@ impl Prediction {
             host.rebase(replica.record.version)?;
             self.is_rebased = true;
         }
+        if self.own.is_none() && !outbox.moves.is_empty() && replica.is_stranger(me) {
+            host.guess(
+                &mut Occasion { account: my_account.into(), ..replica.occasion(Some(me)) },
+                &Call::Joined,
+            )?;
+        }
         let mut guess = |player, json: &Bytes| {
             self.moves += 1;
             let position = replica.record.position + self.moves;

@@ -97,6 +97,11 @@ impl Replica {
         self.take_snapshot(host, false)
     }
 
+    /// Whether the rules have yet to see a player join. A client is on no roster, so it joins with its first event.
+    pub fn is_stranger(&self, player: PeerId) -> bool {
+        self.world.presence && !self.record.players.contains_key(&player)
+    }
+
     pub fn event(
         &mut self,
         host: &mut dyn Host,
@@ -105,8 +110,7 @@ impl Replica {
     ) -> Result<(), GameError> {
         self.record.pass(event.position, time_ms, event.payload.len());
         let (player, version) = (event.id.broadcaster, self.record.version);
-        // A client is on no roster, so it joins with its first event.
-        if self.world.presence && !self.record.players.contains_key(&player) {
+        if self.is_stranger(player) {
             self.record.players.entry(player).or_default();
             self.greet(host, player, true)?;
         }

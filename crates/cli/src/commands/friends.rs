@@ -110,7 +110,7 @@ impl Host {
         };
         let page = self.page.map(|it| it + "#").unwrap_or_default();
         let link = node.link().map(|it| format!("{page}{it}"));
-        let clients = link.as_ref().zip(node.gateway()).map_or(String::new(), |(link, (address, _))| {
+        let clients = link.as_ref().zip(node.gateway()).map_or(String::new(), |(link, address)| {
             format!(
                 "Browsers and other clients join with this link, which makes nobody a member:\n\n  {link}\n\n\
                  They dial {address}, by UDP or TCP. --gateway=false turns that off.\n"

@@ -285,6 +285,7 @@ impl Client {
         };
         if has_moved {
             self.reader.on_move(&server.standing);
+            self.hands.outbox.on_move();
         }
         if self.hands.trust.needs().is_some() {
             return Ok(());

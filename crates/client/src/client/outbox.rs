@@ -134,6 +134,11 @@ impl Outbox {
         self.settle(|call| Some(failed(call, why, false)));
     }
 
+    /// The client has moved to another gateway, so its events go there too.
+    pub fn on_move(&mut self) {
+        self.carrier = None;
+    }
+
     /// A gateway says that it has not carried an event.
     pub fn on_not_carried(&mut self, now: Time, from: ConnectionId, key: Key, why: Option<Void>) {
         let Some(index) = self.calls.iter().position(|it| it.key == key) else { return };

@@ -49,7 +49,7 @@ pub(crate) struct Handle {
     /// What it was told to give out, and else the port that the router has opened.
     told: Option<Address>,
     opened: Mutex<Option<SocketAddr>>,
-    stats: Mutex<Stats>,
+    pub stats: Mutex<Stats>,
 }
 
 /// A gateway that has its ports, and has yet to start.
@@ -109,16 +109,16 @@ impl Node {
         self.ticket().to_string().parse().ok()
     }
 
-    /// Where clients reach this peer, and what they cost it, if it is a [gateway](Options::gateway).
-    pub fn gateway(&self) -> Option<(Address, Stats)> {
+    /// Where clients reach this peer, if it is a [gateway](Options::gateway).
+    pub fn gateway(&self) -> Option<Address> {
         let gateway = self.state.gateway.as_ref()?;
-        Some((gateway.address(&self.state, self.status().contact.addr), *lock(&gateway.stats)))
+        Some(gateway.address(&self.state, self.status().contact.addr))
     }
 
     /// Its own, and a few that it has heard of.
     pub(crate) fn gateways(&self) -> Vec<Address> {
         let others = other_gateways(&lock(&self.state.peer)).into_iter().take(OTHERS_IN_A_LINK);
-        let own = self.gateway().map(|it| it.0);
+        let own = self.gateway();
         // Not every router lets its own network in by the outside address.
         let inside =
             self.state.gateway.iter().filter(|it| it.told.is_none()).map(|it| it.own.into());
