@@ -145,6 +145,8 @@ impl Voting {
         {
             open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);
         }
+        // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
+        let mut is_held = false;
         for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
             let council = &ledger.term(open.round).council;
             let cutoff = clock.end_of(open.round) + params::cutoff(net.round);
@@ -171,9 +173,10 @@ impl Voting {
                     cx.ticks.by(if net.now < echo { echo } else { due });
                     continue;
                 }
-                if net.now < cutoff + waits.longest() + net.duration(timeouts::LATE_REPORTS)
-                    && open.admissions.awaits_reports(hubs, (open.round, council))
-                {
+                let overdue = net.now.since(cutoff + waits.longest());
+                is_held |=
+                    open.admissions.awaits_reports((net, hubs), (open.round, council), overdue);
+                if is_held {
                     continue;
                 }
             }
