@@ -23,7 +23,7 @@ export interface ClientOptions extends KeyOptions {
 
 export interface PublishOptions {
   topic?: string;
-  /** Calls with the same key make one event, for ten minutes, whichever tab or visit makes them. */
+  /** Calls with the same key make one event. `docs/clients.md` has the limits for calls from another tab or visit. */
   key?: string;
 }
 

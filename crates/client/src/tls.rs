@@ -104,7 +104,7 @@ fn a_weeks_certificate_is_pinned_and_is_expected_a_week_before_and_after() {
     let hash = key.hashes(day(21_000))[1];
     assert_eq!(
         data_encoding::HEXLOWER.encode(&hash),
-        "e97c7f68f90c9ec8d972fd21a1c54383f290164418cde865ffa934b0eb9f17ee"
+        "d2a7c2f14137234edd98518be369df6271396e0252e7d32bad91875f6a2a21d7"
     );
     assert!([20_993, 21_007].iter().all(|&it| key.hashes(day(it)).contains(&hash)));
 }

@@ -119,8 +119,8 @@ impl Hello {
 pub struct Standing {
     /// The history that it is in.
     pub history: HistoryId,
-    /// The owner's latest recovery that it has heard of.
-    pub recovery: Option<Countersigned>,
+    /// The owner's recoveries that it has heard of.
+    pub recoveries: Vec<Countersigned>,
     /// The round of the first checkpoint that it retains.
     pub oldest: Round,
     /// The newest sealed snapshot that it holds.

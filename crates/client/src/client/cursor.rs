@@ -1,10 +1,11 @@
 //! A client's place in the stream. Each position is handed out once, and only on top of the events before it.
 
-use murmuration_chain::recovery::Countersigned;
+use murmuration_chain::histories::{Histories, Lineage};
 use murmuration_chain::types::{Gap, HistoryId, Position};
 
 use super::inbox::Inbox;
-use super::{Ended, Item, Reading};
+use super::reader::Trouble;
+use super::{Ended, Fault, Item, Reading};
 use crate::stream::Moment;
 use crate::stream::bookmark::checksum_of_gap;
 use crate::{Bookmark, Delivery};
@@ -26,15 +27,17 @@ impl Cursor {
         Self { place, is_unconfirmed, time: Default::default(), round_ms, items: Vec::new() }
     }
 
-    /// Fails if a recovery has given up any event that the reader has had.
-    pub fn survives(&self, recovery: &Countersigned) -> Result<(), Ended> {
-        let (terms, Bookmark { position, history, checksum }) = (&recovery.terms, self.place);
-        let is_earlier = history.map_or(checksum.is_none(), |it| it < terms.history);
-        if is_earlier && terms.position < position {
-            Err(Ended::GivenUp(terms.position))
-        } else {
-            Ok(())
-        }
+    /// Fails if a recovery has given up any event that the reader has had, or if it takes more recoveries to tell.
+    pub fn survives(&self, histories: &Histories) -> Result<(), Trouble> {
+        let stands = match self.place.history.map(|it| histories.lineage(it)) {
+            Some(Lineage::Latest) => None,
+            Some(Lineage::Until(branch)) => Some(branch.position),
+            Some(Lineage::Unknown(_)) => return Err(Fault::Lacks.into()),
+            None => histories.first_branch(),
+        };
+        stands
+            .filter(|&it| it < self.place.position)
+            .map_or(Ok(()), |it| Err(Ended::GivenUp(it).into()))
     }
 
     /// Takes what the world has at a position. Positions must rise, but may start before the place.

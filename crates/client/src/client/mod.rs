@@ -19,7 +19,6 @@ use murmuration_chain::client_event::scope;
 use murmuration_chain::descent::Pin;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::params::{QUIET_BATCH, WINDOW};
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::codec::{pack, prefix};
 use murmuration_chain::types::{
@@ -117,7 +116,8 @@ impl Client {
     /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
     /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
     ///
-    /// Calls with the same idempotency key make one event, for ten minutes, whichever run or tab makes them.
+    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes, or
+    /// until all clients together have used 65,536 more keys.
     pub fn publish(
         &mut self,
         now: Time,
@@ -289,7 +289,10 @@ impl Client {
         }
         if self.hands.trust.needs().is_some() {
             return Ok(());
+        } else if !self.hands.trust.knows_its_history() {
+            return Err(Fault::Lacks.into());
         }
+        self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
         let is_last_hope = self.connections.directory.is_last_hope(&server.address);
         self.reader.choose(&self.hands.trust, &server.standing, is_last_hope)
     }
@@ -338,33 +341,28 @@ impl Client {
     }
 
     fn on_standing(&mut self, id: ConnectionId, mut standing: Standing) -> Result<(), Trouble> {
-        let known = self.hands.trust.recovery.as_ref().map(|it| it.terms.history);
-        let news = standing.recovery.take().filter(|it| Some(it.terms.history) > known);
+        let (known, world) = (self.hands.trust.histories.clone(), &self.link.world);
+        for recovery in std::mem::take(&mut standing.recoveries) {
+            match self.hands.trust.histories.get(recovery.terms.history) {
+                None if !recovery.is_authentic(&world.id(), world.owner) => break,
+                _ => self.hands.trust.histories.insert(&recovery),
+            }
+        }
         let connection = self.connections.get(id).expect("the caller has found it");
         let (address, others) = (connection.address.clone(), std::mem::take(&mut standing.others));
         connection.standing = standing;
         self.connections.directory.refer(&address, &others);
-        if let Some(recovery) = news {
-            self.on_recovery(recovery)?;
+        if self.hands.trust.histories != known {
+            self.reader.on_recovery(&mut self.hands.trust);
+            self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
         }
-        let latest =
-            self.hands.trust.recovery.as_ref().map(|it| it.terms.history).unwrap_or_default();
+        let latest = self.hands.trust.histories.latest();
         let stale = Vec::from_iter(self.connections.ready().map(|it| it.id).chain([id]));
         for id in stale {
             if self.connections.get(id).is_some_and(|it| it.standing.history < latest) {
                 self.connections.leave(self.now, id, Fault::Stalled);
             }
         }
-        Ok(())
-    }
-
-    fn on_recovery(&mut self, recovery: Countersigned) -> Result<(), Trouble> {
-        if !recovery.is_authentic(&self.link.world.id(), self.link.world.owner) {
-            return Err(Malformed.into());
-        }
-        self.hands.trust.recovery = Some(recovery.clone());
-        self.reader.cursor().map(|it| it.survives(&recovery)).transpose()?;
-        self.reader.on_recovery(&mut self.hands.trust, &recovery);
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 //! a client sends again freely, and goes only by what it has proved. A gateway's word can hurry a retry, or end the
 //! retries, and never decides an answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ const LIVES: u32 = 3;
 const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// What may be on its way, and what may wait. The first can be sent twice a second within a gateway's limit.
 const ROOM_BYTES: (usize, usize) = (256 << 10, 16 << 20);
+/// The ledger remembers no more idempotency keys than this, for all clients together.
+const KEYS_KEPT: usize = murmuration_chain::clients::ROOM;
 const CALL_BYTES: usize = 768;
 const BUSY: Refused = Refused::Busy { retry_after: Duration::from_secs(1) };
 
@@ -41,6 +43,8 @@ struct Call {
     /// There is one while a copy may yet be delivered.
     signed: Option<ClientEvent>,
     lives: u32,
+    /// The first round of an earlier call with its key. The ledger takes it only if it remembers all since then.
+    retries_from: Option<Round>,
     sent: Option<Time>,
     /// It is signed no more, and gets this answer unless a copy is delivered after all.
     doom: Option<Refused>,
@@ -73,12 +77,27 @@ pub(super) struct Outbox {
     carrier: Option<ConnectionId>,
     retry_at: Option<Time>,
     answers: Vec<Output>,
+    /// The round in which each idempotency key was first used, and those keys, oldest first.
+    first_uses: (BTreeMap<Key, Round>, VecDeque<Key>),
 }
 
 impl Outbox {
     pub fn new(identity: Identity, scope: Hash, seed: Hash) -> Self {
-        let (tickets, calls, bytes, head, carrier, retry_at, answers) = Default::default();
-        Self { identity, scope, seed, tickets, calls, bytes, head, carrier, retry_at, answers }
+        let (tickets, calls, bytes, head, carrier, retry_at, answers, first_uses) =
+            Default::default();
+        Self {
+            identity,
+            scope,
+            seed,
+            tickets,
+            calls,
+            bytes,
+            head,
+            carrier,
+            retry_at,
+            answers,
+            first_uses,
+        }
     }
 
     pub fn call(&mut self, now: Time, post: Post, key: Option<&[u8]>) -> Result<Ticket, Refused> {
@@ -90,11 +109,35 @@ impl Outbox {
         let chosen = key.map(|it| Key::Chosen(keys::hash(self.identity.id(), it)));
         let (ticket, key) =
             (Ticket(self.tickets), chosen.unwrap_or(Key::Fresh(u64::from_le_bytes(random))));
-        let call =
-            Call { ticket, post, key, made: now, signed: None, lives: 0, sent: None, doom: None };
+        let retries_from = chosen.and_then(|key| self.note_use(key));
+        let call = Call {
+            ticket,
+            post,
+            key,
+            made: now,
+            signed: None,
+            lives: 0,
+            retries_from,
+            sent: None,
+            doom: None,
+        };
         self.bytes += call.bytes();
         self.calls.push_back(call);
         Ok(ticket)
+    }
+
+    /// Returns the round of the key's first use, unless this is that.
+    fn note_use(&mut self, key: Key) -> Option<Round> {
+        let (rounds, order) = &mut self.first_uses;
+        let first = rounds.get(&key).copied();
+        if first.is_none() {
+            rounds.insert(key, self.head);
+            order.push_back(key);
+            order
+                .drain(..order.len().saturating_sub(KEYS_KEPT))
+                .for_each(|it| _ = rounds.remove(&it));
+        }
+        first
     }
 
     /// Answers and takes out the calls for which there is an answer.
@@ -189,7 +232,13 @@ impl Outbox {
                 return None;
             } else if call.signed.is_none() {
                 let (key, follows) = (call.key, last.filter(|&it| it != call.key));
-                let terms = Terms { history, key, follows, from, until: from + LIFE_ROUNDS };
+                let terms = Terms {
+                    history,
+                    key,
+                    follows,
+                    from: call.retries_from.unwrap_or(from),
+                    until: from + LIFE_ROUNDS,
+                };
                 let event = ClientEvent::sign(&scope, &identity, terms, call.post.clone());
                 match ledger.map(|it| (it.answer(&event), it.admits(&event))) {
                     Some((Some(Ok(it)), _)) => {
@@ -200,6 +249,9 @@ impl Outbox {
                         ));
                     }
                     Some((Some(Err(why)), _)) => return Some(Output::Refused(call.ticket, why)),
+                    Some((_, Err(Void::Forgotten))) if call.retries_from.is_some() => {
+                        return Some(Output::Unknown(call.ticket));
+                    }
                     Some((_, Err(why))) if lasts(&why) => {
                         return Some(Output::Refused(call.ticket, Refused::Client(why)));
                     }

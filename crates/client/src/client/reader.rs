@@ -1,7 +1,6 @@
 //! What the two ways of reading a world have in common: the whole stream, and some topics.
 
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::types::Malformed;
 
 use super::connections::Needs;
@@ -31,7 +30,7 @@ pub(super) trait Reader: Send {
     fn needs(&self) -> Needs;
 
     /// Drops whatever it has of a history that the owner has given up.
-    fn on_recovery(&mut self, trust: &mut Trust, recovery: &Countersigned);
+    fn on_recovery(&mut self, trust: &mut Trust);
 
     /// Another gateway serves it now.
     fn on_move(&mut self, standing: &Standing);

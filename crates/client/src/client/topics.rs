@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{
     Head, RoundEnd, Sections, SignedHead, Tip, TopicReader, Topics, select_sections,
 };
@@ -55,8 +54,7 @@ pub(super) struct SomeTopics {
 }
 
 fn place_in(trust: &Trust, end: &RoundEnd, position: Position) -> Bookmark {
-    let checksum = Some(u32::from_le_bytes(end.checksum).max(1));
-    Bookmark { position, history: trust.history_at(position), checksum }
+    trust.place(position, Some(u32::from_le_bytes(end.checksum).max(1)))
 }
 
 impl SomeTopics {
@@ -72,10 +70,12 @@ impl SomeTopics {
 
     /// Reads on from a tip, which is that of this round too.
     fn follow(&mut self, trust: &Trust, tip: Tip, round: Round) -> Result<(), Trouble> {
-        // A place is compared with the event that has its position.
-        self.cursor.is_unconfirmed &= tip.end.position < self.cursor.place.position;
-        let after = self.cursor.place.position - u64::from(self.cursor.is_unconfirmed);
-        let reader = trust.topic_reader(self.topics.clone(), tip, after)?;
+        if tip.end.position > self.cursor.place.position {
+            return Err(Malformed.into());
+        }
+        // The outbox must be shown even the events that the game has had.
+        let reader = trust.topic_reader(self.topics.clone(), tip, tip.end.position)?;
+        let round = round.max(tip.end.round);
         let following =
             Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
         self.enter(Stage::Following(Box::new(following)));
@@ -83,8 +83,7 @@ impl SomeTopics {
     }
 
     fn start_at(&mut self, trust: &Trust, position: Position) -> Bookmark {
-        self.cursor.place =
-            Bookmark { position, history: trust.history_at(position), checksum: None };
+        self.cursor.place = trust.place(position, None);
         self.start = Start::After(self.cursor.place);
         self.enter(Stage::Choosing);
         self.cursor.place
@@ -220,8 +219,8 @@ impl Reader for SomeTopics {
         }
     }
 
-    fn on_recovery(&mut self, trust: &mut Trust, recovery: &Countersigned) {
-        if trust.history() < recovery.terms.history {
+    fn on_recovery(&mut self, trust: &mut Trust) {
+        if trust.history() < trust.histories.latest() {
             (self.stage, self.resume) = (Stage::Choosing, None);
             trust.renew();
         }
@@ -237,7 +236,9 @@ impl Reader for SomeTopics {
     ) -> Result<(), Trouble> {
         if !matches!(self.stage, Stage::Choosing) {
             return Ok(());
-        } else if trust.pin.round() < std::mem::take(&mut self.sought) || trust.trustees.is_none() {
+        } else if trust.pin.round() < std::mem::take(&mut self.sought)
+            || trust.trustees.as_ref().is_none_or(|it| it.history < trust.histories.latest())
+        {
             return Err(Fault::Lacks.into());
         } else if let Some((tip, round)) = self.resume.take() {
             return self.follow(trust, tip, round);

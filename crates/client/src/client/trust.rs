@@ -5,16 +5,16 @@ use std::sync::Arc;
 use murmuration_chain::council::Notary;
 use murmuration_chain::descent::{Descent, Page, Pin};
 use murmuration_chain::handover::Trustees;
+use murmuration_chain::histories::{Histories, Lineage};
 use murmuration_chain::ledger::Ledger;
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{SignedHead, Tip, TopicReader, Topics};
 use murmuration_chain::types::codec::unpack;
 use murmuration_chain::types::{
     CheckpointId, HistoryId, Malformed, Position, Round, Scheme, World,
 };
 
-use crate::Link;
 use crate::wire::Object;
+use crate::{Bookmark, Link};
 
 /// An honest page that does not reach the present is larger than this.
 const LEAST_PAGE_BYTES: usize = 64 << 10;
@@ -27,8 +27,8 @@ pub(super) struct Trust {
     pub trustees: Option<Arc<Trustees>>,
     /// Those that are known to be true, oldest first.
     pub checkpoints: Vec<CheckpointId>,
-    /// The owner's latest recovery that it has heard of.
-    pub recovery: Option<Countersigned>,
+    /// The owner's recoveries that it has heard of.
+    pub histories: Histories,
     /// There is one while it follows the handovers.
     descent: Option<Descent>,
 }
@@ -41,7 +41,7 @@ impl Trust {
             notary: Notary::new(link.world.id(), scheme),
             pin,
             trustees: None,
-            recovery: None,
+            histories: Histories::default(),
             checkpoints: Vec::from_iter(link.checkpoint),
             descent: Some(Descent::new(pin)),
         }
@@ -67,7 +67,14 @@ impl Trust {
         let [first, last] = [0, page.steps.len() - 1].map(|it| &page.steps[it].trustees);
         let signed = descent.checkpoints();
         let is_later = |it: &CheckpointId| signed.last().is_none_or(|last| it.round > last.round);
-        self.checkpoints.retain(|it| first.history == last.history && is_later(it));
+        let stands = |it: &CheckpointId| match self.histories.lineage(first.history) {
+            _ if first.history == last.history => true,
+            Lineage::Until(branch) => {
+                it.round <= branch.round && last.history == self.histories.latest()
+            }
+            _ => false,
+        };
+        self.checkpoints.retain(|it| stands(it) && is_later(it));
         self.checkpoints.splice(..0, signed.iter().copied());
         (self.pin, self.trustees) = (Pin::Trustees(last.mark()), Some(last.clone()));
         self.descent.take_if(|_| page.end.is_some() || bytes.len() < LEAST_PAGE_BYTES);
@@ -92,12 +99,15 @@ impl Trust {
         self.trustees.as_ref().map(|it| it.history).unwrap_or_default()
     }
 
-    /// The earliest history that has a position, if the latest recovery is enough to tell.
-    pub fn history_at(&self, position: Position) -> Option<HistoryId> {
-        match self.recovery.as_ref().map(|it| &it.terms).filter(|it| it.history == self.history()) {
-            Some(it) if it.position < position => Some(it.history),
-            last => Some(last.map_or(self.history(), |it| it.previous)).filter(|it| it.0 == 0),
-        }
+    /// The place of a position in the history that stands.
+    pub fn place(&self, position: Position, checksum: Option<u32>) -> Bookmark {
+        Bookmark { position, history: Some(self.histories.history_at(position)), checksum }
+    }
+
+    /// Whether it has heard of every recovery that leads to its trustees.
+    pub fn knows_its_history(&self) -> bool {
+        self.history() <= self.histories.latest()
+            && !matches!(self.histories.lineage(HistoryId(0)), Lineage::Unknown(_))
     }
 
     pub fn has_signed(&mut self, head: &SignedHead) -> bool {
@@ -116,6 +126,7 @@ impl Trust {
 
     /// Learns from a true ledger, unless that is older than what it knows.
     pub fn learn(&mut self, ledger: &Ledger) {
+        ledger.recoveries.iter().for_each(|it| self.histories.insert(&it.recovery));
         if self.trustees.as_ref().is_some_and(|it| it.history > ledger.history()) {
             return;
         }

@@ -1,11 +1,10 @@
 //! Reading the whole stream: choosing a checkpoint, fetching it, and replaying from there to the present.
 
-use murmuration_chain::block::Block;
+use murmuration_chain::histories::Lineage;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
-use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position, Round};
+use murmuration_chain::types::{CheckpointId, LedgerVersion, Offer, Position, Round};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
@@ -13,7 +12,6 @@ use super::directory::Fault;
 use super::download::Download;
 use super::follower::Follower;
 use super::inbox::Inbox;
-use super::outbox::Outbox;
 use super::reader::{Hands, Reader, Trouble};
 use super::trust::Trust;
 use super::{Ended, Reading, Start};
@@ -60,9 +58,13 @@ pub(super) struct Whole {
     course: u64,
 }
 
-fn history_at(ledger: &Ledger, position: Position) -> HistoryId {
-    let mut recoveries = ledger.recoveries.iter().map(|it| &it.recovery.terms);
-    recoveries.rfind(|it| it.position < position).map_or(HistoryId::default(), |it| it.history)
+/// Whether no recovery has given up the ledger's head.
+fn stands(ledger: &Ledger, trust: &Trust) -> bool {
+    match trust.histories.lineage(ledger.history()) {
+        Lineage::Latest => true,
+        Lineage::Until(branch) => ledger.head <= branch.round,
+        Lineage::Unknown(_) => false,
+    }
 }
 
 impl Whole {
@@ -81,18 +83,24 @@ impl Whole {
         matches!(self.start, Start::After(_))
     }
 
+    /// Learns from a true ledger, and checks that it and the reader are still in the history that stands.
+    fn vet(&mut self, trust: &mut Trust, ledger: &Ledger) -> Result<(), Trouble> {
+        trust.learn(ledger);
+        let place = self.cursor().map_or(Ok(()), |it| it.survives(&trust.histories));
+        let both = place.and(stands(ledger, trust).then_some(()).ok_or(Fault::Lacks.into()));
+        both.inspect_err(|_| (self.follower, self.stage) = (None, Stage::Choosing))
+    }
+
     /// Starts from a checkpoint whose hash is known to be true.
     fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
         if Ledger::version_needed(bytes) > LedgerVersion::NEWEST {
             return Err(Ended::TooOld.into());
         }
         let ledger = unpack(bytes).and_then(Ledger::validated)?;
-        let (position, history) = (ledger.position, history_at(&ledger, ledger.position));
+        self.vet(trust, &ledger)?;
+        let (position, history) = (ledger.position, trust.histories.history_at(ledger.position));
         let mut checksums =
             ledger.checkpoints().filter(|it| it.position == position).map(checksum_of_checkpoint);
-        if self.has_place() {
-            ledger.recoveries.iter().try_for_each(|it| self.cursor.survives(&it.recovery))?;
-        }
         if self.start == Start::Recent || self.awaited.is_some() {
             let checksum = checksums.next().filter(|_| position > Position(0));
             self.cursor.place = Bookmark { checksum, ..Bookmark::new(position, history) };
@@ -112,13 +120,12 @@ impl Whole {
             Some(awaited) => awaited.first = self.cursor.place,
             None => self.start = Start::After(self.cursor.place),
         }
-        trust.learn(&ledger);
         self.follower = Some(Follower::new(ledger, self.shared.clone()));
         (self.stage, self.course) = (Stage::Following, self.course + 1);
         Ok(())
     }
 
-    fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Trouble> {
+    fn advance(&mut self, Hands { trust, outbox, .. }: &mut Hands) -> Result<(), Trouble> {
         let follower = self.follower.as_mut().expect("the caller has looked");
         if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
             return Err(Ended::TooOld.into());
@@ -128,11 +135,9 @@ impl Whole {
             .inspect_err(|_| self.course += 1)
             .map_err(|(by, _)| Trouble::Liar(by))?;
         let ledger = follower.ledger.clone();
-        if self.has_place() {
-            ledger.recoveries.last().map(|it| self.cursor.survives(&it.recovery)).transpose()?;
-        }
+        self.vet(trust, &ledger)?;
         for block in &blocks {
-            let place = |position| place_of(&ledger, block, position);
+            let place = |position| trust.place(position, Some(checksum_of_block(block)));
             for it in Presence::of(block) {
                 self.cursor.pass(
                     place(it.position),
@@ -173,23 +178,13 @@ impl Whole {
     }
 }
 
-/// The place of a position in a block of this ledger's past.
-fn place_of(ledger: &Ledger, block: &Block, position: Position) -> Bookmark {
-    Bookmark {
-        position,
-        history: Some(history_at(ledger, position)),
-        checksum: Some(checksum_of_block(block)),
-    }
-}
-
 impl Reader for Whole {
     fn cursor(&self) -> Option<&Cursor> {
         self.has_place().then_some(&self.cursor)
     }
 
-    fn on_recovery(&mut self, trust: &mut Trust, Countersigned { terms, .. }: &Countersigned) {
-        let leads_there = |it: &Ledger| it.history() == terms.previous && it.head <= terms.after;
-        if self.ledger().is_some_and(|it| it.history() < terms.history && !leads_there(it)) {
+    fn on_recovery(&mut self, trust: &mut Trust) {
+        if self.ledger().is_none_or(|it| !stands(it, trust)) {
             (self.follower, self.stage) = (None, Stage::Choosing);
             trust.renew();
         }
@@ -325,12 +320,11 @@ impl Reader for Whole {
         while outcome.is_ok()
             && self.following().is_some_and(|it| it.has_work() && it.notary.spent_us < limit)
         {
-            outcome = self.advance(&mut hands.outbox);
+            outcome = self.advance(hands);
         }
         let has_ended = matches!(outcome, Err(Trouble::End(_)));
         let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
         let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
-        hands.trust.learn(&ledger);
         hands.outbox.on_rounds(ledger.head + 1..=ledger.head);
         if self.hand_out_snapshot(&ledger, &mut hands.inbox) {
             self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));

@@ -25,6 +25,7 @@ use murmuration_chain::block::Block;
 use murmuration_chain::client_event::{ClientEvent, Key, Void};
 use murmuration_chain::gate::Gate;
 use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
+use murmuration_chain::recovery::Countersigned;
 use murmuration_chain::topics::{SignedHead, Topics};
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Refused, Time, World};
@@ -75,7 +76,8 @@ pub struct Gateway {
     seed: [u8; 32],
     now: Time,
     gate: Gate,
-    standing: Bytes,
+    /// And the same as it is sent.
+    standing: (Standing, Bytes),
     heads: Heads,
     last_block: Option<Arc<Block>>,
     guests: BTreeMap<ConnectionId, Guest>,
@@ -108,7 +110,7 @@ impl Gateway {
             seed,
             now,
             gate: Gate::new(world),
-            standing: frame(&Reply::Standing(Box::default())),
+            standing: (Standing::default(), frame(&Reply::Standing(Box::default()))),
             heads: Heads::default(),
             last_block: None,
             guests: BTreeMap::new(),
@@ -136,16 +138,20 @@ impl Gateway {
             (now, member.gate, self.heads.delivered.max(member.head));
         self.uplink.per_s = member.budget_bytes_per_s as f64;
         member.standing.others.truncate(MAX_REFERRALS);
-        let standing = frame(&Reply::Standing(Box::new(member.standing)));
-        if std::mem::replace(&mut self.standing, standing.clone()) != standing {
-            self.send_to_all(|_, _| standing.clone());
-        }
+        self.announce(member.standing);
         (self.has_news, self.send_at) = (true, Some(now));
     }
 
     /// Takes each block that the member delivers, even an empty one.
     pub fn handle_block(&mut self, now: Time, block: &Arc<Block>) {
         (self.now, self.heads.delivered) = (now, self.heads.delivered.max(block.round()));
+        // A client that is ahead in the old history would take the rounds of the new one for lies.
+        if let Some(recovery) = Countersigned::of(&block.set) {
+            let mut standing =
+                Standing { history: recovery.terms.history, ..self.standing.0.clone() };
+            standing.recoveries.push(recovery);
+            self.announce(standing);
+        }
         let before = self.last_block.replace(block.clone());
         self.beat_bytes += match self.guests.is_empty() {
             true => block.parcel_bytes(),
@@ -241,6 +247,13 @@ impl Gateway {
             of_topics,
             budget_bytes_per_s,
             ..self.stats
+        }
+    }
+
+    fn announce(&mut self, standing: Standing) {
+        let bytes = frame(&Reply::Standing(Box::new(standing.clone())));
+        if std::mem::replace(&mut self.standing, (standing, bytes.clone())).1 != bytes {
+            self.send_to_all(|_, _| bytes.clone());
         }
     }
 
@@ -341,7 +354,7 @@ impl Gateway {
         (guest.player, guest.topics) = (Some((hello.client, validity)), topics);
         guest.news_bytes_per_s = TOPICS_BYTES_PER_S;
         // One that is turned away still learns where else to go.
-        self.send(id, self.standing.clone());
+        self.send(id, self.standing.1.clone());
         self.has_room().then_some(()).ok_or(Refusal::Full)?;
         self.send(id, frame(&Reply::Head(self.guests[&id].claim(&self.heads))));
         Ok(())

@@ -4,5 +4,6 @@ mod crowds;
 mod hostile;
 mod publishing;
 mod reading;
+mod recoveries;
 mod topics;
 mod town;

@@ -135,7 +135,7 @@ impl House {
         let (status, histories) = (self.peer.status(now), self.peer.histories());
         let standing = Standing {
             history: status.history,
-            recovery: histories.get(histories.latest()).cloned(),
+            recoveries: histories.all().cloned().collect(),
             oldest: self.oldest,
             snapshot: status.sealed_snapshot,
             others: self

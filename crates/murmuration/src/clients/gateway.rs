@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use murmuration_chain::client_event::Key;
 use murmuration_chain::topics::SignedHead;
@@ -21,6 +21,7 @@ use super::pipe::{Arrival, Outlet, outlet};
 use crate::disk::secret_file::write_whole;
 use crate::net::forwarder::{Forwarder, Leases};
 use crate::net::reach::{Opener, RENEW_EVERY};
+use crate::net::{CHECK_ADDRESS_EVERY, Locator};
 use crate::node::State;
 use crate::publishing::{Request, carry};
 use crate::{
@@ -46,6 +47,8 @@ pub(crate) struct Handle {
     news: mpsc::Sender<News>,
     /// Where it listens on the machine's own network.
     own: SocketAddr,
+    /// Present if the machine's address in that can change.
+    locator: Option<Locator>,
     /// What it was told to give out, and else the port that the router has opened.
     told: Option<Address>,
     opened: Mutex<Option<SocketAddr>>,
@@ -58,7 +61,7 @@ pub(crate) struct Bound(Door, mpsc::Receiver<News>, Opener);
 /// Takes the gateway's ports, if the peer is to have one. Links name the port, so it is kept for the next run.
 pub(crate) fn bind(
     options: &Options,
-    (me, own): (PeerId, SocketAddr),
+    (me, own, locator): (PeerId, SocketAddr, Option<Locator>),
     leases: &Leases,
 ) -> Result<Option<(Handle, Bound)>, StartError> {
     let Some(addr) = options.gateway else { return Ok(None) };
@@ -80,13 +83,19 @@ pub(crate) fn bind(
         Forwarder::for_host(me, options.data_dir.join("gateway-ports"), leases.clone())?;
     let own = SocketAddr::new(if addr.ip().is_unspecified() { own.ip() } else { addr.ip() }, port);
     let ((news, queued), (opened, stats)) = (mpsc::channel(QUEUED_NEWS), Default::default());
-    let handle = Handle { news, own, told: options.gateway_address.clone(), opened, stats };
+    let locator = locator.filter(|_| addr.ip().is_unspecified());
+    let handle =
+        Handle { news, own, locator, told: options.gateway_address.clone(), opened, stats };
     Ok(Some((handle, Bound(door, queued, Opener::for_gateway(options, forwarder)))))
 }
 
 impl Handle {
     pub fn tell(&self, news: News) {
         _ = self.news.try_send(news);
+    }
+
+    fn own(&self) -> SocketAddr {
+        self.locator.map_or(self.own, |it| (it.own().ip(), self.own.port()).into())
     }
 
     /// What clients should dial, if the member gives out this address of its own.
@@ -121,7 +130,7 @@ impl Node {
         let own = self.gateway();
         // Not every router lets its own network in by the outside address.
         let inside =
-            self.state.gateway.iter().filter(|it| it.told.is_none()).map(|it| it.own.into());
+            self.state.gateway.iter().filter(|it| it.told.is_none()).map(|it| it.own().into());
         let mut all = Vec::from_iter(own.into_iter().chain(inside).chain(others));
         all.dedup();
         all
@@ -180,12 +189,16 @@ impl Running {
     }
 }
 
+/// Asks the router again from time to time, and whenever the member's own address has changed.
 async fn keep_port_open(state: Arc<State>, opener: Opener) {
     while let Some(gateway) = state.gateway.as_ref().filter(|_| opener.has_work()) {
-        if let (_, Some(opened)) = opener.open(gateway.own).await {
-            *lock(&gateway.opened) = Some(opened);
+        let whereabouts = || (gateway.own(), lock(&state.peer).status(state.now()).contact.addr);
+        let (before, asked) = (whereabouts(), Instant::now());
+        let opened = opener.open(before.0).await.1;
+        *lock(&gateway.opened) = opened;
+        while whereabouts() == before && asked.elapsed() < RENEW_EVERY {
+            tokio::time::sleep(CHECK_ADDRESS_EVERY).await;
         }
-        tokio::time::sleep(RENEW_EVERY).await;
     }
 }
 

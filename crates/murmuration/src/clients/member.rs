@@ -48,7 +48,7 @@ pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
     let (status, histories) = (peer.status(state.now()), peer.histories());
     let standing = Standing {
         history: status.history,
-        recovery: histories.get(histories.latest()).cloned(),
+        recoveries: histories.all().cloned().collect(),
         oldest,
         snapshot: held.iter().map(|it| it.offer()).rfind(|it| peer.sealed_snapshots().contains(it)),
         others: other_gateways(&peer),

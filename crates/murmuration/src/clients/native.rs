@@ -68,7 +68,7 @@ impl Client {
     }
 
     /// Publishes an event under the client's own key, after those of earlier calls. It waits for up to 30 s while
-    /// the client is not live. Calls with the same idempotency key make one event, for ten minutes.
+    /// the client is not live. Calls with the same idempotency key make one event, [within limits](client::Client::publish).
     pub fn publish(
         &self,
         post: impl Into<Post>,
