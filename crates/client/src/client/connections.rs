@@ -26,6 +26,11 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// A dial that takes longer is joined by another.
 const DIAL_HEAD_START: Duration = Duration::from_millis(400);
 const MAX_CONNECTIONS: usize = 6;
+/// A client stops looking for a nearer gateway once its round trip is this short, as it is within a region.
+const NEAR: Duration = Duration::from_millis(60);
+/// Until then it tries another this often: so many at the first pace, and the rest at the second.
+const SCOUTING: (u32, Duration, Duration) =
+    (12, Duration::from_millis(500), Duration::from_secs(60));
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
@@ -34,7 +39,9 @@ pub(super) struct Connection {
     pub frames: Frames,
     pub heard: Time,
     pub received: u64,
-    pub is_greeted: bool,
+    /// When the client said hello, and how long the answer took.
+    pub greeted: Option<Time>,
+    pub round_trip: Duration,
     pub standing: Standing,
     /// It is ready once it has named one.
     pub head: Option<Round>,
@@ -81,6 +88,8 @@ pub(super) struct Connections {
     /// How often the two have changed places since a wait last ended well.
     swaps: u32,
     dials: u64,
+    /// How many gateways it has tried for being nearer, and when it may try the next.
+    scouts: (u32, Time),
     pub moves: u64,
     pub last_fault: Option<(Address, Fault)>,
     pub outputs: VecDeque<Output>,
@@ -88,8 +97,9 @@ pub(super) struct Connections {
 
 impl Connections {
     pub fn new(directory: Directory) -> Self {
-        let (all, serving, watch, swaps, dials, moves, last_fault, outputs) = Default::default();
-        Self { directory, all, serving, watch, swaps, dials, moves, last_fault, outputs }
+        let (all, serving, watch, swaps, dials, scouts, moves, last_fault, outputs) =
+            Default::default();
+        Self { directory, all, serving, watch, swaps, dials, scouts, moves, last_fault, outputs }
     }
 
     pub fn get(&mut self, id: ConnectionId) -> Option<&mut Connection> {
@@ -150,8 +160,8 @@ impl Connections {
         }));
         faults.into_iter().for_each(|(id, fault)| self.leave(now, id, fault));
         while self.ready().count() > 2 {
-            let spare =
-                self.ready().filter(|it| Some(it.id) != self.serving).last().map(|it| it.id);
+            let others = self.ready().filter(|it| Some(it.id) != self.serving);
+            let spare = others.max_by_key(|it| (it.strikes, it.round_trip)).map(|it| it.id);
             spare.and_then(|id| self.close(id));
         }
         let counts =
@@ -166,8 +176,41 @@ impl Connections {
         self.serving = self.serving.or(self.standby().map(|it| it.id));
     }
 
+    /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
+    pub fn draw_nearer(&mut self, now: Time) {
+        let Some(far) = self.server().map(|it| it.round_trip).filter(|&it| it > NEAR) else {
+            return;
+        };
+        let is_better = |it: &&Connection| {
+            it.round_trip < far * 2 / 3
+                && it.strikes == 0
+                && self.directory.is_blameless(&it.address)
+        };
+        if let Some(id) = self.standby().filter(is_better).map(|it| it.id) {
+            self.move_to(id);
+        } else if now >= self.scouts.1
+            && self.all.len() < MAX_CONNECTIONS
+            && let Some(address) = self.directory.pick_untried()
+        {
+            let count = self.scouts.0 + 1;
+            self.scouts = (count, now + if count < SCOUTING.0 { SCOUTING.1 } else { SCOUTING.2 });
+            self.dial(now, address);
+        }
+    }
+
+    /// Returns the gateway that has served it so far.
+    fn move_to(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let old = self.serving.replace(id)?;
+        self.moves += 1;
+        self.send(old, &Request::StandBy);
+        let old = self.get(old)?;
+        old.follows = None;
+        Some(old)
+    }
+
     fn dial(&mut self, now: Time, address: Address) {
         self.dials += 1;
+        self.directory.note_dial(&address);
         let id = ConnectionId(self.dials);
         self.outputs.push_back(Output::Dial(id, address.clone()));
         self.all.push(Connection {
@@ -176,7 +219,8 @@ impl Connections {
             frames: Frames::default(),
             heard: now,
             received: 0,
-            is_greeted: false,
+            greeted: None,
+            round_trip: Duration::ZERO,
             standing: Standing::default(),
             head: None,
             last_proof: None,
@@ -224,15 +268,10 @@ impl Connections {
     }
 
     fn swap(&mut self, now: Time) {
-        let (Some(old), Some((new, claim))) =
-            (self.serving, self.standby().map(|it| (it.id, it.head)))
-        else {
-            return;
-        };
-        (self.serving, self.swaps, self.moves) = (Some(new), self.swaps + 1, self.moves + 1);
-        self.send(old, &Request::StandBy);
-        let Some(server) = self.get(old) else { return };
-        server.follows = None;
+        let Some((new, claim)) = self.standby().map(|it| (it.id, it.head)) else { return };
+        self.swaps += 1;
+        let Some(server) = self.move_to(new) else { return };
+        let old = server.id;
         // One that claims more than the other has failed by its own word. One that is in the middle of a message
         // may only have a slow client.
         let is_boaster = server.head > claim && server.frames.is_empty();

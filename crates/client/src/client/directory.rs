@@ -47,18 +47,27 @@ struct Entry {
     fault: Option<Fault>,
     lacks: bool,
     due: Time,
+    is_tried: bool,
 }
 
 pub(super) struct Directory {
     entries: Vec<Entry>,
-    pub rng: Rng,
+    rng: Rng,
     has_been_served: bool,
 }
 
 impl Entry {
     fn new(address: &Address, referrer: Option<&Address>) -> Self {
-        let (failures, fault, lacks, due) = Default::default();
-        Self { address: address.clone(), referrer: referrer.cloned(), failures, fault, lacks, due }
+        let (failures, fault, lacks, due, is_tried) = Default::default();
+        Self {
+            address: address.clone(),
+            referrer: referrer.cloned(),
+            failures,
+            fault,
+            lacks,
+            due,
+            is_tried,
+        }
     }
 }
 
@@ -98,6 +107,20 @@ impl Directory {
         let fewest = due.clone().map(|it| it.failures).min()?;
         let best = Vec::from_iter(due.filter(|it| it.failures == fewest));
         self.rng.choice(best).map(|it| it.address.clone())
+    }
+
+    /// A gateway that has never been dialled.
+    pub fn pick_untried(&mut self) -> Option<Address> {
+        let untried = Vec::from_iter(self.entries.iter().filter(|it| !it.is_tried));
+        self.rng.choice(untried).map(|it| it.address.clone())
+    }
+
+    pub fn note_dial(&mut self, address: &Address) {
+        self.entry(address).into_iter().for_each(|it| it.is_tried = true);
+    }
+
+    pub fn is_blameless(&self, address: &Address) -> bool {
+        self.entries.iter().any(|it| it.address == *address && it.failures == 0)
     }
 
     pub fn blame(&mut self, now: Time, address: &Address, fault: Fault) {

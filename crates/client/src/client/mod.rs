@@ -177,6 +177,9 @@ impl Client {
         self.connections.keep_up(now, needs.head);
         self.connections.watch(now, &needs, self.link.world.round());
         self.review_phase(&needs);
+        if self.phase == Phase::Live {
+            self.connections.draw_nearer(now);
+        }
         let history = self.reader.ledger().map_or(self.hands.trust.history(), |it| it.history());
         let history = (self.phase == Phase::Live).then_some(history);
         self.hands.outbox.work(now, history, self.reader.ledger(), &mut self.connections);
@@ -301,8 +304,8 @@ impl Client {
         let is_server = self.connections.server().is_some_and(|it| it.id == id);
         let connection = self.connections.get(id).expect("the caller has found it");
         match &mut reply {
-            Reply::Challenge(VERSION, challenge) if !connection.is_greeted => {
-                connection.is_greeted = true;
+            Reply::Challenge(VERSION, challenge) if connection.greeted.is_none() => {
+                connection.greeted = Some(self.now);
                 let hello = Hello::new(&self.link.pass, &self.identity, challenge);
                 self.connections.send(id, &Request::Hello(Box::new(hello), self.topics.clone()));
             }
@@ -312,7 +315,11 @@ impl Client {
             Reply::NotCarried(key, why) => {
                 self.hands.outbox.on_not_carried(self.now, id, *key, *why)
             }
-            Reply::Head(round) => connection.head = Some(*round),
+            Reply::Head(round) => {
+                if connection.head.replace(*round).is_none() {
+                    connection.round_trip = self.now.since(connection.greeted.ok_or(Malformed)?);
+                }
+            }
             Reply::Standing(standing) => self.on_standing(id, std::mem::take(standing))?,
             Reply::Round(round) => {
                 if round.proof.as_ref().is_some_and(|it| pack(it).len() > MAX_DATAGRAM_BYTES) {

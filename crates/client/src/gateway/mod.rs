@@ -35,8 +35,8 @@ use self::guest::{Guest, Heads};
 pub use self::interface::{Found, Member, Output, Stats, Want};
 use self::store::{Name, Store};
 use crate::wire::{
-    BEAT, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Refusal, Reply, Request, VERSION,
-    frame,
+    BEAT, Hello, MAX_FETCHES, MAX_REFERRALS, MAX_REQUEST_BYTES, Refusal, Reply, Request, Standing,
+    VERSION, frame,
 };
 use crate::{ConnectionId, Pass};
 

@@ -82,3 +82,16 @@ fn connections_are_bounded_and_the_silent_and_the_noisy_are_dropped() {
     town.houses[0].gateway.handle_bytes(town.now, noisy, &frame(&Request::Ack(0)).repeat(10_000));
     assert_eq!(town.houses[0].gateway.stats().connections, 0);
 }
+
+#[test]
+fn clients_settle_on_the_nearest_gateway_and_miss_nothing_on_the_way() {
+    let mut town = Town::of(8);
+    town.near = Some(5);
+    let (whole, of_ore) =
+        (town.join_from_the_beginning(), town.join_for_ore(Start::After(Position(0).into())));
+    town.chatter(10.0, 10);
+    town.run(1.0);
+    assert_eq!([town.server_of(whole), town.server_of(of_ore)], [5, 5]);
+    assert_eq!(town.players[whole].events(), town.houses[0].events);
+    assert_eq!(town.players[of_ore].events(), town.events_of_ore());
+}

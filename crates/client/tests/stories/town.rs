@@ -61,6 +61,8 @@ pub struct Town {
     pub players: Vec<Player>,
     /// Changes the bytes of either direction.
     pub noise: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
+    /// The house that clients reach with no delay.
+    pub near: Option<usize>,
     shared: Shared,
     /// By the gateway's number for each: the player, its own number, and the house.
     connections: BTreeMap<ConnectionId, (usize, ConnectionId, usize)>,
@@ -158,6 +160,7 @@ impl Town {
             houses: Vec::new(),
             players: Vec::new(),
             noise: None,
+            near: None,
             shared: Shared::unshared(Scheme::Insecure),
             connections: BTreeMap::new(),
             datagrams: Vec::new(),
@@ -273,7 +276,13 @@ impl Town {
                     house.peer.handle_datagram(self.now, from, &bytes);
                 }
             }
-            while let Some((_, flight)) = self.flights.pop_front_if(|it| it.0 <= self.now) {
+            let is_due = |(at, Flight::Up(id, _) | Flight::Down(id, _)): &(Time, Flight)| {
+                *at <= self.now
+                    || self.connections.get(id).is_some_and(|it| Some(it.2) == self.near)
+            };
+            let due;
+            (due, self.flights) = std::mem::take(&mut self.flights).into_iter().partition(is_due);
+            for (_, flight) in due {
                 self.land(flight);
             }
             (0..self.houses.len()).for_each(|it| self.run_house(it));
