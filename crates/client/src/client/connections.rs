@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use murmuration_chain::params::WINDOW;
+use murmuration_chain::params::{QUIET_BATCH, WINDOW};
 use murmuration_chain::sum::Sum;
 use murmuration_chain::types::{Round, Time};
 
@@ -153,6 +153,8 @@ impl Connections {
         let faults = Vec::from_iter(self.all.iter().filter_map(|it| match it.head {
             _ if now.since(it.heard) > LONGEST_SILENCE => Some((it.id, Fault::Unreachable)),
             None if now.since(it.dialled) > 2 * LONGEST_SILENCE => Some((it.id, Fault::Stalled)),
+            // A gateway that had no client of topics needs a moment to get signed heads.
+            _ if now.since(it.dialled) < LONGEST_SILENCE => None,
             Some(its) if its + 4 * WINDOW < head && Some(it.id) != self.serving => {
                 Some((it.id, Fault::Stalled))
             }
@@ -177,12 +179,13 @@ impl Connections {
     }
 
     /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
-    pub fn draw_nearer(&mut self, now: Time) {
+    pub fn draw_nearer(&mut self, now: Time, head: Round) {
         let Some(far) = self.server().map(|it| it.round_trip).filter(|&it| it > NEAR) else {
             return;
         };
         let is_better = |it: &&Connection| {
             it.round_trip < far * 2 / 3
+                && it.head >= Some(head - QUIET_BATCH)
                 && it.strikes == 0
                 && self.directory.is_blameless(&it.address)
         };

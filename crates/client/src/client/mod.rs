@@ -178,7 +178,7 @@ impl Client {
         self.connections.watch(now, &needs, self.link.world.round());
         self.review_phase(&needs);
         if self.phase == Phase::Live {
-            self.connections.draw_nearer(now);
+            self.connections.draw_nearer(now, needs.head);
         }
         let history = self.reader.ledger().map_or(self.hands.trust.history(), |it| it.history());
         let history = (self.phase == Phase::Live).then_some(history);
