@@ -56,7 +56,7 @@ mod world;
 pub use bytes::Bytes;
 pub use murmuration_client::gateway::Stats as GatewayStats;
 pub use murmuration_client::showdown::{
-    MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown,
+    BadTerms, MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown,
 };
 pub use murmuration_client::{
     Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
@@ -111,6 +111,10 @@ pub mod client {
 
     pub use crate::clients::dial::Transports;
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+struct ClientsGuide;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/embedding.md")]
