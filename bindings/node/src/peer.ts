@@ -11,6 +11,7 @@ export interface Settings {
   /** How many times the owner has changed them. */
   revision: number;
   certified: boolean;
+  clientsReadOnly: boolean;
   publisherBytesPerS: number;
   capacityBytesPerS: number;
   liarsPercent: number;
@@ -89,6 +90,10 @@ export interface PeerOptions extends Abortable {
   noPortMapping?: boolean;
   /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
   searchLan?: boolean;
+  /** Serve browsers and other clients on this UDP and TCP address, such as "0.0.0.0:0". */
+  gateway?: string;
+  /** What clients should dial, if a forwarded port or a proxy stands in front of `gateway`. */
+  gatewayAddress?: string;
   /** The owner's certificate for this peer's key, if the world asks for one. */
   certificate?: string;
   /** How much log to keep. 1 GiB by default. */
@@ -182,6 +187,11 @@ export class Peer implements AsyncDisposable {
     return (await this.#call({ call: "ticket" })).ok;
   }
 
+  /** A string with which a client can join, unless this peer knows of no gateway. */
+  async link(): Promise<string | null> {
+    return (await this.#call({ call: "link" })).ok;
+  }
+
   /** The present state, and then each change, until `signal` or the peer's stop. A slow reader skips some. */
   async *states(signal?: AbortSignal): AsyncGenerator<State, void> {
     try {
@@ -212,13 +222,13 @@ export class Peer implements AsyncDisposable {
    * Give a `key` of your own if the call might be repeated after this program restarts. If `signal` ends
    * the wait, the event is still on its way, so the call throws `Unknown` with its key.
    */
-  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string }) = {}): Promise<Receipt> {
-    const { key, signal } = typeof how === "string" ? { key: how, signal: undefined } : how;
+  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string; topic?: string }) = {}): Promise<Receipt> {
+    const { key, topic, signal } = typeof how === "string" ? { key: how, topic: undefined, signal: undefined } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     const keyed = { key: key ?? this.#nextKey(), is_key_new: key === undefined };
     try {
-      return (await this.#call({ call: "publish", ...keyed }, { data, signal })).ok;
+      return (await this.#call({ call: "publish", topic, ...keyed }, { data, signal })).ok;
     } catch (error) {
       if (error !== signal?.reason) throw error;
       const unknown = new Unknown("unknown", "the wait was aborted, and the event is still on its way");

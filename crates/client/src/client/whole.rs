@@ -1,10 +1,10 @@
 //! Reading the whole stream: choosing a checkpoint, fetching it, and replaying from there to the present.
 
-use murmuration_chain::block::Block;
+use murmuration_chain::histories::Lineage;
 use murmuration_chain::ledger::Ledger;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::types::codec::unpack;
-use murmuration_chain::types::{CheckpointId, HistoryId, LedgerVersion, Offer, Position};
+use murmuration_chain::types::{CheckpointId, LedgerVersion, Offer, Position, Round};
 
 use super::connections::Needs;
 use super::cursor::Cursor;
@@ -12,8 +12,9 @@ use super::directory::Fault;
 use super::download::Download;
 use super::follower::Follower;
 use super::inbox::Inbox;
+use super::reader::{Hands, Reader, Trouble};
 use super::trust::Trust;
-use super::{Ended, Reading, Start, Trouble};
+use super::{Ended, Reading, Start};
 use crate::stream::Moment;
 use crate::stream::bookmark::{checksum_of_block, checksum_of_checkpoint};
 use crate::wire::{Object, Reply, Request, Standing};
@@ -52,14 +53,18 @@ pub(super) struct Whole {
     follower: Option<Follower>,
     /// The serving gateway lacks the follower's next round.
     is_stranded: bool,
-    pub cursor: Cursor,
+    cursor: Cursor,
     awaited: Option<Awaited>,
     course: u64,
 }
 
-fn history_at(ledger: &Ledger, position: Position) -> HistoryId {
-    let mut recoveries = ledger.recoveries.iter().map(|it| &it.recovery.terms);
-    recoveries.rfind(|it| it.position < position).map_or(HistoryId::default(), |it| it.history)
+/// Whether no recovery has given up the ledger's head.
+fn stands(ledger: &Ledger, trust: &Trust) -> bool {
+    match trust.histories.lineage(ledger.history()) {
+        Lineage::Latest => true,
+        Lineage::Until(branch) => ledger.head <= branch.round,
+        Lineage::Unknown(_) => false,
+    }
 }
 
 impl Whole {
@@ -69,20 +74,132 @@ impl Whole {
         Self { start, stage, shared, round_ms, follower, is_stranded, cursor, awaited, course }
     }
 
-    pub fn restart(&mut self, start: Start) {
-        *self =
-            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
-    }
-
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.follower.as_ref().map(|it| &*it.ledger)
-    }
-
     fn following(&self) -> Option<&Follower> {
         self.follower.as_ref().filter(|_| matches!(self.stage, Stage::Following))
     }
 
-    pub fn needs(&self) -> Needs {
+    /// Whether the reader has been handed anything, or has a place of its own.
+    fn has_place(&self) -> bool {
+        matches!(self.start, Start::After(_))
+    }
+
+    /// Learns from a true ledger, and checks that it and the reader are still in the history that stands.
+    fn vet(&mut self, trust: &mut Trust, ledger: &Ledger) -> Result<(), Trouble> {
+        trust.learn(ledger);
+        let place = self.cursor().map_or(Ok(()), |it| it.survives(&trust.histories));
+        let both = place.and(stands(ledger, trust).then_some(()).ok_or(Fault::Lacks.into()));
+        both.inspect_err(|_| (self.follower, self.stage) = (None, Stage::Choosing))
+    }
+
+    /// Starts from a checkpoint whose hash is known to be true.
+    fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
+        if Ledger::version_needed(bytes) > LedgerVersion::NEWEST {
+            return Err(Ended::TooOld.into());
+        }
+        let ledger = unpack(bytes).and_then(Ledger::validated)?;
+        self.vet(trust, &ledger)?;
+        let (position, history) = (ledger.position, trust.histories.history_at(ledger.position));
+        let mut checksums =
+            ledger.checkpoints().filter(|it| it.position == position).map(checksum_of_checkpoint);
+        if self.start == Start::Recent || self.awaited.is_some() {
+            let checksum = checksums.next().filter(|_| position > Position(0));
+            self.cursor.place = Bookmark { checksum, ..Bookmark::new(position, history) };
+        }
+        drop(checksums);
+        // Nobody retains the rounds after the snapshot.
+        if self.awaited.take_if(|it| it.offer.position < position).is_some() {
+            self.cursor.place = Bookmark::default();
+        }
+        self.cursor.skip_to(position, history);
+        // A member whose log begins at a checkpoint hands out that one's checksum.
+        let Bookmark { position: own, checksum, .. } = self.cursor.place;
+        let mut there = trust.checkpoints.iter().filter(|it| it.position == own);
+        self.cursor.is_unconfirmed &=
+            position < own && !there.any(|&it| Some(checksum_of_checkpoint(it)) == checksum);
+        match &mut self.awaited {
+            Some(awaited) => awaited.first = self.cursor.place,
+            None => self.start = Start::After(self.cursor.place),
+        }
+        self.follower = Some(Follower::new(ledger, self.shared.clone()));
+        (self.stage, self.course) = (Stage::Following, self.course + 1);
+        Ok(())
+    }
+
+    fn advance(&mut self, Hands { trust, outbox, .. }: &mut Hands) -> Result<(), Trouble> {
+        let follower = self.follower.as_mut().expect("the caller has looked");
+        if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
+            return Err(Ended::TooOld.into());
+        }
+        let blocks = follower
+            .advance()
+            .inspect_err(|_| self.course += 1)
+            .map_err(|(by, _)| Trouble::Liar(by))?;
+        let ledger = follower.ledger.clone();
+        self.vet(trust, &ledger)?;
+        for block in &blocks {
+            let place = |position| trust.place(position, Some(checksum_of_block(block)));
+            for it in Presence::of(block) {
+                self.cursor.pass(
+                    place(it.position),
+                    Moment::of(block, it.timestamp),
+                    Delivery::Presence(it),
+                )?;
+            }
+            for (it, &key) in block.events().iter().zip(block.keys.iter()) {
+                outbox.on_event(it, key, place(it.position));
+                let moment = Moment::of(block, it.id.timestamp);
+                self.cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
+            }
+            outbox.on_rounds(block.round()..=block.round());
+        }
+        if let Some(awaited) = &mut self.awaited {
+            awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
+            awaited.held_bytes += blocks.iter().map(|it| it.parcel_bytes()).sum::<usize>();
+            if awaited.held_bytes > MAX_HELD_BYTES {
+                self.restart(self.start);
+                return Err(Fault::Stalled.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false while a snapshot is still awaited.
+    fn hand_out_snapshot(&mut self, ledger: &Ledger, inbox: &mut Inbox) -> bool {
+        let Some(awaited) = &mut self.awaited else { return true };
+        awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
+        let Some(bytes) = awaited.download.whole() else { return false };
+        let count =
+            self.cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
+        let before = Vec::from_iter(self.cursor.items.drain(..count));
+        let place = before.last().map_or(awaited.first, |it| it.place);
+        inbox.push(Reading::Snapshot { place, bytes, before });
+        (self.awaited, self.start) = (None, Start::After(place));
+        true
+    }
+}
+
+impl Reader for Whole {
+    fn cursor(&self) -> Option<&Cursor> {
+        self.has_place().then_some(&self.cursor)
+    }
+
+    fn on_recovery(&mut self, trust: &mut Trust) {
+        if self.ledger().is_none_or(|it| !stands(it, trust)) {
+            (self.follower, self.stage) = (None, Stage::Choosing);
+            trust.renew();
+        }
+    }
+
+    fn ledger(&self) -> Option<&Ledger> {
+        self.follower.as_ref().map(|it| &*it.ledger)
+    }
+
+    fn restart(&mut self, start: Start) {
+        *self =
+            Self { course: self.course, ..Self::new(start, self.shared.clone(), self.round_ms) };
+    }
+
+    fn needs(&self) -> Needs {
         let mut objects = Vec::new();
         if let Stage::Fetching(id, download) = &self.stage {
             objects.extend(
@@ -95,6 +212,7 @@ impl Whole {
         }
         let follower = self.following();
         Needs {
+            unproved: Round(0),
             objects,
             follow: follower.map(|it| Request::Follow(it.next())),
             course: self.course,
@@ -105,18 +223,7 @@ impl Whole {
         }
     }
 
-    /// The ledger is of a history that was given up.
-    pub fn drop_ledger(&mut self) {
-        (self.follower, self.stage) = (None, Stage::Choosing);
-    }
-
-    /// Whether the reader has been handed anything, or has a place of its own.
-    pub fn has_place(&self) -> bool {
-        matches!(self.start, Start::After(_))
-    }
-
-    /// Another gateway serves it now, which need not have the snapshot that the last one named.
-    pub fn on_move(&mut self, standing: &Standing) {
+    fn on_move(&mut self, standing: &Standing) {
         if self
             .awaited
             .as_ref()
@@ -126,8 +233,7 @@ impl Whole {
         }
     }
 
-    /// Decides where to go on from, if that is open. It loses events only if no other gateway can help.
-    pub fn choose(
+    fn choose(
         &mut self,
         trust: &Trust,
         standing: &Standing,
@@ -153,27 +259,22 @@ impl Whole {
             (Start::Snapshot(_), _) => return Err(Fault::Lacks.into()),
         };
         let head = self.ledger().map(|it| it.head);
-        let is_of_use = |it: &&CheckpointId| it.round >= standing.oldest && Some(it.round) > head;
-        let mut retained = trust.checkpoints.iter().filter(is_of_use);
-        // A place is compared with the block that has its position.
-        let before =
-            retained.clone().rfind(|it| self.cursor.is_unconfirmed && it.position < target);
-        let best = before.or(retained.clone().rfind(|it| it.position <= target));
+        let least = standing.oldest.max(head.map_or(Round(0), |it| it + 1));
+        let best = trust.checkpoint_for(target, self.cursor.is_unconfirmed, least);
         if !is_stranded
-            && head.is_some_and(|head| best.is_none_or(|it| it.round <= head + JUMP_ROUNDS))
+            && head.is_some_and(|head| best.ok().is_none_or(|it| it.round <= head + JUMP_ROUNDS))
         {
             (self.stage, self.course) = (Stage::Following, self.course + 1);
         } else {
-            let id = *best.or(retained.next().filter(|_| is_last_hope)).ok_or(Fault::Lacks)?;
+            let id = best.or_else(|first| first.filter(|_| is_last_hope).ok_or(Fault::Lacks))?;
             self.stage = Stage::Fetching(id, Download::new(id.hash));
         }
         Ok(())
     }
 
-    /// Takes what the serving gateway has sent, or a round from any. Returns whether it was an object that it needed.
-    pub fn take(
+    fn take(
         &mut self,
-        trust: &mut Trust,
+        hands: &mut Hands,
         from: ConnectionId,
         reply: Reply,
     ) -> Result<bool, Trouble> {
@@ -208,143 +309,39 @@ impl Whole {
         if let Stage::Fetching(_, download) = &self.stage
             && let Some(bytes) = download.whole()
         {
-            self.begin(trust, &bytes)?;
+            self.begin(&mut hands.trust, &bytes)?;
         }
         Ok(is_new)
     }
 
-    /// Starts from a checkpoint whose hash is known to be true.
-    fn begin(&mut self, trust: &mut Trust, bytes: &[u8]) -> Result<(), Trouble> {
-        if Ledger::version_needed(bytes) > LedgerVersion::NEWEST {
-            return Err(Ended::TooOld.into());
-        }
-        let ledger = unpack(bytes).and_then(Ledger::validated)?;
-        let (position, history) = (ledger.position, history_at(&ledger, ledger.position));
-        let mut checksums =
-            ledger.checkpoints().filter(|it| it.position == position).map(checksum_of_checkpoint);
-        if self.has_place() {
-            ledger.recoveries.iter().try_for_each(|it| self.cursor.survives(&it.recovery))?;
-        }
-        if self.start == Start::Recent || self.awaited.is_some() {
-            let checksum = checksums.next().filter(|_| position > Position(0));
-            self.cursor.place = Bookmark { checksum, ..Bookmark::new(position, history) };
-        }
-        drop(checksums);
-        // Nobody retains the rounds after the snapshot.
-        if self.awaited.take_if(|it| it.offer.position < position).is_some() {
-            self.cursor.place = Bookmark::default();
-        }
-        self.cursor.skip_to(position, history);
-        // A member whose log begins at a checkpoint hands out that one's checksum.
-        let Bookmark { position: own, checksum, .. } = self.cursor.place;
-        let mut there = trust.checkpoints.iter().filter(|it| it.position == own);
-        self.cursor.is_unconfirmed &=
-            position < own && !there.any(|&it| Some(checksum_of_checkpoint(it)) == checksum);
-        match &mut self.awaited {
-            Some(awaited) => awaited.first = self.cursor.place,
-            None => self.start = Start::After(self.cursor.place),
-        }
-        trust.learn(&ledger);
-        self.follower = Some(Follower::new(ledger, self.shared.clone()));
-        (self.stage, self.course) = (Stage::Following, self.course + 1);
-        Ok(())
-    }
-
-    /// Checks a slice of the rounds that wait, and hands out what that proves. `on_block` sees each new ledger.
-    pub fn work(
-        &mut self,
-        trust: &mut Trust,
-        inbox: &mut Inbox,
-        mut on_blocks: impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
-    ) -> Result<(), Trouble> {
+    fn work(&mut self, hands: &mut Hands) -> Result<(), Trouble> {
         let mut outcome = Ok(());
         let limit = self.following().map_or(0, |it| it.notary.spent_us) + SLICE_US;
         while outcome.is_ok()
             && self.following().is_some_and(|it| it.has_work() && it.notary.spent_us < limit)
         {
-            outcome = self.advance(&mut on_blocks);
+            outcome = self.advance(hands);
         }
         let has_ended = matches!(outcome, Err(Trouble::End(_)));
         let Some(follower) = self.following().filter(|_| !has_ended) else { return outcome };
         let (ledger, has_work) = (follower.ledger.clone(), follower.has_work());
-        trust.learn(&ledger);
-        if self.hand_out_snapshot(&ledger, inbox) {
+        hands.outbox.on_rounds(ledger.head + 1..=ledger.head);
+        if self.hand_out_snapshot(&ledger, &mut hands.inbox) {
             self.cursor.reach(ledger.position, Moment::after_rounds(ledger.time));
-            self.cursor.items.drain(..).for_each(|it| inbox.push(Reading::Item(it)));
+            self.cursor.hand_out(&mut hands.inbox);
         }
-        let mut far =
-            trust.checkpoints.iter().rev().take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
+        let mut far = hands
+            .trust
+            .checkpoints
+            .iter()
+            .rev()
+            .take_while(|it| it.round > ledger.head + JUMP_ROUNDS);
         if self.is_stranded && !has_work {
-            trust.renew();
+            hands.trust.renew();
             self.stage = Stage::Choosing;
         } else if self.has_place() && far.any(|it| it.position == ledger.position) {
             self.stage = Stage::Choosing;
         }
         outcome
-    }
-
-    fn advance(
-        &mut self,
-        on_blocks: &mut impl FnMut(&Ledger, &[std::sync::Arc<Block>]),
-    ) -> Result<(), Trouble> {
-        let follower = self.follower.as_mut().expect("the caller has looked");
-        if follower.ledger.versions.needed() > LedgerVersion::NEWEST {
-            return Err(Ended::TooOld.into());
-        }
-        let blocks = follower
-            .advance()
-            .inspect_err(|_| self.course += 1)
-            .map_err(|(by, _)| Trouble::Liar(by))?;
-        let ledger = follower.ledger.clone();
-        if self.has_place() {
-            ledger.recoveries.last().map(|it| self.cursor.survives(&it.recovery)).transpose()?;
-        }
-        for block in &blocks {
-            let place = |position| place_of(&ledger, block, position);
-            for it in Presence::of(block) {
-                self.cursor.pass(
-                    place(it.position),
-                    Moment::of(block, it.timestamp),
-                    Delivery::Presence(it),
-                )?;
-            }
-            for it in block.events() {
-                let moment = Moment::of(block, it.id.timestamp);
-                self.cursor.pass(place(it.position), moment, Delivery::Event(it.clone()))?;
-            }
-        }
-        on_blocks(&ledger, &blocks);
-        if let Some(awaited) = &mut self.awaited {
-            awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
-            awaited.held_bytes += blocks.iter().map(|it| it.parcel_bytes()).sum::<usize>();
-            if awaited.held_bytes > MAX_HELD_BYTES {
-                self.restart(self.start);
-                return Err(Fault::Stalled.into());
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns false while a snapshot is still awaited.
-    fn hand_out_snapshot(&mut self, ledger: &Ledger, inbox: &mut Inbox) -> bool {
-        let Some(awaited) = &mut self.awaited else { return true };
-        awaited.is_sealed |= ledger.snapshots.sealed.contains(&awaited.offer);
-        let Some(bytes) = awaited.download.whole() else { return false };
-        let count =
-            self.cursor.items.partition_point(|it| it.place.position <= awaited.offer.position);
-        let before = Vec::from_iter(self.cursor.items.drain(..count));
-        let place = before.last().map_or(awaited.first, |it| it.place);
-        inbox.push(Reading::Snapshot { place, bytes, before });
-        (self.awaited, self.start) = (None, Start::After(place));
-        true
-    }
-}
-
-/// The place of a position in a block of this ledger's past.
-pub(super) fn place_of(ledger: &Ledger, block: &Block, position: Position) -> Bookmark {
-    Bookmark {
-        position,
-        history: Some(history_at(ledger, position)),
-        checksum: Some(checksum_of_block(block)),
     }
 }
