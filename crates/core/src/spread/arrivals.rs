@@ -65,6 +65,7 @@ impl Spread {
     ) {
         self.gossip.ingress.on_have(from, round, &names);
         if let Some(link) = link {
+            cx.net[link].names = cx.net[link].names.saturating_add(names.len());
             self.queue(cx, state, Arrival::Have(link, round, names));
         }
     }

@@ -80,6 +80,11 @@ impl Spread {
     /// Decides whether this peer's own parcels go to hubs, and how far ahead. Call this once a round.
     pub fn review_ingress(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) {
         let round = replica.clock().read(cx.net.now).0;
+        if hubs.are_failing() && self.gossip.ingress.is_in_use() {
+            let unsealed = replica.window().rounds().filter(|it| it.proof.is_none());
+            self.gossip.ingress.swallowed =
+                unsealed.filter_map(|it| it.pool.first_unspread(cx.me)).next();
+        }
         self.gossip.ingress.review(&cx.net, (replica.ledger(), hubs), round, cx.timing.stable_age);
     }
 

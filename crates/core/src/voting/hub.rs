@@ -4,6 +4,7 @@ use super::Voting;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
+use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
@@ -32,6 +33,28 @@ impl Voting {
             && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
+        }
+    }
+
+    /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of
+    /// the vote may take. Hubs that are only late go on sending some. Call this once a round.
+    pub fn look_for_silence(&mut self, cx: &Context, replica: &mut Replica) {
+        let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
+        let (ledger, _, window) = replica.split();
+        let awaited = window.next_awaited().filter(|it| it.proof.is_none());
+        let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
+        let Some(ended) = awaited.filter(|it| it.round > head_elsewhere).and_then(|it| it.ended)
+        else {
+            return;
+        };
+        let since = self.certified.max(ended + cx.timing.stable_age);
+        if net.now.since(since) > cx.timing.patience
+            && !net.is_sluggish()
+            && !net.is_swamped()
+            && self.exchange.hubs.on_silence()
+        {
+            self.exchange.call_relief(net);
+            window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
         }
     }
 

@@ -400,8 +400,10 @@ impl Voting {
         from: PeerId,
         (round, attempt): (Round, Attempt),
     ) {
-        let window = replica.split().2;
-        if (from == cx.me || self.exchange.hubs.is_relied_on(from)) && window.open(round).is_some()
+        let (ledger, _, window) = replica.split();
+        if window.open(round).is_some()
+            && (from == cx.me
+                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
         {
             let rides = |it: &Round| {
                 attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
