@@ -35,8 +35,8 @@ impl Share {
     }
 }
 
-/// Sends each feeder the parcels for which this hub's turn `is_due`. However busy the uplink is, they go ahead of
-/// its report: a parcel that is drafted and does not come makes the round contested, which costs the hubs far more.
+/// Sends each feeder the parcels for which this hub's turn `is_due`. They go however busy the uplink
+/// is: a parcel that is drafted and does not come makes the round contested, which costs the hubs far more.
 fn send(
     net: &mut Net,
     (ledger, hubs): (&Ledger, &Hubs),
@@ -50,7 +50,7 @@ fn send(
     for (number, feeder) in feeders.filter(|&(_, id)| !hubs.is_dead(id)) {
         let ours = shares.iter().filter(|it| is_due(it.turn(number)));
         let balls = ours.map(|it| Frame::Ball(0, &it.parcel.bytes));
-        net.send_frames((feeder, ledger.roster.address(feeder)), Some(Class::Vote), balls);
+        net.send_frames((feeder, ledger.roster.address(feeder)), Some(Class::Feed), balls);
     }
 }
 

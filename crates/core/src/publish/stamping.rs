@@ -160,8 +160,10 @@ impl Publishing {
     ) -> Outcome {
         let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
         let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
-        // A first miss by a clock that lags, or in a sluggish world, is no fault of the hubs.
-        let is_excused = !replica.clock().uncertainty(net.now).is_zero() || net.is_sluggish();
+        // A first miss by a clock that lags, or in a sluggish or crowded world, is no fault of the hubs.
+        let is_excused = !replica.clock().uncertainty(net.now).is_zero()
+            || net.is_sluggish()
+            || spread.gossip().ingress.needs_trees;
         if outcome == Outcome::LeftOut
             && spread.gossip().ingress.is_in_use()
             // Gossip would cost a congested world more still.

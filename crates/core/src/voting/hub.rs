@@ -14,7 +14,7 @@ use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
 use crate::types::{PeerId, Time};
-use crate::wire::{Frame, ListPart, Message, Ping, Pong, Report, ReportKind};
+use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
@@ -116,7 +116,7 @@ impl Voting {
         {
             cx.net.counters.admitted_parcels += 1;
             let acknowledgement = [Frame::Have(round, vec![name])];
-            cx.net.send_frames((from.0, None), Some(Class::Vote), acknowledgement);
+            cx.net.send_frames((from.0, None), Some(Class::Timed), acknowledgement);
         }
     }
 
@@ -203,7 +203,7 @@ impl Voting {
             if open.admissions.is_busy(council) {
                 self.busy_round = open.round;
             }
-            let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
+            let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
@@ -232,7 +232,7 @@ impl Voting {
     }
 
     /// Takes a part of a draft, if it is from the hub that this seat has chosen.
-    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: ListPart) {
+    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: DraftPart) {
         if replica.is_hub(from, part.round)
             && self.exchange.hubs.is_relied_on(from)
             && let Some(open) = replica.open_mut(part.round)

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping, Report,
+    DraftPart, Flags, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Ping, Report,
     SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
@@ -62,8 +62,7 @@ fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece:
 /// Has all the hubs draft a set of one parcel, before their own peers can draft another.
 fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
     let (round, digest) = (parcel.header.round, Digest(blake3::hash(&parcel.hash).into()));
-    let entries = vec![(parcel.header.name, parcel.version(1))];
-    let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+    let part = DraftPart { round, digest, count: 1, names: vec![parcel.header.name] };
     for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {
         tell(village, hub, seat, &Frame::Message(Message::Draft(part.clone())));
     }
@@ -150,7 +149,7 @@ fn seats_whose_pools_were_filled_still_get_the_set_that_others_are_locked_on() {
             let parts = chunks.len() as u8;
             for (some, part) in chunks.zip(0..) {
                 let entries = some.iter().map(|it| (it.header.name, it.version(salt))).collect();
-                let list = ListPart { round, digest, salt, part, parts, entries };
+                let list = DraftPart { round, digest, salt, part, parts, entries };
                 tell(&mut village, liar, seat, &Frame::Message(Message::List(list)));
             }
             village.run(0.025);
@@ -190,7 +189,7 @@ fn a_seat_gives_up_a_false_list_even_while_it_waits_for_other_parcels() {
             repeats += usize::from(misled.remove(&seat).is_some());
             if hubs.contains(&asked) {
                 let entries = vec![(phantom(1), [0; 4])];
-                let list = ListPart { round, digest, salt, part: 0, parts: 1, entries };
+                let list = DraftPart { round, digest, salt, part: 0, parts: 1, entries };
                 tell(&mut village, asked, seat, &Frame::Message(Message::List(list)));
                 misled.insert(seat, step);
             }
@@ -330,8 +329,7 @@ fn false_drafts_count_against_the_hub_that_sent_them() {
     let seat = first_honest(&hubs);
     let (liar, now) = (hub_of(&mut village, seat), round_under_way(&mut village));
     for round in (1..24).map(|later| now + later) {
-        let (digest, entries) = (Digest([1; 32]), Vec::new());
-        let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+        let part = DraftPart { round, digest: Digest([1; 32]), count: 0, names: Vec::new() };
         tell(&mut village, liar, seat, &Frame::Message(Message::Draft(part)));
     }
     let choices = overhear(&mut village, move |from, frame| {
@@ -349,7 +347,7 @@ fn a_hub_cannot_keep_filling_the_drafts_with_parcels_that_do_not_exist() {
     let (mut village, hubs) = town();
     village.houses[SIZE - 1].expired = Some(Vec::new());
     let drafted = overhear(&mut village, |_, frame| match frame {
-        Frame::Message(Message::Draft(part)) => Some((part.round, part.parts)),
+        Frame::Message(Message::Draft(part)) => Some((part.round, part.count)),
         _ => None,
     });
     let lie = |village: &mut Village| {
@@ -361,10 +359,12 @@ fn a_hub_cannot_keep_filling_the_drafts_with_parcels_that_do_not_exist() {
         }
     };
     keep_busy(&mut village, 40, lie);
-    assert!(drafted.take().iter().any(|(_, _, (_, parts))| *parts > 10), "the lie works at first");
+    assert!(drafted.take().iter().any(|(_, _, (_, count))| *count > 960), "the lie works at first");
     keep_busy(&mut village, 20, lie);
-    // A doubted hub may add 104 names, and a part has 96.
-    assert!(drafted.take().iter().map(|(_, _, (_, parts))| *parts).max().is_some_and(|it| it <= 2));
+    // A doubted hub may add 104 names.
+    assert!(
+        drafted.take().iter().map(|(_, _, (_, count))| *count).max().is_some_and(|it| it <= 192)
+    );
 }
 
 #[test]
