@@ -48,7 +48,8 @@ impl Strain {
             _ => self.relief_rounds.saturating_sub(1),
         };
         let alive = net.neighbours.iter().map(|&id| &net[id]).filter(|link| link.alive);
-        let mut flags = alive.map(|link| link.heartbeat.flags);
+        let mut flags =
+            alive.filter(|link| !link.score.has_forged()).map(|link| link.heartbeat.flags);
         self.is_heard = flags.clone().any(|it| it.strained);
         let is_asked = self.is_own() || self.is_heard || flags.any(|it| it.hears_strain);
         if is_asked { relieved } else { capacity }

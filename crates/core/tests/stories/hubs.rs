@@ -149,7 +149,7 @@ fn seats_whose_pools_were_filled_still_get_the_set_that_others_are_locked_on() {
             let parts = chunks.len() as u8;
             for (some, part) in chunks.zip(0..) {
                 let entries = some.iter().map(|it| (it.header.name, it.version(salt))).collect();
-                let list = DraftPart { round, digest, salt, part, parts, entries };
+                let list = ListPart { round, digest, salt, part, parts, entries };
                 tell(&mut village, liar, seat, &Frame::Message(Message::List(list)));
             }
             village.run(0.025);
@@ -189,7 +189,7 @@ fn a_seat_gives_up_a_false_list_even_while_it_waits_for_other_parcels() {
             repeats += usize::from(misled.remove(&seat).is_some());
             if hubs.contains(&asked) {
                 let entries = vec![(phantom(1), [0; 4])];
-                let list = DraftPart { round, digest, salt, part: 0, parts: 1, entries };
+                let list = ListPart { round, digest, salt, part: 0, parts: 1, entries };
                 tell(&mut village, asked, seat, &Frame::Message(Message::List(list)));
                 misled.insert(seat, step);
             }
