@@ -186,7 +186,7 @@ impl Publishing {
         let in_time = cx.timing.stable_age + cx.net.round.mul_f64(SPARE_FLIGHT_ROUNDS);
         let is_overdue = |end| cx.net.now.since(end) > in_time;
         let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
-        let overdue_bytes = overdue.map(|open| open.pool.bytes()).sum();
+        let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
         let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
     }
@@ -208,7 +208,13 @@ impl Publishing {
             let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
             self.publisher.refuse_older(&mut cx.net, age);
         }
-        if let Some(lost) = spread.take_overdue(&cx.net) {
+        let mut lost = spread.take_overdue(&cx.net).map(|it| (it.round, it.sequence));
+        if spread.take_hubs_failure() {
+            // To learn of a loss from its sealed round would cost a call the whole stall once more.
+            let is_in_doubt = |it: &(Round, u16)| replica.window().proof(it.0).is_none();
+            lost = self.publisher.in_flight().find(is_in_doubt);
+        }
+        if let Some(lost) = lost {
             self.publisher.repeat_from(&mut cx.net, lost, expiry);
         }
         if self.publisher.waits_for().is_some() && may_publish {

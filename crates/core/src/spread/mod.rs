@@ -80,11 +80,6 @@ impl Spread {
     /// Decides whether this peer's own parcels go to hubs, and how far ahead. Call this once a round.
     pub fn review_ingress(&mut self, cx: &Context, replica: &Replica, hubs: &Hubs) {
         let round = replica.clock().read(cx.net.now).0;
-        if hubs.are_failing() && self.gossip.ingress.is_in_use() {
-            let unsealed = replica.window().rounds().filter(|it| it.proof.is_none());
-            self.gossip.ingress.swallowed =
-                unsealed.filter_map(|it| it.pool.first_unspread(cx.me)).next();
-        }
         self.gossip.ingress.review(&cx.net, (replica.ledger(), hubs), round, cx.timing.stable_age);
     }
 
@@ -133,6 +128,11 @@ impl Spread {
     /// The first of those parcels that no hub has acknowledged in time.
     pub fn take_overdue(&mut self, net: &Net) -> Option<Header> {
         self.gossip.ingress.overdue(net)
+    }
+
+    /// Whether the hubs that took its parcels in flight have just been found to be failing.
+    pub fn take_hubs_failure(&mut self) -> bool {
+        std::mem::take(&mut self.gossip.ingress.has_just_failed)
     }
 
     /// The hubs have failed this peer, so it gossips its parcels itself for a while.
