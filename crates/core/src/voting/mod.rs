@@ -182,7 +182,7 @@ impl Voting {
                 .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
-            let patience = spread.gossip().tree.patience(net);
+            let patience = spread.gossip().tree.patience(net).filter(|_| trusts_hubs);
             let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);

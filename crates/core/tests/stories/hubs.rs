@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    DraftPart, Flags, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId, Ping, Report,
-    SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
+    DraftPart, Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
+    Report, SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
 
