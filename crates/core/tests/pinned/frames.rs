@@ -41,7 +41,13 @@ fn of_the_vote() -> Vec<Message> {
         Message::Proof(sum()),
         Message::AskProofs(ROUND, 0b101),
         Message::Ping(Ping { nonce: 9, subscribes: true, seeks_ms: Some(40) }),
-        Message::Pong(Pong { nonce: 9, uplink: 167, subscribers: 12, referrals: [[1, 2]; 6] }),
+        Message::Pong(Pong {
+            nonce: 9,
+            uplink: 167,
+            subscribers: 12,
+            slowness_ms: 5,
+            referrals: [[1, 2]; 6],
+        }),
         Message::AskList(ROUND, digest, 77),
         Message::List(list),
         Message::Submit((1, 5), Bytes::from_static(b"parcel")),
@@ -49,6 +55,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::CheckSums,
         Message::Split(ROUND, 1),
         Message::Surge(170),
+        Message::Gateway("a.example:1".into()),
         Message::Draft(DraftPart { round: ROUND, digest, count: 300, names: vec![NAME] }),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
@@ -119,6 +126,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         mean_uplink: 174,
         lag: 3,
         least_uplink: 150,
+        delay: 9,
     };
     vec![
         Frame::Heartbeat(heartbeat),

@@ -29,6 +29,10 @@ impl Exchange {
             {
                 let due = net.now + net.round + 2 * net.slack();
                 self.splits.insert(key, Some(due));
+                // The stragglers may yet make a quorum, and had better do so before the seats give up.
+                for (_, count) in self.counts.iter_mut().filter(|(it, _)| is_rival(it)) {
+                    count.send_at = count.send_at.and(Some(net.now));
+                }
             }
         }
     }
