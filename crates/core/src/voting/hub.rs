@@ -43,12 +43,12 @@ impl Voting {
         let (ledger, _, window) = replica.split();
         let awaited = window.next_awaited().filter(|it| it.proof.is_none());
         let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
-        let Some(ended) = awaited.filter(|it| it.round > head_elsewhere).and_then(|it| it.ended)
-        else {
-            return;
-        };
-        let since = self.certified.max(ended + cx.timing.stable_age);
-        if net.now.since(since) > cx.timing.patience
+        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
+        // A round that has no draft is voted on only when the wait for one is over.
+        let least = net.duration(timeouts::MUTE_HUBS);
+        let voted = cx.timing.stable_age + least * u32::from(open.draft().is_none());
+        let since = open.ended.map_or(net.now, |end| self.certified.max(end + voted));
+        if net.now.since(since) > cx.timing.patience.max(least)
             && !net.is_sluggish()
             && !net.is_swamped()
             && self.exchange.hubs.on_silence()
