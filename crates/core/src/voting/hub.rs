@@ -4,6 +4,7 @@ use super::Voting;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
+use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
@@ -13,7 +14,7 @@ use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
 use crate::types::{PeerId, Time};
-use crate::wire::{Frame, ListPart, Message, Ping, Pong, Report, ReportKind};
+use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
@@ -32,6 +33,28 @@ impl Voting {
             && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
+        }
+    }
+
+    /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of
+    /// the vote may take. Hubs that are only late go on sending some. Call this once a round.
+    pub fn look_for_silence(&mut self, cx: &Context, replica: &mut Replica) {
+        let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
+        let (ledger, _, window) = replica.split();
+        let awaited = window.next_awaited().filter(|it| it.proof.is_none());
+        let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
+        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
+        // A round that has no draft is voted on only when the wait for one is over.
+        let least = net.duration(timeouts::MUTE_HUBS);
+        let voted = cx.timing.stable_age + least * u32::from(open.draft().is_none());
+        let since = open.ended.map_or(net.now, |end| self.certified.max(end + voted));
+        if net.now.since(since) > cx.timing.patience.max(least)
+            && !net.is_sluggish()
+            && !net.is_swamped()
+            && self.exchange.hubs.on_silence()
+        {
+            self.exchange.call_relief(net);
+            window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
         }
     }
 
@@ -93,7 +116,7 @@ impl Voting {
         {
             cx.net.counters.admitted_parcels += 1;
             let acknowledgement = [Frame::Have(round, vec![name])];
-            cx.net.send_frames((from.0, None), Some(Class::Vote), acknowledgement);
+            cx.net.send_frames((from.0, None), Some(Class::Timed), acknowledgement);
         }
     }
 
@@ -183,7 +206,7 @@ impl Voting {
             if open.admissions.is_busy(council) {
                 self.busy_round = open.round;
             }
-            let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
+            let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
@@ -212,7 +235,7 @@ impl Voting {
     }
 
     /// Takes a part of a draft, if it is from the hub that this seat has chosen.
-    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: ListPart) {
+    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: DraftPart) {
         if replica.is_hub(from, part.round)
             && self.exchange.hubs.is_relied_on(from)
             && let Some(open) = replica.open_mut(part.round)

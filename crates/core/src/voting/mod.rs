@@ -182,7 +182,7 @@ impl Voting {
                 .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
-            let patience = spread.gossip().tree.patience(net);
+            let patience = spread.gossip().tree.patience(net).filter(|_| trusts_hubs);
             let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
@@ -400,8 +400,10 @@ impl Voting {
         from: PeerId,
         (round, attempt): (Round, Attempt),
     ) {
-        let window = replica.split().2;
-        if (from == cx.me || self.exchange.hubs.is_relied_on(from)) && window.open(round).is_some()
+        let (ledger, _, window) = replica.split();
+        if window.open(round).is_some()
+            && (from == cx.me
+                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
         {
             let rides = |it: &Round| {
                 attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
