@@ -75,6 +75,12 @@ namespace Murmuration
         internal static extern Code murmuration_publish_with_new_key(void* peer, byte* payload, System.UIntPtr length, byte* idempotency_key, ulong tag);
 
         /// <summary>
+        ///  Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_publish_in", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_publish_in(void* peer, byte* topic, byte* payload, System.UIntPtr length, byte* idempotency_key, [MarshalAs(UnmanagedType.U1)] bool is_key_new, ulong tag);
+
+        /// <summary>
         ///  Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
         ///  delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
         ///  `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -518,6 +524,10 @@ namespace Murmuration
         ///  How many bytes `data` has.
         /// </summary>
         public System.UIntPtr length;
+        /// <summary>
+        ///  An event's topic, which is empty if it has none.
+        /// </summary>
+        public fixed byte topic[72];
     }
 
     /// <summary>
@@ -905,6 +915,14 @@ namespace Murmuration
         ///  The world has moved to a later version. Update the program.
         /// </summary>
         TooOld,
+        /// <summary>
+        ///  This world takes no events from clients.
+        /// </summary>
+        ReadOnly,
+        /// <summary>
+        ///  A client's event was not delivered in the rounds that it was signed for. Publish it again.
+        /// </summary>
+        Expired,
     }
 
     /// <summary>

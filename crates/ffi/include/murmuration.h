@@ -110,6 +110,10 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_CHECKSUM_NEEDED,
   // The world has moved to a later version. Update the program.
   MURMURATION_ERROR_CODE_TOO_OLD,
+  // This world takes no events from clients.
+  MURMURATION_ERROR_CODE_READ_ONLY,
+  // A client's event was not delivered in the rounds that it was signed for. Publish it again.
+  MURMURATION_ERROR_CODE_EXPIRED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -525,6 +529,8 @@ typedef struct {
   const uint8_t *data;
   // How many bytes `data` has.
   size_t length;
+  // An event's topic, which is empty if it has none.
+  char topic[72];
 } MurmurationItem;
 
 // A peer's account of itself.
@@ -600,6 +606,15 @@ MurmurationCode murmuration_publish_with_new_key(MurmurationPeer *peer,
                                                  size_t length,
                                                  const char *idempotency_key,
                                                  uint64_t tag);
+
+// Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+MurmurationCode murmuration_publish_in(MurmurationPeer *peer,
+                                       const char *topic,
+                                       const uint8_t *payload,
+                                       size_t length,
+                                       const char *idempotency_key,
+                                       bool is_key_new,
+                                       uint64_t tag);
 
 // Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 // delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:

@@ -62,6 +62,27 @@ pub struct Figures {
     pub other_traffic: OtherTraffic,
     /// What they carried for peers behind NAT.
     pub relays: Relays,
+    /// How their clients fared.
+    pub clients: ClientFigures,
+}
+
+/// The streams of clients, in the topics that each follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ClientFigures {
+    /// How many were modelled.
+    pub count: u64,
+    /// Pairs of an accepted event and such a client of its topic.
+    pub owed_pairs: u64,
+    /// Those not delivered within 40 rounds of acceptance.
+    pub misses: u64,
+    /// The median time from a call to its proved delivery.
+    pub p50_ms: Millis,
+    /// The 99th percentile.
+    pub p99_ms: Millis,
+    /// The slowest.
+    pub max_ms: Millis,
+    /// By how much that percentile is over the members'.
+    pub p99_over_members_ms: Millis,
 }
 
 /// Quantiles of latency.
@@ -160,6 +181,7 @@ impl Figures {
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
             Some("other_traffic") => self.other_traffic.packets > 0,
+            Some("clients") => self.clients.owed_pairs > 0,
             Some("recovery") => self.recovery.peers > 0,
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);

@@ -177,21 +177,21 @@ impl Histogram {
         self.0.iter().sum()
     }
 
-    fn add(&mut self, value: Millis) {
+    pub fn add(&mut self, value: Millis) {
         if self.0.len() <= value as usize {
             self.0.resize(value as usize + 1, 0);
         }
         self.0[value as usize] += 1;
     }
 
-    fn plus(mut self, other: Self) -> Self {
+    pub fn plus(mut self, other: Self) -> Self {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours += theirs);
         self
     }
 
     /// The least value that this share of `all` are at or below, if that many were counted.
-    fn quantile(&self, share: f64, all: u64) -> Millis {
+    pub fn quantile(&self, share: f64, all: u64) -> Millis {
         let (rank, mut below) = ((all as f64 * share).ceil() as u64, 0);
         let reached = self.0.iter().position(|count| {
             below += count;

@@ -74,6 +74,7 @@ impl<'a> View<'a> {
                 _ => None,
             }),
             latency_ms: owed.latency(),
+            clients: self.clients(owed.latency().p99),
             recovery: self.recovery(),
             upload: self.upload(),
             relays: self.relays(),

@@ -143,6 +143,17 @@ pub struct Stream {
     pub uploads: Vec<Sent>,
     /// The seconds in which its line carried something for others, and what.
     pub meters: Vec<(usize, Meter)>,
+    /// The signed heads that it sent to clients.
+    pub served: Vec<Served>,
+}
+
+/// A signed head that a gateway sent to its clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    /// When they have it.
+    pub at: Millis,
+    /// The last position that it proves.
+    pub position: u32,
 }
 
 /// What left a peer's uplink.

@@ -7,11 +7,11 @@ use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Stream,
+    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Served, Stream,
     fingerprint, hash, millis,
 };
 use crate::council::Council;
-use crate::schedule::{Answer, Call, Micros, PeerIx, SECOND, Schedule, call_of};
+use crate::schedule::{Answer, Audience, Call, Micros, PeerIx, SECOND, Schedule, call_of};
 
 /// Something that happened at one peer. Each peer's observations must be recorded in order.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +75,13 @@ pub enum What {
         /// The one that the game goes back to. It is earlier if the log had skipped or dropped the branch.
         resumes: Position,
     },
+    /// The peer sent its clients a signed head.
+    Served {
+        /// How long that takes to reach them.
+        delay: Micros,
+        /// The last position that it proves.
+        position: Position,
+    },
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
@@ -102,6 +109,7 @@ pub struct Recorder {
     /// When `batches` grows to this, those that nobody holds are dropped.
     sweep_at: usize,
     sittings: Vec<(Micros, Vec<Council>)>,
+    audience: Option<Audience>,
 }
 
 impl Recorder {
@@ -117,7 +125,7 @@ impl Recorder {
             streams: vec![Stream::default(); schedule.peers.len()],
         };
         let (indexes, batches, sittings) = Default::default();
-        Self { history, indexes, batches, sweep_at: 1024, sittings }
+        Self { history, indexes, batches, sweep_at: 1024, sittings, audience: Audience::of(&schedule.scenario) }
     }
 
     /// Adds an observation.
@@ -147,6 +155,9 @@ impl Recorder {
                 stream.uploads[second].packets += sent.packets;
             }
             What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
+            What::Served { delay, position } => {
+                stream.served.push(Served { at: millis(at + delay), position: position.0 as u32 })
+            }
             What::Seated(councils) => self.sittings.push((at, councils)),
             What::Recovered { .. } | What::Repaired { .. } => {}
             What::Evicted => stream.entries.push(Entry::Evicted(now)),
@@ -229,9 +240,10 @@ impl Recorder {
     fn examine(&mut self, events: &[Event]) -> Vec<Run> {
         let mut runs: Vec<Run> = Vec::new();
         for event in events {
+            let topic = |call| self.audience.as_ref().map(|it| Audience::name(it.topic_of(call)));
             let payload = match call_of(self.history.scenario.seed, &event.payload) {
-                Some(number) => Payload::Call(number),
-                None => Payload::Other(hash(&event.payload)),
+                Some(number) if event.topic == topic(number) => Payload::Call(number),
+                _ => Payload::Other(hash(&event.payload)),
             };
             let seen = Seen { id: event.id, payload };
             // Most streams go on as the first did, which saves a search.

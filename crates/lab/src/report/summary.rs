@@ -79,6 +79,15 @@ impl Report {
             );
             rows.push(("contested", text));
         }
+        let clients = figures.clients;
+        if clients.count > 0 {
+            let [p50, p99, max] = [clients.p50_ms, clients.p99_ms, clients.max_ms].map(shown);
+            let text = format!(
+                "{}; {} misses of {} owed pairs; p50 {p50}, p99 {p99}, max {max} ms",
+                clients.count, clients.misses, clients.owed_pairs
+            );
+            rows.push(("clients", text));
+        }
         let relays = figures.relays;
         if relays != Default::default() {
             let text = format!(
