@@ -76,6 +76,20 @@ pub(crate) enum Request {
     LookUp(Vec<u8>, Position, oneshot::Sender<Result<KeyFate, Stopped>>),
 }
 
+pub(crate) fn carry(
+    calls: &tokio::sync::mpsc::Sender<Request>,
+    event: ClientEvent,
+) -> Pending<Result<Receipt, PublishError>> {
+    let (reply, answer) = Pending::new(Err(PublishError::Unknown));
+    // Half of the queue is kept for this peer's own game.
+    if QUEUED_REQUESTS - calls.capacity() >= QUEUED_CALLS / 2 {
+        _ = reply.send(Err(CROWDED.into()));
+    } else {
+        _ = calls.try_send(Request::Carry(event.into(), reply));
+    }
+    answer
+}
+
 impl Node {
     /// Broadcasts an event: bytes, text, or a [`Post`] with a topic.
     /// Calls are queued at once, and in the order in which they are made.
@@ -138,14 +152,7 @@ impl Node {
 
     /// Publishes an event that a client has signed. A refusal speaks only for this copy of it.
     pub fn carry(&self, event: ClientEvent) -> Pending<Result<Receipt, PublishError>> {
-        let (reply, answer) = Pending::new(Err(PublishError::Unknown));
-        // Half of the queue is kept for this peer's own game.
-        if QUEUED_REQUESTS - self.calls.capacity() >= QUEUED_CALLS / 2 {
-            _ = reply.send(Err(CROWDED.into()));
-        } else {
-            _ = self.calls.try_send(Request::Carry(event.into(), reply));
-        }
-        answer
+        carry(&self.calls, event)
     }
 
     /// Says what became of this peer's calls with a key, earlier runs' included, and publishes nothing.

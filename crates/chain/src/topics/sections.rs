@@ -129,7 +129,8 @@ impl Excerpt {
     }
 }
 
-fn select(
+/// The sections that a snapshot has for some topics, unless `read` fails to give some range of its bytes.
+pub fn select(
     offer: &Offer,
     topics: &Topics,
     mut read: impl FnMut(Range<usize>) -> Option<Bytes>,

@@ -2,5 +2,7 @@
 
 mod crowds;
 mod hostile;
+mod publishing;
 mod reading;
+mod topics;
 mod town;
