@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::head::{Head, HeadTally, HeadVote, SignedHead};
 pub use self::index::{Index, MAX_TOPICS, RoundEnd, Slice, Tip, TopicRound, Topics};
 pub use self::reader::TopicReader;
-pub use self::sections::{Excerpt, Sections, select as select_sections};
+pub use self::sections::{Sections, select_sections};
 use crate::params::QUIET_BATCH;
 use crate::types::Round;
 

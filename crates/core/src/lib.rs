@@ -105,7 +105,7 @@
 //! |---|---|
 //! | `peer` | [`Peer`], which routes each input to the parts below |
 //! | `publish`, `voting` | This peer's own events; its work as a seat and as a hub |
-//! | `spread`, `restart`, `recoveries`, `snapshots` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots |
+//! | `spread`, `restart`, `recoveries`, `snapshots`, `heads` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots; signing for clients of topics |
 //! | `members`, `sync` | Its links and its place on the roster; catching up, and serving those who do |
 //! | `replica` | Its ledger, window and clock |
 //! | `context` | What every part is lent: the network, the log and the alarm |

@@ -73,7 +73,7 @@ pub struct ClientFigures {
     pub count: u64,
     /// Pairs of an accepted event and such a client of its topic.
     pub owed_pairs: u64,
-    /// Those not delivered within 40 rounds of acceptance.
+    /// Those not delivered within 40 rounds of acceptance, and the same of the sample.
     pub misses: u64,
     /// The median time from a call to its proved delivery.
     pub p50_ms: Millis,
@@ -83,6 +83,16 @@ pub struct ClientFigures {
     pub max_ms: Millis,
     /// By how much that percentile is over the members'.
     pub p99_over_members_ms: Millis,
+    /// The owed pairs of the sample, which runs the shipped code.
+    pub sample_pairs: u64,
+    /// Their 99th percentile.
+    pub sample_p99_ms: Millis,
+    /// By how much that is over the members'.
+    pub sample_p99_over_members_ms: Millis,
+    /// The most that one of the sample was sent, over the second half of the load.
+    pub sample_kbit_s: u64,
+    /// The longest that one took from its link to its first proof.
+    pub sample_join_ms: Millis,
 }
 
 /// Quantiles of latency.

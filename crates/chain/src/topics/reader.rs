@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::head::{Head, SignedHead};
 use super::index::{Slice, Tip, TopicRound, Topics};
 use crate::council::Notary;
-use crate::handover::{Claim, Signed, Trustees};
+use crate::handover::Trustees;
 use crate::types::{Event, Hash, Malformed, Position, Scheme};
 
 /// The most that waits for a signed head. This is over an hour of a hundredth of the reference workload.
@@ -15,7 +15,6 @@ const MAX_UNPROVED_BYTES: usize = 64 << 20;
 /// Gives out the events of some topics once they are proved to be all. An error means that the gateway has lied,
 /// or is in another history, and changes nothing.
 pub struct TopicReader {
-    world: Hash,
     notary: Notary,
     trustees: Arc<Trustees>,
     topics: Topics,
@@ -45,16 +44,8 @@ impl TopicReader {
     ) -> Result<Self, Malformed> {
         let (notary, (head, unproved, unproved_bytes)) =
             (Notary::new(world, scheme), Default::default());
-        let mut reader =
-            Self { world, notary, trustees, topics, after, tip, head, unproved, unproved_bytes };
-        reader.restart(tip).map(|()| reader)
-    }
-
-    /// Drops what is not proved, and goes on from a tip: its [own](Self::tip), or one that another gateway names.
-    pub fn restart(&mut self, tip: Tip) -> Result<(), Malformed> {
-        (tip.end.position <= self.after).then_some(()).ok_or(Malformed)?;
-        (self.tip, self.unproved, self.unproved_bytes) = (tip, VecDeque::new(), 0);
-        Ok(())
+        let reader = Self { notary, trustees, topics, after, tip, head, unproved, unproved_bytes };
+        (tip.end.position <= after).then_some(reader).ok_or(Malformed)
     }
 
     /// The tip before the slices that are not proved yet.
@@ -65,10 +56,6 @@ impl TopicReader {
     /// The latest head. Every event of the topics up to its end has been given out.
     pub fn head(&self) -> Option<&Head> {
         self.head.as_ref()
-    }
-
-    pub fn trustees(&self) -> &Arc<Trustees> {
-        &self.trustees
     }
 
     /// Takes its slice of the next round that has any topics.
@@ -103,14 +90,5 @@ impl TopicReader {
         }
         (self.tip, self.head, self.after) = (tip, Some(signed.head), self.after.max(end.position));
         Ok(proved)
-    }
-
-    /// Follows its trustees' handover to the `next`.
-    pub fn hand_over(&mut self, next: Arc<Trustees>, by: &Signed) -> Result<(), Malformed> {
-        let (last, claim) = (&self.trustees, Claim::Successors(next.clone()));
-        let holds = (next.previous, next.history) == (last.mark().hash, last.history)
-            && next.since > last.since
-            && last.have_signed((&self.world, self.notary.scheme), &claim, by);
-        holds.then(|| self.trustees = next).ok_or(Malformed)
     }
 }

@@ -4,15 +4,12 @@
 //! the table and some sections can be checked without the rest.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::index::Topics;
-use crate::types::snapshot::PIECE_BYTES;
-use crate::types::{Malformed, Manifest, Offer, Topic};
+use crate::types::{Offer, Topic};
 
 /// The first line has this and the table's size, in nine digits. The table has a line for each topic, with its
 /// section's size and its name. Then come the sections, and the rest. A game in any language can write that.
@@ -75,62 +72,8 @@ fn table(size: usize, mut read: impl FnMut(Range<usize>) -> Option<Bytes>) -> Op
     Some(places().unwrap_or_default())
 }
 
-fn pieces_of(range: &Range<usize>) -> Range<usize> {
-    if range.is_empty() { 0..0 } else { range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) }
-}
-
-/// The pieces of a snapshot that a client of some topics needs, and the hashes of all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Excerpt {
-    outline: Bytes,
-    pieces: BTreeMap<usize, Bytes>,
-}
-
-impl Excerpt {
-    /// That of a stored snapshot, unless `read` fails to give some range of its bytes.
-    pub fn of(
-        manifest: &Manifest,
-        topics: &Topics,
-        mut read: impl FnMut(Range<usize>) -> Option<Bytes>,
-    ) -> Option<Self> {
-        let mut excerpt = Self { outline: manifest.outline.clone(), pieces: BTreeMap::new() };
-        let add_and_read = |range: Range<usize>| {
-            for index in pieces_of(&range) {
-                if let Entry::Vacant(place) = excerpt.pieces.entry(index) {
-                    place.insert(read(manifest.offer().piece(index as u16)?)?);
-                }
-            }
-            excerpt.read(range)
-        };
-        select(&manifest.offer(), topics, add_and_read).map(|_| excerpt)
-    }
-
-    /// The sections that the snapshot of this name has for some topics.
-    pub fn open(
-        &self,
-        offer: &Offer,
-        topics: &Topics,
-    ) -> Result<BTreeMap<Topic, Bytes>, Malformed> {
-        let hashes = self.outline.as_chunks().0;
-        let is_true = blake3::hash(&self.outline) == offer.hash
-            && self
-                .pieces
-                .iter()
-                .all(|(&at, it)| hashes.get(at) == Some(blake3::hash(it).as_bytes()));
-        is_true.then(|| select(offer, topics, |range| self.read(range))).flatten().ok_or(Malformed)
-    }
-
-    fn read(&self, range: Range<usize>) -> Option<Bytes> {
-        let part = |index: usize| {
-            let (piece, start) = (self.pieces.get(&index)?, index * PIECE_BYTES);
-            piece.get(range.start.saturating_sub(start)..(range.end - start).min(PIECE_BYTES))
-        };
-        Some(pieces_of(&range).map(part).collect::<Option<Vec<_>>>()?.concat().into())
-    }
-}
-
 /// The sections that a snapshot has for some topics, unless `read` fails to give some range of its bytes.
-pub fn select(
+pub fn select_sections(
     offer: &Offer,
     topics: &Topics,
     mut read: impl FnMut(Range<usize>) -> Option<Bytes>,

@@ -141,31 +141,22 @@ fn a_head_takes_most_trustees_and_a_forger_cannot_spoil_it() {
 }
 
 #[test]
-fn an_excerpt_is_small_and_proves_both_a_section_and_the_lack_of_one() {
+fn a_client_reads_only_the_table_and_its_own_sections_of_a_snapshot() {
     let section = |it| (topic(it), Bytes::from(vec![it as u8; 1000 * it as usize]));
     let sections = Sections { topics: (0..100).map(section).collect(), rest: "the bank".into() };
     let bytes = sections.join();
     assert_eq!(Sections::split(&bytes), sections);
-    let own = topics(&[0, 99, 999]);
-    let excerpt_of = |bytes: &Bytes, topics| {
-        let manifest =
-            Manifest::of(&Snapshot { position: Position(1), bytes: bytes.clone() }).unwrap();
-        (Excerpt::of(&manifest, topics, |it| Some(bytes.slice(it))).unwrap(), manifest.offer())
+    assert!(bytes.starts_with(b"murmuration-sections-1 000001577\n0 island 0\n1000 island 1\n"));
+    let select = |bytes: &Bytes| {
+        let offer = Offer { position: Position(1), bytes: bytes.len() as u32, hash: [0; 32] };
+        let mut fetched = 0;
+        let read = |range| Some(bytes.slice(range)).inspect(|it| fetched += it.len());
+        (select_sections(&offer, &topics(&[0, 99, 999]), read).unwrap(), fetched)
     };
-    let (excerpt, offer) = excerpt_of(&bytes, &own);
-    assert_eq!(excerpt.open(&offer, &own), Ok(BTreeMap::from([0, 99].map(section))));
-    assert!(excerpt.open(&offer, &topics(&[50])).is_err());
-    let mut packed = pack(&excerpt);
-    assert!(packed.len() < bytes.len() / 15);
-    *packed.last_mut().unwrap() ^= 1;
-    assert!(unpack::<Excerpt>(&packed).unwrap().open(&offer, &own).is_err());
+    assert_eq!(select(&bytes), (BTreeMap::from([0, 99].map(section)), 33 + 1577 + 99_000));
 
     for plain in [Bytes::new(), vec![7; 100].into(), bytes.slice(..30), bytes.slice(..5000)] {
         assert_eq!(Sections::split(&plain), Sections { rest: plain.clone(), ..Default::default() });
-        let (other, its) = excerpt_of(&plain, &own);
-        assert_eq!(
-            (other.open(&its, &own), other.open(&offer, &own)),
-            (Ok([].into()), Err(Malformed))
-        );
+        assert!(select(&plain).0.is_empty());
     }
 }

@@ -144,7 +144,8 @@ fn check_publisher_order(case: &Case, outcomes: &HashMap<u32, u32>, violations: 
         let call = &case.history.calls[&number];
         // The modelled clients name no event that another must follow.
         let broadcaster = &case.history.events[index as usize].id.broadcaster;
-        let is_carried = case.audience.is_some() && !case.history.streams[call.peer as usize].ids.contains(broadcaster);
+        let is_carried = case.audience.is_some()
+            && !case.history.streams[call.peer as usize].ids.contains(broadcaster);
         if call.tries > 1 || is_carried {
             continue;
         }

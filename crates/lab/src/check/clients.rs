@@ -17,22 +17,22 @@ const TRIPS_PER_LOSS: Millis = 2;
 
 /// An accepted event that clients of its topic are owed.
 #[derive(Clone, Copy)]
-pub(super) struct Due {
-    pub position: u32,
+struct Due {
+    position: u32,
     /// When its publisher made the call. A client does so one trip before its gateway has it.
-    pub called: Millis,
-    pub deadline: Millis,
+    called: Millis,
+    deadline: Millis,
 }
 
 #[derive(Default)]
-pub(super) struct Tally {
-    pub pairs: u64,
-    pub in_time: u64,
-    pub latencies: Histogram,
+struct Tally {
+    pairs: u64,
+    in_time: u64,
+    latencies: Histogram,
 }
 
 impl Tally {
-    pub fn add(&mut self, due: &Due, at: Option<Millis>) {
+    fn add(&mut self, due: &Due, at: Option<Millis>) {
         self.pairs += 1;
         self.in_time += u64::from(at.is_some_and(|it| it <= due.deadline));
         at.into_iter().for_each(|it| self.latencies.add(it.saturating_sub(due.called)));
@@ -70,19 +70,42 @@ impl View<'_> {
                 // A newcomer's clients come once it serves.
                 let since = served.first().map_or(Millis::MAX, |it| it.at);
                 dues.retain(|it| peer < schedule.initial || since <= it.called);
-                let lot = mix(history.scenario.seed) ^ mix(u64::from(peer) << 32 | u64::from(guest));
+                let lot =
+                    mix(history.scenario.seed) ^ mix(u64::from(peer) << 32 | u64::from(guest));
                 let loss = (history.scenario.network.loss, TRIPS_PER_LOSS * 2 * trip(peer));
                 let mut client = Model { served, others, lot, loss, has: Served::default() };
-                dues.into_iter().for_each(|due| tally.add(due, client.arrival(due, millis(history.plan.end))));
+                dues.into_iter()
+                    .for_each(|due| tally.add(due, client.arrival(due, millis(history.plan.end))));
             }
             tally
         };
         let crowd = self.peers.par_iter().map(of_gateway).reduce(Tally::default, Tally::plus);
-        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|it| crowd.latencies.quantile(it, crowd.pairs));
+        let [p50_ms, p99_ms, max_ms] =
+            [0.5, 0.99, 1.0].map(|it| crowd.latencies.quantile(it, crowd.pairs));
+        let (mut sample, streams) =
+            (Tally::default(), history.streams.iter().flat_map(|it| &it.clients));
+        for (&number, stream) in streams.clone() {
+            let own = audience.sample[number as usize].iter().flat_map(|&it| &dues[it as usize]);
+            // Its first events wait for the rest of its way in.
+            let since = stream.events.first().map_or(0, |it| it.0);
+            for due in own.filter(|it| {
+                it.called >= since && stream.joined.is_some_and(|at| at.0 < it.position.into())
+            }) {
+                let read = stream.events.binary_search_by_key(&due.position.into(), |it| it.1);
+                sample.add(due, read.ok().map(|it| stream.events[it].0));
+            }
+        }
+        let sample_p99_ms = sample.latencies.quantile(0.99, sample.pairs);
+        let most_bytes = streams.clone().map(|it| it.1.bytes).max().unwrap_or(0);
         ClientFigures {
+            sample_pairs: sample.pairs,
+            sample_p99_ms,
+            sample_p99_over_members_ms: sample_p99_ms.saturating_sub(members_p99),
+            sample_kbit_s: most_bytes * 16_000 / (history.plan.load.end - history.plan.load.start),
+            sample_join_ms: streams.filter_map(|it| Some(it.1.joined?.1)).max().unwrap_or(0),
             count: self.peers.iter().map(|it| u64::from(guests[it.0 as usize])).sum(),
             owed_pairs: crowd.pairs,
-            misses: crowd.pairs - crowd.in_time,
+            misses: crowd.pairs - crowd.in_time + sample.pairs - sample.in_time,
             p50_ms,
             p99_ms,
             max_ms,
@@ -93,12 +116,17 @@ impl View<'_> {
     /// The accepted events of the window, by topic.
     fn dues(&self, audience: &Audience, trip: impl Fn(PeerIx) -> Millis) -> Vec<Vec<Due>> {
         let mut dues = vec![Vec::new(); audience.settings.topics as usize];
-        for ((position, event), call) in (1..).zip(&self.case.history.events).zip(&self.case.calls) {
+        for ((position, event), call) in (1..).zip(&self.case.history.events).zip(&self.case.calls)
+        {
             if let (Payload::Call(number), Some(call)) = (event.payload, call)
-                && let Some((accepted, _)) = call.accepted.filter(|_| self.window.contains(&call.scheduled))
+                && let Some((accepted, _)) =
+                    call.accepted.filter(|_| self.window.contains(&call.scheduled))
             {
-                let is_own = self.case.history.streams[call.peer as usize].ids.contains(&event.id.broadcaster);
-                let called = call.scheduled.saturating_sub(if is_own { 0 } else { trip(call.peer) });
+                let is_own = self.case.history.streams[call.peer as usize]
+                    .ids
+                    .contains(&event.id.broadcaster);
+                let called =
+                    call.scheduled.saturating_sub(if is_own { 0 } else { trip(call.peer) });
                 let due = Due { position, called, deadline: accepted + self.case.deadline };
                 dues[audience.topic_of(number) as usize].push(due);
             }

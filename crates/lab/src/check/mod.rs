@@ -9,6 +9,7 @@ mod latency;
 mod lines;
 mod measure;
 mod recovery;
+mod sample;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,7 @@ pub fn judge(history: &History, scope: &Scope) -> Report {
     let worlds = worlds::worlds(&case, &mut violations);
     let genuine = calls::check(&case, &worlds, &mut violations);
     streams::check(&case, &genuine, &mut violations);
+    sample::check(&case, &mut violations);
 
     let total = violations.counts.values().sum();
     let mut measured: Vec<(Scope, Figures)> = Vec::new();
@@ -193,7 +195,8 @@ impl<'a> Case<'a> {
     /// Whether some try of a call had no definite answer for 40 rounds, at a healthy peer.
     fn hung(&self, call: &CallRecord) -> bool {
         // A client's later tries go to other peers, which may not be healthy.
-        let is_here = |made| self.audience.is_none() || made == call.made || call.accepted.is_none();
+        let is_here =
+            |made| self.audience.is_none() || made == call.made || call.accepted.is_none();
         let mut tries = call.unanswered.iter().copied().filter(|&made| is_here(made));
         tries.any(|made| self.is_healthy(call.peer, made..made + self.deadline))
     }

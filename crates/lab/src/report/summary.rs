@@ -86,7 +86,14 @@ impl Report {
                 "{}; {} misses of {} owed pairs; p50 {p50}, p99 {p99}, max {max} ms",
                 clients.count, clients.misses, clients.owed_pairs
             );
-            rows.push(("clients", text));
+            let sample = format!(
+                "{} owed pairs; p99 {} ms; at most {} kbit/s, and {} ms to join",
+                clients.sample_pairs,
+                shown(clients.sample_p99_ms),
+                clients.sample_kbit_s,
+                clients.sample_join_ms
+            );
+            rows.extend([("clients", text), ("their sample", sample)]);
         }
         let relays = figures.relays;
         if relays != Default::default() {

@@ -3,7 +3,7 @@
 //! Their events are really signed, and their slices really cut. But a gateway's packets only take their turn on its
 //! uplink, and nobody reads them. The checker works out each client's stream from when they would arrive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use murmuration_core::client_event::{Key, LIFE_ROUNDS, Terms};
@@ -14,7 +14,7 @@ use crate::link::{Link, Network, Site};
 use crate::schedule::{Audience, Call, Micros, PeerIx, Schedule};
 
 /// What IP, UDP, QUIC and a stream add to each packet, and the most that one carries.
-const PACKET_BYTES: (usize, usize) = (70, 1150);
+pub const PACKET_BYTES: (usize, usize) = (70, 1150);
 /// A client that arrives is sent the handshakes, the trustees and two pieces of a snapshot.
 const WELCOME_BYTES: f64 = 160e3;
 /// How many rounds' indexes are kept.
@@ -46,7 +46,13 @@ impl Clients {
     }
 
     /// Makes a call at a peer, as its game or as a client.
-    pub fn call(&self, schedule: &Schedule, peer: &mut Peer, now: Time, call: &Call) -> Result<Ticket, Refused> {
+    pub fn call(
+        &self,
+        schedule: &Schedule,
+        peer: &mut Peer,
+        now: Time,
+        call: &Call,
+    ) -> Result<Ticket, Refused> {
         let topic = Audience::name(self.audience.topic_of(call.number));
         let post = Post::new(&topic, schedule.payload(call));
         let Some(client) = self.audience.client_of(call.number) else {
@@ -64,6 +70,17 @@ impl Clients {
 pub struct Guests {
     waiting: Vec<(Topics, usize)>,
     last_sent: Option<Micros>,
+    /// What its shipped gateway has yet to hear, if it runs one for the sample.
+    pub news: Option<Vec<(Micros, News)>>,
+    /// The events that it carries for that, whose clients need no answer from it.
+    pub tickets: BTreeSet<Ticket>,
+}
+
+/// What a member has for its gateway.
+pub enum News {
+    Block(Arc<Block>),
+    Head(Arc<SignedHead>),
+    Stopped,
 }
 
 /// What a gateway has sent.
@@ -85,7 +102,7 @@ impl Guests {
             let names = clients.audience.followed_by(peer, guest).into_iter().map(Audience::name);
             (Topics::new(names).expect("the scenario is valid"), 0)
         };
-        Self { waiting: (0..clients.counts[peer as usize]).map(guest).collect(), last_sent: None }
+        Self { waiting: (0..clients.counts[peer as usize]).map(guest).collect(), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,13 +110,21 @@ impl Guests {
     }
 
     /// The gateway has stopped, and has no clients until it has a head to send again.
-    pub fn disconnect(&mut self) {
+    pub fn disconnect(&mut self, now: Micros) {
         self.last_sent = None;
+        self.tickets.clear();
+        self.tell(now, || News::Stopped);
+    }
+
+    pub fn tell(&mut self, now: Micros, news: impl Fn() -> News) {
+        self.news.iter_mut().for_each(|it| it.push((now, news())));
     }
 
     pub fn on_block(&mut self, clients: &Clients, block: &Block) {
         if let Some(index) = self.last_sent.and_then(|_| clients.index(block)) {
-            self.waiting.iter_mut().for_each(|(topics, bytes)| *bytes += size(&index.slice(topics)));
+            self.waiting
+                .iter_mut()
+                .for_each(|(topics, bytes)| *bytes += size(&index.slice(topics)));
         }
     }
 
@@ -112,14 +137,16 @@ impl Guests {
         (link, network, site): (&mut Link, &Network, Site),
     ) -> Served {
         let minutes = (now - self.last_sent.replace(now).unwrap_or(now)) as f64 / 60e6;
-        let (mut served, common) = (Served::default(), size(head) + (minutes * churn * WELCOME_BYTES) as usize);
+        let (mut served, common) =
+            (Served::default(), size(head) + (minutes * churn * WELCOME_BYTES) as usize);
         for (_, waiting) in &mut self.waiting {
             let bytes = std::mem::take(waiting) + common;
             for start in (0..bytes).step_by(PACKET_BYTES.1) {
                 let wire_bytes = (bytes - start).min(PACKET_BYTES.1) + PACKET_BYTES.0;
                 let fate = link.send(now, wire_bytes, network, site);
                 served.arrival = fate.arrivals().next().or(served.arrival);
-                (served.packets, served.bytes) = (served.packets + 1, served.bytes + wire_bytes as u64);
+                (served.packets, served.bytes) =
+                    (served.packets + 1, served.bytes + wire_bytes as u64);
             }
         }
         served

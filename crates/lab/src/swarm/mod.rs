@@ -160,6 +160,10 @@ impl SwarmArgs {
 
     fn settle(&self) -> anyhow::Result<Setting> {
         let mut scenario = self.run.scenario()?;
+        anyhow::ensure!(
+            scenario.clients.is_none(),
+            "only the simulator has a scenario's `[clients]`"
+        );
         // Real peers are given no tickets, without which stale contacts need lasting ones.
         scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);
         let schedule = Schedule::new(&scenario);
