@@ -67,6 +67,9 @@ paths:
         earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
         call says that the key is new.
       parameters:
+        - name: topic
+          in: query
+          schema: { $ref: "#/components/schemas/Topic" }
         - name: Idempotency-Key
           in: header
           schema: { $ref: "#/components/schemas/IdempotencyKey" }
@@ -897,6 +900,7 @@ components:
         publisher_bytes_per_s: { type: integer }
         capacity_bytes_per_s: { type: integer }
         certified: { type: boolean, description: It can only be turned on. }
+        clients_read_only: { type: boolean, description: Whether only members may publish. }
         seats: { type: integer }
         liars_percent: { type: integer }
         rollbacks: { type: [integer, "null"], description: Null is the default. }
@@ -915,6 +919,12 @@ components:
       description: The length of the world's rounds so far. It stands still while the world holds.
     EventId: { type: string, pattern: "^[0-9]+-[0-9a-f]{64}-[0-9]+$" }
     Payload: { type: string, contentEncoding: base64, description: "Standard base64, padded." }
+    Topic:
+      type: string
+      minLength: 1
+      maxLength: 64
+      description: Up to 64 bytes of UTF-8, with no control character. A client can take only some topics.
+
     IdempotencyKey:
       type: string
       minLength: 1
@@ -967,6 +977,7 @@ components:
       type: object
       required: [payload]
       properties:
+        topic: { $ref: "#/components/schemas/Topic" }
         payload: { $ref: "#/components/schemas/Payload" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
 
@@ -1036,6 +1047,7 @@ components:
         timestamp: { type: integer, minimum: 0, description: "Logical time, not the time of day." }
         time_ms: { $ref: "#/components/schemas/WorldTime" }
         broadcaster: { $ref: "#/components/schemas/PeerId" }
+        topic: { $ref: "#/components/schemas/Topic" }
         payload: { $ref: "#/components/schemas/Payload" }
 
     Gap:

@@ -191,3 +191,63 @@ fn version_0_delivers_no_event_of_a_clients() {
     let items = carried(&ledger, Key::Fresh(1), b"a bid");
     assert!(seal(&mut ledger, 0, &items).events().is_empty());
 }
+
+/// A round of the reference workload: 200 events of 100 bytes, in a thousand topics of Zipf's distribution.
+#[test]
+#[ignore = "it measures, and checks nothing"]
+#[expect(clippy::disallowed_types, clippy::disallowed_methods, reason = "it reads the clock")]
+fn print_what_clients_and_topics_take() {
+    use crate::topics::{Index, Topics};
+    use crate::types::{Post, Topic};
+
+    let topic = |rank: u32| format!("island {rank}").parse::<Topic>().unwrap();
+    for (has_topics, are_clients) in [(false, false), (true, false), (true, true)] {
+        let (mut ledger, mut rng) = (founded(LedgerVersion::V1, 200), fastrand::Rng::with_seed(1));
+        let (mut times, mut sizes) = (Vec::new(), [0; 4]);
+        for _ in 0..400 {
+            let (round, scope) = (ledger.head + 1, ledger.client_scope());
+            let parcel = |member| {
+                let name = topic(2000f64.powf(rng.f64()) as u32 / 2 + 1);
+                let (post, mut items) = (Post::new(&name, vec![0; 100]), Vec::new());
+                if are_clients {
+                    let client = Identity::from_secret(std::array::from_fn(|_| rng.u8(..)));
+                    let (history, key) = (ledger.history(), Key::Chosen(0));
+                    let terms = Terms { history, key, follows: None, from: round, until: round };
+                    Item::Carried(&ClientEvent::sign(&scope, &client, terms, post).bytes)
+                        .write(&mut items);
+                } else {
+                    has_topics.then(|| Item::Topic(name.as_bytes()).write(&mut items));
+                    Item::Event(&post.payload, None).write(&mut items);
+                }
+                let (name, sequence) = (
+                    ParcelId { slot: Slot(member), index: 0 },
+                    ledger.account(Slot(member)).sequence,
+                );
+                Arc::new(Parcel::sign(
+                    &scope,
+                    &identity(member),
+                    Header { round, name, sequence, fraction: 0 },
+                    &items,
+                ))
+            };
+            let set = Arc::new(Vec::from_iter((0..200).map(parcel)).into());
+            let start = std::time::Instant::now();
+            let block = ledger.apply(set, Scheme::Bls);
+            times.push(start.elapsed());
+            for (size, count) in sizes.iter_mut().zip([1, 2, 5, 10]) {
+                let topics = Topics::new((13 * count..14 * count).map(topic)).unwrap();
+                *size += Index::of(&block).map_or(0, |it| pack(&it.slice(&topics)).len());
+            }
+        }
+        times.sort_unstable();
+        let (bytes, kept, sizes) =
+            (ledger.bytes / 80_000, pack(&ledger.clients).len(), sizes.map(|it| it / 400));
+        println!(
+            "topics {has_topics}, clients {are_clients}: {:?} a round, {bytes} bytes a parcel",
+            times[200]
+        );
+        println!(
+            "  {kept} bytes kept; slices of a hundredth in 1, 2, 5 and 10 topics take {sizes:?}"
+        );
+    }
+}

@@ -147,7 +147,15 @@ struct Model<'a> {
     has: Served,
 }
 
-impl Model<'_> {
+impl<'a> Model<'a> {
+    /// The heads of another gateway, from its latest on. One that has been silent for as long is no use.
+    fn standby(&self, now: Millis) -> &'a [Served] {
+        let (before, after) = self.others.split_at(self.lot as usize % self.others.len().max(1));
+        let recent = |all: &&'a [Served]| &all[all.partition_point(|it| it.at + MOVE_MS <= now)..];
+        let mut others = after.iter().chain(before).map(recent);
+        others.find(|it| it.first().is_some_and(|it| it.at <= now)).unwrap_or_default()
+    }
+
     /// When it has its next event, unless the run has its `end` first.
     fn arrival(&mut self, due: &Due, end: Millis) -> Option<Millis> {
         while self.has.position < due.position {
@@ -160,12 +168,7 @@ impl Model<'_> {
                     self.has = Served { at, position: position.max(self.has.position) };
                 }
                 None if moves_at > end => return None,
-                None => {
-                    let next = self.others.get(self.lot as usize % self.others.len().max(1))?;
-                    // One that has been silent for as long is no use to it.
-                    let recent = next.partition_point(|it| it.at + MOVE_MS < moves_at);
-                    (self.served, self.has.at) = (&next[recent..], moves_at);
-                }
+                None => (self.served, self.has.at) = (self.standby(moves_at), moves_at),
             }
         }
         Some(self.has.at)
