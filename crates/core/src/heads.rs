@@ -15,13 +15,15 @@ use crate::chain::ledger::Ledger;
 use crate::chain::topics::{Head, HeadTally, HeadVote, SIGNING_ROUNDS, SignedHead};
 use crate::context::Context;
 use crate::io::output::Output;
-use crate::params::{FULL_MESH, PROOF_PUSHES, WINDOW};
+use crate::params::{FULL_MESH, NEIGHBOURS, PROOF_PUSHES, WINDOW};
 use crate::replica::Replica;
 use crate::types::{PeerId, Round, Time};
 use crate::wire::{Frame, Message};
 
 /// How many collectors a small council has, and a large one. One that works is enough.
 const COLLECTORS: [usize; 2] = [3, 5];
+/// Whoever has a head from a collector pushes it to one near neighbour for each so many members (journal 1361).
+const MEMBERS_PER_NEAR_PUSH: usize = 125;
 /// A trustee that applies many rounds at once signs only the last so many heads.
 const MAX_DUE: usize = 4;
 /// How often one peer may have a false head checked.
@@ -157,15 +159,21 @@ impl Heads {
         self.latest = signed.head.end.round;
         let (net, is_own) = (&mut cx.net, from == cx.me);
         if is_own || (ledger.members() > FULL_MESH && !net.is_leaf) {
-            let neighbours = net.neighbours.clone();
-            let far =
-                if is_own { neighbours } else { net.rng.choose_multiple(neighbours, PROOF_PUSHES) };
+            let mut chosen = net.neighbours.clone();
+            if !is_own {
+                let anywhere = net.rng.choose_multiple(chosen.iter().copied(), PROOF_PUSHES);
+                let is_first_hand = collectors(ledger).any(|it| it == from);
+                let nearest = (ledger.members() / MEMBERS_PER_NEAR_PUSH).min(NEIGHBOURS / 2);
+                chosen.sort_by_key(|&id| net[id].distance());
+                chosen.truncate(if is_first_hand { nearest } else { 0 });
+                chosen.extend(anywhere);
+            }
             let frame = Frame::Message(Message::SignedHead(signed.clone()));
             for id in net.places() {
                 let Some(link) = net.get(id).filter(|it| it.alive && it.peer != from) else {
                     continue;
                 };
-                if link.child || link.listener || far.contains(&id) {
+                if link.child || link.listener || chosen.contains(&id) {
                     net.post(id, &frame);
                     net[id].urgent = true;
                 }
