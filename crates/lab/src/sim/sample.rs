@@ -30,6 +30,8 @@ const BUDGET_BYTES_PER_S: u64 = 500_000;
 /// How often a gateway is told of its member.
 const REVIEW_US: Micros = SECOND / 2;
 const LEAST_GATEWAYS: usize = 8;
+/// How many gateways a link names.
+const LINKS_GATEWAYS: usize = 3;
 
 pub struct Sample {
     gateways: Vec<(PeerIx, Option<Gateway>)>,
@@ -45,7 +47,7 @@ pub struct Sample {
     pub carried: Vec<(PeerIx, Box<ClientEvent>)>,
 }
 
-/// Each lives beside one of the gateways, which is its `home`. Its link names another.
+/// Each lives beside one of the gateways, which is its `home`.
 struct Player {
     home: PeerIx,
     client: Option<Client>,
@@ -249,18 +251,20 @@ impl Sample {
     }
 
     fn join(&mut self, now: Micros, player: usize, scene @ (stage, hosts): Scene) {
-        let link = |(index, (peer, gateway)): (usize, &(PeerIx, Option<Gateway>))| {
-            let peer = gateway.as_ref().and(hosts(*peer).node())?.peer()?;
-            let (world, founding, mark) =
-                (stage.world.clone(), peer.founding()?, peer.present_mark());
-            let (checkpoint, gateways) =
-                (peer.newcomers_checkpoint(Default::default()), vec![address(index)]);
-            Some(Link { world, founding, pass: pass(), checkpoint, mark, gateways })
-        };
-        let Some(link) = self.gateways.iter().enumerate().filter_map(link).choose(&mut self.rng)
-        else {
-            return self.plan(now + SECOND, Due::Join(player));
-        };
+        let running = (0..self.gateways.len()).filter(|&it| self.gateways[it].1.is_some());
+        let named = running.choose_multiple(&mut self.rng, LINKS_GATEWAYS);
+        let link = named.iter().find_map(|&index| {
+            let peer = hosts(self.gateways[index].0).node()?.peer()?;
+            Some(Link {
+                world: stage.world.clone(),
+                founding: peer.founding()?,
+                pass: pass(),
+                checkpoint: peer.newcomers_checkpoint(Default::default()),
+                mark: peer.present_mark(),
+                gateways: named.iter().copied().map(address).collect(),
+            })
+        });
+        let Some(link) = link else { return self.plan(now + SECOND, Due::Join(player)) };
         let audience = &stage.clients.as_ref().expect("there is a sample").audience;
         let topics = Topics::new(audience.sample[player].iter().copied().map(Audience::name)).ok();
         let config = Config {
