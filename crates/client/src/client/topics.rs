@@ -70,12 +70,11 @@ impl SomeTopics {
 
     /// Reads on from a tip, which is that of this round too.
     fn follow(&mut self, trust: &Trust, tip: Tip, round: Round) -> Result<(), Trouble> {
-        if tip.end.position > self.cursor.place.position {
+        if tip.end.position > self.cursor.place.position || tip.end.round > round {
             return Err(Malformed.into());
         }
         // The outbox must be shown even the events that the game has had.
         let reader = trust.topic_reader(self.topics.clone(), tip, tip.end.position)?;
-        let round = round.max(tip.end.round);
         let following =
             Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
         self.enter(Stage::Following(Box::new(following)));

@@ -1,6 +1,7 @@
 //! Clients and gateways on real peers, in virtual time.
 
 mod crowds;
+mod doubles;
 mod hostile;
 mod publishing;
 mod reading;

@@ -1,0 +1,60 @@
+//! Ways in which a client of topics might deliver an event twice, or be stopped by one gateway.
+
+use murmuration_chain::topics::Tip;
+use murmuration_chain::types::codec::{pack, unpack};
+use murmuration_chain::types::*;
+use murmuration_client::wire::{Object, Reply};
+use murmuration_client::{Bookmark, Start};
+
+use crate::town::{Town, ore};
+
+#[test]
+fn a_client_of_one_topic_that_jumps_past_its_own_event_does_not_publish_it_again() {
+    let mut town = Town::of(3);
+    let player = town.join_for_ore(Start::Recent);
+    town.chatter(5.0, 10);
+    let (now, client) = (town.now, &mut town.players[player].client);
+    let ticket = client.publish(now, Post { topic: ore(), payload: "once".into() }, None).unwrap();
+    town.run(0.02);
+    town.players[player].client.restart(town.now, Start::After(Position(150).into()));
+    town.chatter(32.0, 10);
+    assert_eq!(town.events_of_ore().iter().filter(|it| it.payload == "once").count(), 1);
+    assert!(!matches!(town.players[player].answers[&ticket], Some(Err(_))));
+}
+
+#[test]
+fn a_gateway_that_names_a_tip_of_a_far_round_only_delays_a_client() {
+    for far in [10_000, u64::MAX] {
+        let mut town = Town::of(3);
+        town.houses[0].lie = Some(Box::new(move |mut reply| {
+            if let Reply::Object(Object::Tip(_), Some(bytes)) = &mut reply {
+                let mut tip: Tip = unpack(bytes).unwrap();
+                tip.end.round = Round(far);
+                *bytes = pack(&tip).into();
+            }
+            Some(reply)
+        }));
+        let player = town.join_for_ore(Start::After(Bookmark::default()));
+        town.chatter(15.0, 10);
+        town.run(1.0);
+        assert!(town.players[player].events() == town.events_of_ore(), "{far}");
+    }
+}
+
+#[test]
+fn a_gateway_that_says_that_far_rounds_have_no_topics_only_delays_a_client() {
+    for far in [10_000, u64::MAX] {
+        let mut town = Town::of(3);
+        let player = town.join_for_ore(Start::After(Bookmark::default()));
+        town.chatter(5.0, 10);
+        let server = town.server_of(player);
+        town.houses[server].lie = Some(Box::new(move |reply| match reply {
+            Reply::Slice(after, _) => Some(Reply::NoTopics(after, Round(far))),
+            Reply::SignedHead(_) => None,
+            other => Some(other),
+        }));
+        town.chatter(15.0, 10);
+        town.run(1.0);
+        assert!(town.players[player].events() == town.events_of_ore(), "{far}");
+    }
+}
