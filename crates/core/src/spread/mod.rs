@@ -130,6 +130,11 @@ impl Spread {
         self.gossip.ingress.overdue(net)
     }
 
+    /// Whether the hubs that took its parcels in flight have just been found to be failing.
+    pub fn take_hubs_failure(&mut self) -> bool {
+        std::mem::take(&mut self.gossip.ingress.has_just_failed)
+    }
+
     /// The hubs have failed this peer, so it gossips its parcels itself for a while.
     pub fn bypass_hubs(&mut self, net: &Net) {
         self.gossip.ingress.give_up(net);
