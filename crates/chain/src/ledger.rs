@@ -330,7 +330,6 @@ impl Ledger {
             }
             checkpoints.push_back(id);
         }
-        let last_version = self.version();
         self.versions.begin(round);
         self.gate.follow(self.version());
         #[cfg(feature = "lab")]
@@ -360,7 +359,7 @@ impl Ledger {
         let mut block =
             Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
         (block.skips, block.chain) = (skips, self.chain);
-        self.index_topics(&block, last_version);
+        self.index_topics(&block);
         (self.head, self.time) = (round, block.time().end);
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
         self.remember_keys(&block, &carried);
@@ -464,7 +463,10 @@ impl Ledger {
             self.account_mut(slot).next_hello = round + HELLO_ROUNDS;
             self.note_trust(parcel);
         }
-        if !name.is_ordinary() || self.shares.is_suspended(slot, round) {
+        if !name.is_ordinary()
+            || self.shares.is_suspended(slot, round)
+            || self.names_topic_too_soon(parcel)
+        {
             return false;
         }
         let limit = self.limits.usage();

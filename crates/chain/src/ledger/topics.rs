@@ -2,17 +2,18 @@
 
 use super::Ledger;
 use crate::block::Block;
-use crate::topics::{Head, Index, RoundEnd, Tip};
+use crate::parcel::{Item, Parcel};
+use crate::topics::{Head, Index, RoundEnd};
 use crate::types::LedgerVersion;
 
 impl Ledger {
-    /// Extends the chain of topics by the next round's block. The round before was of the `last` version.
-    pub(super) fn index_topics(&mut self, block: &Block, last: LedgerVersion) {
-        if self.version() < LedgerVersion::V1 {
-            return;
-        } else if last < LedgerVersion::V1 {
-            self.topics.tip = Tip::beginning(self.head, self.position);
-        }
+    /// Whether a parcel names a topic in version 0, which could prove that to no client. No release has sealed one.
+    pub(super) fn names_topic_too_soon(&self, parcel: &Parcel) -> bool {
+        self.version() < LedgerVersion::V1 && parcel.events().any(|it| matches!(it, Item::Topic(_)))
+    }
+
+    /// Extends the chain of topics by the next round's block.
+    pub(super) fn index_topics(&mut self, block: &Block) {
         if let Some(index) = Index::of(block) {
             self.topics.tip = self.topics.tip.after(&index);
         }

@@ -113,11 +113,6 @@ pub struct Tip {
 }
 
 impl Tip {
-    /// That of a chain which says nothing of the events up to a position.
-    pub(crate) fn beginning(round: Round, position: Position) -> Self {
-        Self { end: RoundEnd { round, position, ..RoundEnd::default() }, hash: NOTHING }
-    }
-
     /// The tip after the next round that has topics.
     pub fn after(&self, index: &Index) -> Self {
         self.linked(index.end, index.root.digest)

@@ -149,8 +149,8 @@ impl SomeTopics {
         if following.passed == following.proved {
             following.senders = BTreeSet::from([from]);
         }
-        // A reader of quiet topics should not have to go back to their last event. A chain's start has no checksum.
-        if head.tip.end.position > self.cursor.place.position && head.tip.end.checksum != [0; 4] {
+        // A reader of quiet topics should not have to go back to their last event.
+        if head.tip.end.position > self.cursor.place.position {
             (self.cursor.place, self.cursor.is_unconfirmed) =
                 (place_in(trust, &head.tip.end, head.tip.end.position), false);
         }

@@ -1,4 +1,4 @@
-//! Ways in which a client of topics might deliver an event twice, or be stopped by one gateway.
+//! Ways in which a client of topics might deliver an event twice, or be stopped for good.
 
 use murmuration_chain::topics::{Tip, Topics};
 use murmuration_chain::types::codec::{pack, unpack};
@@ -96,4 +96,19 @@ fn a_gateway_that_changes_any_number_in_its_replies_only_delays_a_client() {
             assert!(player.events() == truth && accepted.count() == 20, "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_client_of_one_topic_reads_across_its_worlds_move_from_version_0() {
+    let mut town = Town::of(0);
+    town.found_in_version_0();
+    for _ in 0..200 {
+        let post = Post { topic: ore(), payload: "a bid".into() };
+        _ = town.houses[0].peer.publish(town.now, post, None, false);
+        town.run(0.1);
+    }
+    let player = town.join_for_ore(Start::After(Bookmark::default()));
+    town.chatter(5.0, 10);
+    town.run(1.0);
+    assert!(town.players[player].events() == town.events_of_ore());
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::change::Line;
 use murmuration_chain::memo::Shared;
 use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
@@ -172,6 +173,19 @@ impl Town {
     }
 
     pub fn add_member(&mut self) {
+        self.add_member_with(Vec::new())
+    }
+
+    /// Founds the world as the last release did.
+    pub fn found_in_version_0(&mut self) {
+        let contact = Contact { id: identity(0).id(), addr: socket(0), relay: None };
+        let founder =
+            (contact, Scheme::Insecure.key(identity(0).vote_secret().unwrap()), Line::Weak);
+        let mut logs = Peer::genesis_in(LedgerVersion::V0, &self.world, &[founder], [1; 32]);
+        self.add_member_with(logs.remove(0))
+    }
+
+    fn add_member_with(&mut self, log: Vec<Record>) {
         let index = self.houses.len();
         let founder = Contact { id: identity(0).id(), addr: socket(0), relay: None };
         let config = core::Config {
@@ -185,9 +199,10 @@ impl Town {
         };
         let seed = [index as u8; 32];
         self.houses.push(House {
-            peer: Peer::simulated(config, self.shared.clone(), Vec::new(), seed, self.now).unwrap(),
+            peer: Peer::simulated(config, self.shared.clone(), log.clone(), seed, self.now)
+                .unwrap(),
             gateway: Gateway::new(&self.world, pass(), seed, self.now),
-            log: Vec::new(),
+            log,
             events: Vec::new(),
             snapshot: None,
             budget: 1 << 20,

@@ -24,7 +24,7 @@ use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
-use crate::types::{Phase, Position, Post, Refused, Round, Ticket, Time};
+use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
@@ -113,6 +113,12 @@ impl Publishing {
             && let Some(rounds) = self.publisher.wait_for_key(key, replica.ledger().time)
         {
             return Err(Refused::Busy { retry_after: cx.net.round * rounds as u32 });
+        }
+        // A world of version 0 moves on within seconds, since no release that knows only that can join it.
+        if matches!(content, Content::Own(Post { topic: Some(_), .. }, _))
+            && replica.ledger().version() < LedgerVersion::V1
+        {
+            return Err(Refused::Busy { retry_after: cx.net.time_to_seal() });
         }
         let clock = replica.clock().read(cx.net.now + spread.gossip().ingress.lead());
         let (slot, _) =
