@@ -9,7 +9,7 @@ These are simulated runs of `skyreach` at 1,000 peers for 5 s, one each, as p50/
 | Before | 604/723 | 3.0 |
 | Sums go unchecked, and a publisher wants [two acknowledgements](1285-one-acknowledgement.md) | 600/715 | |
 | And a hub drafts once every report is in, without waiting for its timer | 596/702 | |
-| **And a sum goes when 90% of the hub's clients have voted, or else after 0.6 rounds. Stragglers wait 1.5** | The same | **1.8** |
+| **And a sum goes when 90% of the hub's clients have voted, or else after 0.6 rounds. Stragglers wait 1.5.** [1204](1204-a-thousand-real-peers.md) halves the first wait | The same | **1.8** |
 | At 80% instead | 608/732 | |
 | At 86%, or after 0.8 rounds | 618/727 | 1.2 |
 | Whatever has come, every 5 ms | 594/710 | 3.4 |

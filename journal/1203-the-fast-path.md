@@ -19,3 +19,8 @@ Seats prevote unseen, so the first vote already runs beside the parcels' way dow
 
 So the fast path would gain 30 to 50 ms in middling worlds and about nothing in the largest, for more processor time and a new rule in the proof. Rounds of 50 ms gain about 50 ms, and nearly double what a peer pays by the round.
 Busy machines lose far more than either to waiting for a core, so neither was built.
+
+## What that leaves
+
+On one continent, with round trips of up to 80 ms, 1,000 simulated peers have 440/518 ms. A call waits 83 ms for its round's end at the median, and the proof comes 352 ms later.
+That is three crossings of 60 to 70 ms each, and five hops between a seat and its hub of about 30, of which 12 are the two access lines. The fast path would save about 80 ms there, and rounds of 50 ms about 50. A p99 of 400 ms would need both.

@@ -1,6 +1,6 @@
 # 1220. Datagrams beside QUIC
 
-**The problem.** In a profile of 100 real peers ([1221](1221-where-a-peers-time-goes.md)), a packet cost 34 µs from one core to the other's, and a peer sends about 1,100 a second. QUIC took 12 µs of that, where the cipher needs about one.
+**The problem.** In a profile of 100 real peers, a packet cost 34 µs from one core to the other's, and a peer sends about 1,100 a second. QUIC took 12 µs of that, where the cipher needs about one.
 The rest was cache misses: a function that returns a constant through a pointer had a hundred samples. A connection is several kilobytes, a peer has 60 or more, and each is cold again by its next packet.
 QUIC records every packet, acknowledges it and arms timers for it, although nothing here is ever resent.
 

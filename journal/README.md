@@ -37,6 +37,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
 
 ## Gossip, load and cheaters
 
