@@ -1,7 +1,7 @@
 //! Reading the lines of the peers' streams.
 //!
 //! Every peer should send the same lines. One that equals, byte for byte, a line which another peer has
-//! sent is not parsed again, since that took the cores from the peers (journal 1221).
+//! sent is not parsed again, since that took the cores from the peers.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
