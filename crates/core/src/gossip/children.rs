@@ -31,6 +31,8 @@ const PACKET_GROWTH: f64 = 1.1;
 /// them, a peer gives up to this share of its line.
 const PLACES_PER_PEER: f64 = 2.2;
 const MOST_SHARE: f64 = 0.88;
+/// The trees do without this share of each line, which costs them a level, before any peer goes over its usual share.
+const BORNE_SHORTAGE: f64 = 0.1;
 /// A stream that the mean line cannot carry this many times is a burst, which admission will soon end.
 const LEAST_STREAMS: f64 = 2.6;
 /// What is remembered of the stream's peak halves in 46 rounds.
@@ -96,7 +98,7 @@ impl Children {
     fn streams(&self, net: &Net) -> f64 {
         let mean = if net.uplink.cap.is_some() { f64::MAX } else { mean_uplink(net) };
         let stream = self.peak_bytes_per_s.min(mean / LEAST_STREAMS).max(1.0) * PACKET_GROWTH;
-        let needed = (PLACES_PER_PEER * stream + FIXED_BYTES_PER_S) / mean;
+        let needed = (PLACES_PER_PEER * stream + FIXED_BYTES_PER_S) / mean - BORNE_SHORTAGE;
         let share = needed.clamp(GIVEN_SHARE, MOST_SHARE) * net.uplink.duty().1;
         (net.uplink.offered_bytes_per_s() * share - FIXED_BYTES_PER_S) / stream
     }
