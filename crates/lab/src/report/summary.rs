@@ -79,6 +79,22 @@ impl Report {
             );
             rows.push(("contested", text));
         }
+        let clients = figures.clients;
+        if clients.count > 0 {
+            let [p50, p99, max] = [clients.p50_ms, clients.p99_ms, clients.max_ms].map(shown);
+            let text = format!(
+                "{}; {} misses of {} owed pairs; p50 {p50}, p99 {p99}, max {max} ms",
+                clients.count, clients.misses, clients.owed_pairs
+            );
+            let sample = format!(
+                "{} owed pairs; p99 {} ms; at most {} kbit/s, and {} ms to join",
+                clients.sample_pairs,
+                shown(clients.sample_p99_ms),
+                clients.sample_kbit_s,
+                clients.sample_join_ms
+            );
+            rows.extend([("clients", text), ("their sample", sample)]);
+        }
         let relays = figures.relays;
         if relays != Default::default() {
             let text = format!(
