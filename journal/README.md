@@ -37,6 +37,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
+| [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 
 ## Gossip, load and cheaters
 
