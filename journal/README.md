@@ -39,6 +39,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
 | [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
 | [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
+| [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 
 ## Gossip, load and cheaters
 
