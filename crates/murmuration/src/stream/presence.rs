@@ -16,7 +16,7 @@ pub struct Players {
 
 impl Node {
     /// Who is in the world now, as far as this peer has got. That may be ahead of the game's stream, so
-    /// show this list, and let the game's rules go by [`Presence`] alone.
+    /// show this list, and let the game's rules go by [`Presence`](crate::Presence) alone.
     pub fn players(&self) -> Players {
         let (position, contacts) = lock(&self.state.peer).players().unwrap_or_default();
         Players { position, ids: contacts.iter().map(|it| it.id).collect() }
