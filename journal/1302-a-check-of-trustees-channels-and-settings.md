@@ -8,11 +8,11 @@ A model that had written none of them read the code of [1220](1220-datagrams-bes
 |---|---|---|
 | **One key could sign for 20 trustees.** A suspended peer resigns as a leaver does, but returns with the same key. It then counted as sitting, so nothing was handed over, while its resignation still took it out of the majority | After 19 of 20 had slept in turn, the true attestation had one signer, and that one could have signed any other. Suspending and resigning were built side by side, and each was right alone | Whoever has resigned counts as gone. No step of the same story now has under nine signers |
 | A migrated world with presence began with all its old players as trustees. They could never hand over, so its first tickets led nowhere | With three old players, the next trustees sat with no warrant | Its founder is its only trustee |
-| The owner could set one seat for twelve voters. The council then bore no liar, while the status said 10% | A story of extreme settings | The peer refuses seats that liars could draw all of |
 
 ## Tried, and sound
 
 - Twelve peers went to each of ten extreme settings and back under load. None panicked or stopped. At a capacity of 256 bytes a second, debts kept the owner's next change out for over 30 s, but the library refuses any rate under 32 KiB a second.
+- **A wrong guess.** The core let the owner set one seat for twelve voters, which bears no liar, and a guard was added. The library had always refused that, by a stricter rule, so the guard was removed again.
 - Banning all members but one, all of them, or the only voter left a world that went on. The last voter stays.
 - Worlds of 2 to 11 peers each got 16 random faults: suspensions that are cut short, kills, power cuts, changes of the council, and updates from version 0 or 1. In 100 s of such seeds, every peer ended live with the same events.
 

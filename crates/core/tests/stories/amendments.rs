@@ -43,8 +43,6 @@ fn the_council_follows_each_change_of_its_settings_and_so_does_a_peer_that_start
     assert_eq!(seats_and_liars(&mut village, 2), (9, 0));
     amend(&mut village, |it| it.liars_percent = 25);
     assert_eq!(seats_and_liars(&mut village, 2), (9, 2));
-    let all_may_lie = OwnerCommand::Amend(signed(&mut village, OWNER, |it| it.seats = 2));
-    assert!(matches!(enact(&mut village, 0, &all_may_lie), Err(Rejected::BadSettings(_))));
     amend(&mut village, |it| (it.seats, it.liars_percent) = (5, 0));
     pass_a_checkpoint(&mut village);
     village.kill(2);
