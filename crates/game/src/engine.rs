@@ -161,12 +161,8 @@ impl Engine {
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
     pub fn predict(&mut self, host: &mut dyn Host) -> Result<bool, GameError> {
-        let (time, others) = (self.time(), self.others.open.iter());
-        self.player.predict(
-            host,
-            others.map(|(id, it)| (it.serial, id.broadcaster, &it.json)),
-            time,
-        )
+        let (time, others) = (self.time(), self.others.in_turn(&self.player.replica.record));
+        self.player.predict(host, others.into_iter(), time)
     }
 
     /// The news of one slice of work. An error waits until the news before it has been taken.

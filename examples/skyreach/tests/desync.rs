@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use murmuration::{Node, Options, Position, WorldFile};
+use murmuration::{Node, Options, Position, PublishError, Refused, WorldFile};
 use murmuration_game::{News, Outcome, SNAPSHOT_STEP, Wait};
 use skyreach::{Action, Game};
 use tempfile::TempDir;
@@ -37,8 +37,20 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
         let mut games = [&host, &friend, &wrong].map(|node| Game::new(node.clone()).unwrap());
         let position = Position(SNAPSHOT_STEP);
         let offer = r#"{"do": "offer", "good": "ore", "price": 3}"#;
-        for call in Vec::from_iter((0..position.0).map(|_| host.publish(offer))) {
-            call.await.unwrap();
+        // A busy machine refuses some of so many calls.
+        let mut unsent = position.0;
+        while unsent > 0 {
+            let mut pause = Duration::ZERO;
+            for call in Vec::from_iter((0..unsent).map(|_| host.publish(offer))) {
+                match call.await {
+                    Ok(_) => unsent -= 1,
+                    Err(PublishError::Refused(Refused::Busy { retry_after })) => {
+                        pause = retry_after
+                    }
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            tokio::time::sleep(pause).await;
         }
         play_to(&mut games[2], position - 1).await;
         while let Err(_not_delivered) = wrong.put_snapshot(position, "a wrong state").await {}
