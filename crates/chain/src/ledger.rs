@@ -96,6 +96,8 @@ pub struct Ledger {
     pub recoveries: Arc<Vec<Enacted>>,
     pub small_councils: Arc<SmallCouncils>,
     pub trusteeship: Arc<Trusteeship>,
+    /// The start of the chain after the last round with an event, which is that position's checksum. From version 1.
+    pub last_event: Option<[u8; 4]>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -157,6 +159,7 @@ impl Ledger {
             recoveries: Arc::default(),
             small_councils: Arc::new(small_councils),
             trusteeship: Arc::default(),
+            last_event: None,
             accounts: vec![Account::default(); founders.len()],
             chain: *seed,
             terms: [term.clone(), term],
@@ -427,6 +430,9 @@ impl Ledger {
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
         self.keys.add(&block);
         self.position = block.through();
+        if self.position > after && self.version() >= LedgerVersion::V1 {
+            self.last_event = self.chain.first_chunk().copied();
+        }
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.bytes -= work.trustees_bytes;
         self.snapshots.count(&self.terms[0].council, round, self.position);

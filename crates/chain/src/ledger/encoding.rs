@@ -60,7 +60,7 @@ layout! {
     V0: nonce, limits, numbering, voters, head, position, time, hurry_to, heard, bytes, checkpoint,
         roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
         succession, council_since, checkpoints;
-    V1: amendment, trusteeship;
+    V1: amendment, trusteeship, last_event;
     inside: succession.hub_lot, succession.is_amended, gate.grace;
 }
 

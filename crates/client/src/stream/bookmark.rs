@@ -101,6 +101,11 @@ pub fn checksum_of_block(block: &Block) -> u32 {
     shorten(block.chain())
 }
 
+/// The same, from the first bytes of that block's chain. A checkpoint has those for its own position.
+pub fn checksum_of_prefix(chain: [u8; 4]) -> u32 {
+    u32::from_le_bytes(chain).max(1)
+}
+
 /// Another checksum of a checkpoint's position, for a peer whose log begins there and so lacks that block.
 /// It too is a hash of all history, and every ledger lists its checkpoints, so any peer can compare it.
 pub fn checksum_of_checkpoint(id: CheckpointId) -> u32 {
@@ -118,7 +123,7 @@ pub fn checksum_of_snapshot(snapshot: Offer) -> u32 {
 }
 
 fn shorten([a, b, c, d, ..]: [u8; 32]) -> u32 {
-    u32::from_le_bytes([a, b, c, d]).max(1)
+    checksum_of_prefix([a, b, c, d])
 }
 
 fn crc(position: Position, hash: [u8; 32]) -> u32 {

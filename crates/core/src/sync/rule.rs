@@ -21,6 +21,8 @@ pub(super) const HEAD_START: Duration = Duration::from_millis(500);
 /// How long the others have to object, after the first answer: to what [many keys](FIRM_KEYS) have signed, and to
 /// the rest. The first is a handshake and a question across the globe, and the second allows for losses.
 const OBJECTIONS: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(3));
+/// How long silent lasting contacts have to object to what few keys have signed. It outlasts a reboot.
+const LASTING_CONTACTS: Duration = Duration::from_secs(60);
 /// How long one who objects has to show a rival proof.
 const RIVALS: Duration = Duration::from_secs(10);
 /// How long most of its witnesses can hold out against a ticket.
@@ -45,6 +47,9 @@ pub(super) struct Rule<'a> {
     pub roots: &'a Roots,
     pub origin: Option<Origin>,
     pub standing: Standing,
+    /// The lasting contacts, perhaps with the peer itself, that have said that they lack the history which the
+    /// owner's latest recovery began. It is empty unless handovers lead from that recovery to the present.
+    pub left_behind: &'a [PeerId],
     /// The peer has never been a member.
     pub is_new: bool,
 }
@@ -103,6 +108,17 @@ impl<'a> Rule<'a> {
             + usize::from(is_unpinned || self.roots.is_expired)
     }
 
+    /// Whether most lasting contacts say yes or were [left behind](Self::left_behind). The owner has then put the
+    /// recovered peer in their place, and none of them could get in if it waited for the others.
+    fn has_recovery_replaced_them(self, yes: &[PeerId]) -> bool {
+        let listed = &self.roots.lasting_contacts;
+        let agree =
+            listed.iter().filter(|it| yes.contains(&it.id) && !self.left_behind.contains(&it.id));
+        !self.left_behind.is_empty()
+            && 2 * (agree.count() + self.left_behind.len())
+                > listed.len() + usize::from(self.standing.is_lasting)
+    }
+
     /// The fewest peers that must have lied, if something with this backing is false and these say yes.
     fn keys(self, backing: Backing, yes: &[PeerId]) -> usize {
         // Members that nobody has named may be made up.
@@ -118,13 +134,20 @@ impl<'a> Rule<'a> {
     /// Whether to believe something that has a proof, although too few witnesses have vouched for it.
     pub fn believes(self, Words { yes, no, waited }: &Words, backing: Backing) -> bool {
         let keys = self.keys(backing, yes);
-        let is_firm = keys >= FIRM_KEYS && !self.roots.lists_contacts_that_stay(self.origin);
+        let is_replaced = self.has_recovery_replaced_them(yes);
+        let needed = if is_replaced { 1 } else { self.keys_needed() };
+        let are_awaited = self.roots.lists_contacts_that_stay(self.origin) && !is_replaced;
+        let objections = match (keys >= FIRM_KEYS, are_awaited) {
+            (true, false) => OBJECTIONS.0,
+            (false, true) => LASTING_CONTACTS,
+            _ => OBJECTIONS.1,
+        };
         let is_outvoted = are_most(no, self.witnesses());
         let by_signatures = match no.is_empty() {
-            _ if keys < self.keys_needed() || yes.is_empty() => None,
-            true => Some(if is_firm { OBJECTIONS.0 } else { OBJECTIONS.1 }),
+            _ if keys < needed || yes.is_empty() => None,
+            true => Some(objections),
             false if is_outvoted || self.speak_for_ticket(no) => None,
-            false => backing.is_unrivalled.then_some(RIVALS),
+            false => backing.is_unrivalled.then_some(objections.max(RIVALS)),
         };
         let is_disputed = is_outvoted || self.speak_for_ticket(no);
         let by_ticket =

@@ -247,6 +247,11 @@ impl Vetting {
         self.witnesses.iter().any(|it| it.id == peer && (it.is_counted || self.is_wanting))
     }
 
+    /// Whether a newcomer or a returning guest goes on although most of its witnesses have been silent.
+    pub fn is_unwitnessed(&self) -> bool {
+        self.was_late && !self.is_recheck
+    }
+
     /// Whether it has a use for handovers.
     pub fn wants_proof(&self) -> bool {
         self.is_wanting && !self.is_over

@@ -135,6 +135,12 @@ impl Search {
         best.or_else(|| self.choices().cycle().nth(self.failures % 60)).map(|(id, _)| id)
     }
 
+    /// Whether only signatures speak for a checkpoint.
+    pub fn is_unwitnessed(&self, id: CheckpointId) -> bool {
+        let mut inquiries = self.second.iter().map(|it| &it.0).chain([&self.main]);
+        inquiries.all(|it| it.believed != Some(id))
+    }
+
     /// Whether witnesses are being asked for a checkpoint that may be earlier than the main one.
     pub fn awaits_advice(&self) -> bool {
         self.second.iter().any(|it| it.0.believed.is_none())

@@ -59,14 +59,14 @@ fn use_the_ticket(village: &mut Village) {
 
 #[test]
 fn a_ticket_works_while_one_peer_that_it_names_runs_even_if_the_lasting_contacts_are_gone() {
-    for lasting_contacts in [vec![], vec![HOST], vec![0, 1, 2]] {
+    for (lasting_contacts, wait_s) in [(vec![], 0.0), (vec![HOST], 57.0), (vec![0, 1, 2], 57.0)] {
         let mut village = much_later();
         village.kill(SURVIVOR);
         village.start(SURVIVOR, 5);
         village.lasting_contacts = lasting_contacts;
         use_the_ticket(&mut village);
         village.cut.extend((5..8).map(|it| (it, HOLDER)));
-        village.run(10.0);
+        village.run(10.0 + wait_s);
         assert_eq!(lost_gaps(&village, HOLDER).len(), 1);
         village.cut.clear();
         village.assert_skipped_once(HOLDER, 5);
@@ -190,6 +190,63 @@ fn one_honest_contact_keeps_all_of_a_tickets_trustees_from_misleading_its_holder
     village.renew_roots(holder, 3);
     assert_gets_on(&mut village, holder, 4, 40.0);
     assert_eq!(village.story(holder).last().unwrap(), "true");
+}
+
+/// The holder of that ticket reaches only the two liars for some time, and then the lasting contacts too.
+fn with_lasting_contacts_late_by(seconds: f64) -> (Village, usize) {
+    let mut village = with_two_ways();
+    (village.lasting_contacts, village.more_contacts) = (vec![4, 5, 6], vec![0, 1, 8]);
+    let holder = village.add(2);
+    village.cut.extend((3..7).map(|index| (index, holder)));
+    village.run(seconds);
+    village.cut.retain(|&(_, to)| to != holder);
+    village.run(40.0);
+    (village, holder)
+}
+
+#[test]
+fn all_of_a_tickets_trustees_do_not_mislead_its_holder_while_the_lasting_contacts_reboot() {
+    let (mut village, holder) = with_lasting_contacts_late_by(50.0);
+    assert_eq!(village.phase(holder), Phase::Live);
+    assert_eq!(village.story(holder).last().unwrap(), "true");
+}
+
+#[test]
+fn a_holder_that_was_misled_stops_once_the_lasting_contacts_are_back() {
+    let (mut village, holder) = with_lasting_contacts_late_by(150.0);
+    assert_eq!(village.story(holder).last().unwrap(), "made up");
+    assert_eq!(village.phase(holder), Phase::Diverged);
+}
+
+#[test]
+fn a_holder_that_got_in_without_the_lasting_contacts_plays_on_when_they_are_back_and_one_lies() {
+    let mut village = much_later();
+    village.lasting_contacts = vec![6, 7, 9];
+    let world = village.world.id();
+    village.forger = Some(Box::new(|from, _, frame| {
+        let is_word = matches!(
+            frame,
+            Frame::Message(
+                Message::Mark(_)
+                    | Message::Checkpoint(..)
+                    | Message::Testimony(_)
+                    | Message::Bootstrap(_)
+            )
+        );
+        if (6..8).contains(&from) && is_word {
+            *frame = Frame::Message(Message::AskNeighbours);
+        }
+    }));
+    use_the_ticket(&mut village);
+    assert_gets_on(&mut village, HOLDER, 5, 80.0);
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let (6, Frame::Message(Message::Mark(answer))) = (from, frame) {
+            answer.mark.hash = [0; 32];
+            answer.signature = identity(from).sign(&answer.statement(&world));
+        }
+    }));
+    village.run(70.0);
+    assert!(village.accepts(HOLDER, "on we go"));
 }
 
 #[test]

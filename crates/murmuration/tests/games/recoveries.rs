@@ -542,8 +542,7 @@ fn a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "a true place is refused: ChecksumNeeded")]
-fn known_issue_a_true_checksum_just_before_a_trusted_log_is_served() {
+fn a_true_checksum_just_before_a_trusted_log_is_served() {
     let game = fast_world(20);
     let ann = trusted_host(&game);
     let (bob, start) = guest_from_a_checkpoint(&game, &ann);

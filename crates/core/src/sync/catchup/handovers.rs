@@ -8,7 +8,7 @@ use crate::chain::descent::Pin;
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::sync::descents::Descents;
-use crate::types::{Contact, Mark, Time};
+use crate::types::{Contact, HistoryId, Mark, Time};
 
 /// Strangers are asked only to make up this many provers.
 const FEW_PROVERS: usize = 3;
@@ -31,6 +31,19 @@ impl Catchup {
 
     pub fn archive_mut(&mut self) -> &mut Archive {
         &mut self.archive
+    }
+
+    /// Notes which lasting contacts the `latest` recovery has left behind. Call this once a round.
+    pub fn review_left_behind(&mut self, own: Option<&Ledger>, latest: HistoryId) {
+        let reached = self.descents.best().and_then(|it| it.reach()).map(|it| it.0);
+        let others = self.roots.lasting_contacts.iter().map(|it| it.id);
+        let is_one = self.standing.is_lasting
+            && latest > HistoryId(0)
+            && own.is_none_or(|own| self.is_wary(own) || own.history() < latest);
+        let all = others
+            .filter(|&it| self.bootstrap.lacks_history(it, latest))
+            .chain(is_one.then_some(self.bootstrap.me.id));
+        self.left_behind = all.filter(|_| reached == Some(latest)).collect();
     }
 
     /// Fetches the handovers that are wanted, if any.

@@ -50,7 +50,7 @@ fn agreement(run: &Run, marks: impl IntoIterator<Item = Mark>) -> Option<Round> 
 
 /// Whether a peer waits for its witnesses however long they are silent. One that the world may need goes on with
 /// proofs alone once it has lost patience, since they may be gone for good, or be waiting for it.
-fn must_wait(Rule { roots, origin, standing, is_new }: Rule, me: PeerId, own: &Ledger) -> bool {
+fn must_wait(Rule { roots, origin, standing, is_new, .. }: Rule, me: PeerId, own: &Ledger) -> bool {
     let is_voter = own.roster.find(me).is_some_and(|it| it.1.vote_key.is_some());
     let may_sit = standing.can_vote && (is_voter || (is_new && standing.has_lost_its_log));
     match roots.lasting_contacts[..] {
