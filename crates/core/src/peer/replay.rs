@@ -16,8 +16,11 @@ impl Peer {
     pub(super) fn look_ahead(&mut self) {
         let heeds_followers = self.restart.heeds_followers(&self.cx, self.replica.as_ref());
         let facts = (heeds_followers, self.membership.has_been_live());
-        let own = self.replica.as_ref().map(|it| &**it.ledger());
-        self.catchup.review_left_behind(own, self.recoveries.histories().latest());
+        let histories = self.recoveries.histories();
+        if let Some(latest) = histories.get(histories.latest()) {
+            let own = self.replica.as_ref().map(|it| &**it.ledger());
+            self.catchup.review_left_behind(own, latest);
+        }
         self.catchup.look_ahead(&mut self.cx, self.replica.as_mut(), self.restart.fence(), facts);
     }
 

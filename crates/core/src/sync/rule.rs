@@ -47,8 +47,8 @@ pub(super) struct Rule<'a> {
     pub roots: &'a Roots,
     pub origin: Option<Origin>,
     pub standing: Standing,
-    /// The lasting contacts, perhaps with the peer itself, that have said that they lack the history which the
-    /// owner's latest recovery began. It is empty unless handovers lead from that recovery to the present.
+    /// The lasting contacts, perhaps with the peer itself, that have said that they have nothing from after the
+    /// owner's latest recovery. It is empty unless handovers lead from that recovery to the present.
     pub left_behind: &'a [PeerId],
     /// The peer has never been a member.
     pub is_new: bool,

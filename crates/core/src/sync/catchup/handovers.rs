@@ -6,9 +6,10 @@ use super::Catchup;
 use crate::chain::archive::Archive;
 use crate::chain::descent::Pin;
 use crate::chain::ledger::Ledger;
+use crate::chain::recovery::Countersigned;
 use crate::context::Context;
 use crate::sync::descents::Descents;
-use crate::types::{Contact, HistoryId, Mark, Time};
+use crate::types::{Contact, Mark, Time};
 
 /// Strangers are asked only to make up this many provers.
 const FEW_PROVERS: usize = 3;
@@ -33,17 +34,16 @@ impl Catchup {
         &mut self.archive
     }
 
-    /// Notes which lasting contacts the `latest` recovery has left behind. Call this once a round.
-    pub fn review_left_behind(&mut self, own: Option<&Ledger>, latest: HistoryId) {
+    /// Notes which lasting contacts have nothing that was sealed since the `latest` recovery. Call this once a round.
+    pub fn review_left_behind(&mut self, own: Option<&Ledger>, latest: &Countersigned) {
         let reached = self.descents.best().and_then(|it| it.reach()).map(|it| it.0);
+        let end = Some((latest.terms.history, latest.through()));
         let others = self.roots.lasting_contacts.iter().map(|it| it.id);
-        let is_one = self.standing.is_lasting
-            && latest > HistoryId(0)
-            && own.is_none_or(|own| self.is_wary(own) || own.history() < latest);
-        let all = others
-            .filter(|&it| self.bootstrap.lacks_history(it, latest))
-            .chain(is_one.then_some(self.bootstrap.me.id));
-        self.left_behind = all.filter(|_| reached == Some(latest)).collect();
+        let others = others.filter(|&it| self.bootstrap.last_claim(it).is_some_and(|it| it <= end));
+        let is_behind = |own: &Ledger| self.is_wary(own) || Some((own.history(), own.head)) <= end;
+        let is_one = self.standing.is_lasting && own.is_none_or(is_behind);
+        let all = others.chain(is_one.then_some(self.bootstrap.me.id));
+        self.left_behind = all.filter(|_| reached == Some(latest.terms.history)).collect();
     }
 
     /// Fetches the handovers that are wanted, if any.
