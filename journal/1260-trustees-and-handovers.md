@@ -34,7 +34,7 @@ Most of any one set since the pin can sign a second way. The founder alone is su
 - Where the old rule waited for witnesses against one or two past seats, the new one still does, by counting the keys that a forgery takes.
 - After 30 days it takes two peers.
 
-**What is given up.** Where lasting contacts are listed and none answers for 3 s, three past seats, or two against a ticket, can now mislead a peer that used to wait. No rule lets an old ticket in without that.
+**What is given up.** Where lasting contacts are listed and none answers for 3 s, three past seats, or two against a ticket, can now mislead a peer that used to wait. No rule lets an old ticket in without that, but [1263](1263-a-minute-for-lasting-contacts.md) narrows it.
 **What is not won.** A ticket from a lone seat's time, or in a world with lasting contacts, still does not work through a peer that was the lone seat if nobody else answers. Those two demands contradict each other, and the safe default stayed.
 
 ## What went, and what stayed

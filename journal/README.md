@@ -83,6 +83,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
 | [1260](1260-trustees-and-handovers.md) | One peer and a ticket: trustees and their handovers | Yes |
 | [1261](1261-a-replay-that-idled.md) | A replay that idled, and advice that nobody retained | Yes |
+| [1262](1262-a-login-wave-behind-home-routers.md) | A login wave behind home routers | Yes |
+| [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
+| [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |

@@ -37,7 +37,7 @@ impl Catchup {
 
     fn find_self(&mut self, roots: &Roots) {
         let me = self.bootstrap.me.id;
-        self.standing.is_lasting = roots.lasting_contacts.iter().any(|it| it.id == me);
+        self.standing.is_lasting = roots.is_lasting(me);
         self.standing.is_issuer = roots.begins_with(me);
     }
 
@@ -156,7 +156,7 @@ impl Catchup {
         if own.is_some() && cx.is_stalled() {
             cx.net.send_message(from, None, Message::AddressHints(vec![self.bootstrap.me]));
         }
-        self.bootstrap.on_info(&mut cx.net, from, info)
+        self.bootstrap.on_info(&mut cx.net, &self.roots, from, info)
     }
 
     /// Asks these peers where the world is.

@@ -46,8 +46,8 @@ impl Catchup {
         own: Option<&Ledger>,
         sources: &mut Vec<Source>,
     ) {
-        let (me, listed) = (self.bootstrap.me, &self.roots.lasting_contacts);
-        let is_lasting = |it: &Source| listed.iter().any(|lasting| lasting.id == it.contact.id);
+        let me = self.bootstrap.me;
+        let is_lasting = |it: &Source| self.roots.is_lasting(it.contact.id);
         sources.sort_by_key(|it| (!it.is_heard, is_lasting(it)));
         let large = own.filter(|own| own.councils().all(|it| it.is_large()));
         let others = sources.iter().filter(|it| it.is_heard && !is_lasting(it));
