@@ -2,5 +2,8 @@
 
 mod crowds;
 mod hostile;
+mod publishing;
 mod reading;
+mod recoveries;
+mod topics;
 mod town;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::memo::Shared;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
 use murmuration_client::gateway::{self, BLOCKS_READ, Found, Member, Want};
 use murmuration_client::wire::{Frames, Reply, Standing, frame};
@@ -33,6 +34,7 @@ pub struct House {
     pub oldest: Round,
     pub lie: Option<Lie>,
     pub is_down: bool,
+    pub censors: bool,
     id: PeerId,
     appended: u64,
 }
@@ -41,6 +43,7 @@ pub struct Player {
     pub client: Client,
     pub items: Vec<(Time, Item)>,
     pub snapshot: Option<(Bookmark, Bytes)>,
+    pub answers: BTreeMap<Ticket, Option<Result<murmuration_client::Receipt, Refused>>>,
     pub reads: bool,
     pub ended: Option<Ended>,
 }
@@ -58,6 +61,8 @@ pub struct Town {
     pub players: Vec<Player>,
     /// Changes the bytes of either direction.
     pub noise: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
+    /// The house that clients reach with no delay.
+    pub near: Option<usize>,
     shared: Shared,
     /// By the gateway's number for each: the player, its own number, and the house.
     connections: BTreeMap<ConnectionId, (usize, ConnectionId, usize)>,
@@ -71,6 +76,10 @@ pub fn identity(number: usize) -> Identity {
 
 pub fn owner() -> Identity {
     identity(999)
+}
+
+pub fn ore() -> Option<Topic> {
+    "ore".parse().ok()
 }
 
 pub fn pass() -> Pass {
@@ -123,11 +132,12 @@ impl House {
     }
 
     fn tell_gateway(&mut self, now: Time, address: Address) {
+        self.peer.want_signed_heads(now, self.gateway.stats().of_topics > 0);
         self.peer.announce_gateway(address.to_string().into());
         let (status, histories) = (self.peer.status(now), self.peer.histories());
         let standing = Standing {
             history: status.history,
-            recovery: histories.get(histories.latest()).cloned(),
+            recoveries: histories.all().cloned().collect(),
             oldest: self.oldest,
             snapshot: status.sealed_snapshot,
             others: self
@@ -150,6 +160,7 @@ impl Town {
             houses: Vec::new(),
             players: Vec::new(),
             noise: None,
+            near: None,
             shared: Shared::unshared(Scheme::Insecure),
             connections: BTreeMap::new(),
             datagrams: Vec::new(),
@@ -183,6 +194,7 @@ impl Town {
             oldest: Round(0),
             lie: None,
             is_down: false,
+            censors: false,
             id: identity(index).id(),
             appended: 0,
         });
@@ -203,7 +215,12 @@ impl Town {
     }
 
     pub fn config(&self, start: Start) -> Config {
-        Config { link: self.link(0), identity: identity(1000 + self.players.len()), start }
+        Config {
+            link: self.link(0),
+            identity: identity(1000 + self.players.len()),
+            start,
+            topics: None,
+        }
     }
 
     pub fn join(&mut self, config: Config) -> usize {
@@ -213,6 +230,7 @@ impl Town {
             client,
             items: Vec::new(),
             snapshot: None,
+            answers: BTreeMap::new(),
             reads: true,
             ended: None,
         });
@@ -223,16 +241,27 @@ impl Town {
         self.join(self.config(Start::After(Bookmark::default())))
     }
 
+    pub fn join_for_ore(&mut self, start: Start) -> usize {
+        self.join(Config { topics: Topics::new(ore()).ok(), ..self.config(start) })
+    }
+
+    pub fn events_of_ore(&self) -> Vec<Event> {
+        let house = self.houses.iter().find(|it| !it.is_down).unwrap();
+        house.events.iter().filter(|it| it.topic == ore()).cloned().collect()
+    }
+
     pub fn server_of(&self, player: usize) -> usize {
         let address = self.players[player].client.status().gateway.unwrap();
         (0..self.houses.len()).find(|&it| address == socket(it).into()).unwrap()
     }
 
-    /// The first house that is up publishes an event of this size in each round.
+    /// The first house that is up publishes an event of this size in each round, in three topics by turns.
     pub fn chatter(&mut self, seconds: f64, bytes: usize) {
         for _ in 0..(seconds * 10.0) as usize {
             let (now, house) = (self.now, self.houses.iter_mut().find(|it| !it.is_down).unwrap());
-            house.peer.broadcast(now, Bytes::from(vec![now.0 as u8; bytes]), None).unwrap();
+            let topic = ["ore", "timber", "wool"][(now.0 / 100_000 % 3) as usize].parse().ok();
+            let post = Post { topic, payload: vec![(now.0 / 100_000) as u8; bytes].into() };
+            house.peer.publish(now, post, None, false).unwrap();
             self.run(0.1);
         }
     }
@@ -247,7 +276,13 @@ impl Town {
                     house.peer.handle_datagram(self.now, from, &bytes);
                 }
             }
-            while let Some((_, flight)) = self.flights.pop_front_if(|it| it.0 <= self.now) {
+            let is_due = |(at, Flight::Up(id, _) | Flight::Down(id, _)): &(Time, Flight)| {
+                *at <= self.now
+                    || self.connections.get(id).is_some_and(|it| Some(it.2) == self.near)
+            };
+            let due;
+            (due, self.flights) = std::mem::take(&mut self.flights).into_iter().partition(is_due);
+            for (_, flight) in due {
                 self.land(flight);
             }
             (0..self.houses.len()).for_each(|it| self.run_house(it));
@@ -299,6 +334,7 @@ impl Town {
                     });
                     house.peer.handle_read(now, ticket, records.cloned().collect());
                 }
+                core::Output::SignedHead(head) => house.gateway.handle_signed_head(now, head),
                 core::Output::Deliver(block) => {
                     house.events.extend_from_slice(block.events());
                     house.gateway.handle_block(now, &block);
@@ -322,6 +358,15 @@ impl Town {
                     reply.map(|it| Flight::Down(id, Some(frame(&it))))
                 }
                 gateway::Output::Close(id) => Some(Flight::Down(id, None)),
+                gateway::Output::Carry(id, event) => {
+                    let key = event.terms.key;
+                    if !house.censors
+                        && let Err(why) = house.peer.carry(now, *event)
+                    {
+                        house.gateway.handle_not_carried(id, key, why);
+                    }
+                    None
+                }
                 gateway::Output::Find(want) => {
                     let found = house.find(want);
                     house.gateway.handle_found(now, want, found);
@@ -366,6 +411,9 @@ impl Town {
                 Output::Send(own, bytes) => up(own, Some(bytes)),
                 Output::Close(own) => up(own, None),
                 Output::Ended(ended) => player.ended = Some(ended),
+                Output::Accepted(ticket, it) => _ = player.answers.insert(ticket, Some(Ok(it))),
+                Output::Refused(ticket, it) => _ = player.answers.insert(ticket, Some(Err(it))),
+                Output::Unknown(ticket) => _ = player.answers.insert(ticket, None),
                 Output::Phase(_) => {}
             }
         }
