@@ -2,6 +2,8 @@
 //!
 //! Journal 1262 has the runs.
 
+use std::time::Duration;
+
 use super::Catchup;
 use crate::chain::ledger::Ledger;
 use crate::gossip::neighbours::votes;
@@ -13,6 +15,8 @@ use crate::types::{Contact, Round};
 
 /// With so many voters of a large world to fetch from, it spares the lasting contacts. A guess.
 const ENOUGH_VOTERS: usize = 3;
+/// A peer with no roster knows no voters. It spares them for this long, if it has been told of many others. A guess.
+const STRANGERS_TIME: Duration = Duration::from_secs(5);
 
 impl Catchup {
     /// All who claim to be past `head`, the best first, and how many at the front are links.
@@ -52,7 +56,9 @@ impl Catchup {
         let large = own.filter(|own| own.councils().all(|it| it.is_large()));
         let others = sources.iter().filter(|it| it.is_heard && !is_lasting(it));
         let voters = others.filter(|it| large.is_some_and(|own| votes(own, it.contact.id)));
-        if voters.count() >= ENOUGH_VOTERS && !self.needs_all() {
+        let is_arriving = own.is_none() && self.skip.as_ref().is_some_and(|it| net.now.since(it.began) < STRANGERS_TIME);
+        let has_strangers = is_arriving && sources.iter().filter(|it| !is_lasting(it)).count() >= MAX_SERVERS / 2;
+        if (has_strangers || voters.count() >= ENOUGH_VOTERS) && !self.needs_all() {
             sources.retain(|it| !is_lasting(it));
         }
         self.fetcher.me = Some(me);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Order, Server};
 use crate::chain::archive::Archive;
-use crate::chain::ledger::Ledger;
+use crate::chain::ledger::{Ledger, MAX_CHECKPOINTS};
 use crate::chain::marks::Mark;
 use crate::chain::sum::Sum;
 use crate::context::Context;
@@ -16,7 +16,7 @@ use crate::replica::Replica;
 use crate::store::record::Record;
 use crate::sync::bootstrap;
 use crate::types::codec::pack;
-use crate::types::{HistoryId, PeerId, Position, Signature, Ticket};
+use crate::types::{HistoryId, PeerId, Position, Round, Signature, Ticket};
 use crate::wire::{MarkAnswer, MarkQuestion, Message, Object};
 
 /// About what one parcel takes in a list.
@@ -59,6 +59,12 @@ fn says_it_has(net: &Net, asker: PeerId, ledger: &Ledger, object: Object) -> boo
             _ => false,
         },
     )
+}
+
+/// Whether a ledger shows that a past round was no checkpoint. A full list may have been thinned out.
+fn had_no_checkpoint(ledger: &Ledger, round: Round) -> bool {
+    let mut all = ledger.checkpoints();
+    round <= ledger.head && all.clone().count() < MAX_CHECKPOINTS && all.all(|it| it.round != round)
 }
 
 /// What this peer's answers say of it, besides what its ledger has.
@@ -195,6 +201,12 @@ impl Server {
                 if it.0.witness == to && ledger.roster.find(to).is_some() =>
             {
                 net.send_message(it.0.asker, None, request)
+            }
+            // A crowd with old tickets must learn this even while all places for orders are taken.
+            Message::Fetch(object @ Object::Checkpoint(round, _), ..)
+                if round < self.oldest_checkpoint || had_no_checkpoint(ledger, round) =>
+            {
+                net.send_message(to, None, Message::Missing(object))
             }
             Message::Fetch(object, first, mask)
                 if !says_it_has(net, to, ledger, object) && !is_unwritten(object) =>
