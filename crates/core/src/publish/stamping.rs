@@ -186,8 +186,10 @@ impl Publishing {
     ) -> Outcome {
         let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
         let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
-        // A first miss by a clock that lags, or in a sluggish world, is no fault of the hubs.
-        let is_excused = !replica.clock().uncertainty(net.now).is_zero() || net.is_sluggish();
+        // A first miss by a clock that lags, or in a sluggish or crowded world, is no fault of the hubs.
+        let is_excused = !replica.clock().uncertainty(net.now).is_zero()
+            || net.is_sluggish()
+            || spread.gossip().ingress.needs_trees;
         if outcome == Outcome::LeftOut
             && spread.gossip().ingress.is_in_use()
             // Gossip would cost a congested world more still.
@@ -210,7 +212,7 @@ impl Publishing {
         let in_time = cx.timing.stable_age + cx.net.round.mul_f64(SPARE_FLIGHT_ROUNDS);
         let is_overdue = |end| cx.net.now.since(end) > in_time;
         let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
-        let overdue_bytes = overdue.map(|open| open.pool.bytes()).sum();
+        let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
         let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
         self.clients.review(replica.ledger().head, self.admission.ration());
@@ -233,7 +235,13 @@ impl Publishing {
             let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
             self.publisher.refuse_older(&mut cx.net, age);
         }
-        if let Some(lost) = spread.take_overdue(&cx.net) {
+        let mut lost = spread.take_overdue(&cx.net).map(|it| (it.round, it.sequence));
+        if spread.take_hubs_failure() {
+            // To learn of a loss from its sealed round would cost a call the whole stall once more.
+            let is_in_doubt = |it: &(Round, u16)| replica.window().proof(it.0).is_none();
+            lost = self.publisher.in_flight().find(is_in_doubt);
+        }
+        if let Some(lost) = lost {
             self.publisher.repeat_from(&mut cx.net, lost, expiry);
         }
         if self.publisher.waits_for().is_some() && may_publish {
