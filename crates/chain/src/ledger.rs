@@ -201,6 +201,13 @@ impl Ledger {
         self.checkpoint.0 == self.head
     }
 
+    /// Whether it shows that a past round was no checkpoint. A full list may have been thinned out.
+    pub fn had_no_checkpoint_at(&self, round: Round) -> bool {
+        round <= self.head
+            && self.checkpoints.len() < MAX_CHECKPOINTS
+            && self.checkpoints().all(|it| it.round != round)
+    }
+
     /// The checkpoints that it remembers, oldest first. There is always one.
     pub fn checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> + Clone {
         self.checkpoints.iter().copied().chain(self.own_id())

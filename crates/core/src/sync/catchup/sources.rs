@@ -56,8 +56,10 @@ impl Catchup {
         let large = own.filter(|own| own.councils().all(|it| it.is_large()));
         let others = sources.iter().filter(|it| it.is_heard && !is_lasting(it));
         let voters = others.filter(|it| large.is_some_and(|own| votes(own, it.contact.id)));
-        let is_arriving = own.is_none() && self.skip.as_ref().is_some_and(|it| net.now.since(it.began) < STRANGERS_TIME);
-        let has_strangers = is_arriving && sources.iter().filter(|it| !is_lasting(it)).count() >= MAX_SERVERS / 2;
+        let is_arriving = own.is_none()
+            && self.skip.as_ref().is_some_and(|it| net.now.since(it.began) < STRANGERS_TIME);
+        let has_strangers =
+            is_arriving && sources.iter().filter(|it| !is_lasting(it)).count() >= MAX_SERVERS / 2;
         if (has_strangers || voters.count() >= ENOUGH_VOTERS) && !self.needs_all() {
             sources.retain(|it| !is_lasting(it));
         }

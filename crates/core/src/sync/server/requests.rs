@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Order, Server};
 use crate::chain::archive::Archive;
-use crate::chain::ledger::{Ledger, MAX_CHECKPOINTS};
+use crate::chain::ledger::Ledger;
 use crate::chain::marks::Mark;
 use crate::chain::sum::Sum;
 use crate::context::Context;
@@ -59,12 +59,6 @@ fn says_it_has(net: &Net, asker: PeerId, ledger: &Ledger, object: Object) -> boo
             _ => false,
         },
     )
-}
-
-/// Whether a ledger shows that a past round was no checkpoint. A full list may have been thinned out.
-fn had_no_checkpoint(ledger: &Ledger, round: Round) -> bool {
-    let mut all = ledger.checkpoints();
-    round <= ledger.head && all.clone().count() < MAX_CHECKPOINTS && all.all(|it| it.round != round)
 }
 
 /// What this peer's answers say of it, besides what its ledger has.
@@ -204,7 +198,7 @@ impl Server {
             }
             // A crowd with old tickets must learn this even while all places for orders are taken.
             Message::Fetch(object @ Object::Checkpoint(round, _), ..)
-                if round < self.oldest_checkpoint || had_no_checkpoint(ledger, round) =>
+                if round < self.oldest_checkpoint || ledger.had_no_checkpoint_at(round) =>
             {
                 net.send_message(to, None, Message::Missing(object))
             }
