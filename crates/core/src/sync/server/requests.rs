@@ -16,7 +16,7 @@ use crate::replica::Replica;
 use crate::store::record::Record;
 use crate::sync::bootstrap;
 use crate::types::codec::pack;
-use crate::types::{HistoryId, PeerId, Position, Round, Signature, Ticket};
+use crate::types::{HistoryId, PeerId, Position, Signature, Ticket};
 use crate::wire::{MarkAnswer, MarkQuestion, Message, Object};
 
 /// About what one parcel takes in a list.
