@@ -137,9 +137,11 @@ impl<'a> Rule<'a> {
         let is_replaced = self.has_recovery_replaced_them(yes);
         let needed = if is_replaced { 1 } else { self.keys_needed() };
         let are_awaited = self.roots.lists_contacts_that_stay(self.origin) && !is_replaced;
+        // A file from before the founding does not say whether a lone lasting contact is only the host.
+        let may_be_host = self.origin.is_none() && self.roots.lasting_contacts.len() == 1;
         let objections = match (keys >= FIRM_KEYS, are_awaited) {
             (true, false) => OBJECTIONS.0,
-            (false, true) => LASTING_CONTACTS,
+            (false, true) if !may_be_host => LASTING_CONTACTS,
             _ => OBJECTIONS.1,
         };
         let is_outvoted = are_most(no, self.witnesses());

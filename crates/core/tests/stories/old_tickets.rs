@@ -59,7 +59,7 @@ fn use_the_ticket(village: &mut Village) {
 
 #[test]
 fn a_ticket_works_while_one_peer_that_it_names_runs_even_if_the_lasting_contacts_are_gone() {
-    for (lasting_contacts, wait_s) in [(vec![], 0.0), (vec![HOST], 57.0), (vec![0, 1, 2], 57.0)] {
+    for (lasting_contacts, wait_s) in [(vec![], 0.0), (vec![HOST], 0.0), (vec![0, 1, 2], 57.0)] {
         let mut village = much_later();
         village.kill(SURVIVOR);
         village.start(SURVIVOR, 5);

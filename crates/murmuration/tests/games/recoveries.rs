@@ -292,15 +292,14 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     publish(&bob, &["later"]);
     let bare = read(&mut bob.subscribe(start.position));
     assert_eq!(bare, Err(Refusal::ChecksumNeeded(start.position.0)));
-    // Its log has no checksum for the position at which it begins.
+    // Its checkpoint has the checksum of the position at which its log begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
-    assert_eq!(read(&mut bob.subscribe(other)), bare);
-    // So it cannot say that a true one was given up.
+    assert_eq!(read(&mut bob.subscribe(other)), Err(Refusal::GivenUpAfter(0)));
     let mut at_ann = ann.subscribe(Position(0));
     while at_ann.position() < start.position {
         next_item(&mut at_ann).unwrap();
     }
-    assert_eq!(read(&mut bob.subscribe(at_ann.bookmark())), bare);
+    assert_eq!(read(&mut bob.subscribe(at_ann.bookmark())).unwrap(), read(&mut at_ann).unwrap());
     let mut stream = bob.subscribe(Position(0));
     let read =
         |stream: &mut Subscription| stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
@@ -426,7 +425,7 @@ fn a_snapshot_at_the_start_of_a_guests_log_resumes_at_a_peer_that_lacks_the_snap
     assert!(matches!(item, Ok(Delivery::Gap(Gap::Lost { .. }))), "{item:?}");
     assert_eq!(read(&mut ann.subscribe(in_the_gap)), Err(Refusal::ChecksumNeeded(1)));
     let (at_the_start, next) = (load(start.position), read(&mut ann.subscribe(start)).unwrap());
-    assert_ne!(at_the_start, start);
+    assert_eq!(at_the_start, start);
     for node in [&ann, &bob] {
         assert_eq!(read(&mut node.subscribe(at_the_start)).unwrap(), next);
     }
