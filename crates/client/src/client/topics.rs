@@ -70,12 +70,11 @@ impl SomeTopics {
 
     /// Reads on from a tip, which is that of this round too.
     fn follow(&mut self, trust: &Trust, tip: Tip, round: Round) -> Result<(), Trouble> {
-        if tip.end.position > self.cursor.place.position {
+        if tip.end.position > self.cursor.place.position || tip.end.round > round {
             return Err(Malformed.into());
         }
         // The outbox must be shown even the events that the game has had.
         let reader = trust.topic_reader(self.topics.clone(), tip, tip.end.position)?;
-        let round = round.max(tip.end.round);
         let following =
             Following { reader, proved: round, passed: round, senders: BTreeSet::new() };
         self.enter(Stage::Following(Box::new(following)));
@@ -150,8 +149,8 @@ impl SomeTopics {
         if following.passed == following.proved {
             following.senders = BTreeSet::from([from]);
         }
-        // A reader of quiet topics should not have to go back to their last event. A chain's start has no checksum.
-        if head.tip.end.position > self.cursor.place.position && head.tip.end.checksum != [0; 4] {
+        // A reader of quiet topics should not have to go back to their last event.
+        if head.tip.end.position > self.cursor.place.position {
             (self.cursor.place, self.cursor.is_unconfirmed) =
                 (place_in(trust, &head.tip.end, head.tip.end.position), false);
         }
