@@ -104,6 +104,8 @@ pub struct Ledger {
     pub recoveries: Arc<Vec<Enacted>>,
     pub small_councils: Arc<SmallCouncils>,
     pub trusteeship: Arc<Trusteeship>,
+    /// The start of the chain after the last round with an event, which is that position's checksum. From version 1.
+    pub last_event: Option<[u8; 4]>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -197,6 +199,13 @@ impl Ledger {
     /// Whether every peer writes a checkpoint now.
     pub fn is_checkpoint(&self) -> bool {
         self.checkpoint.0 == self.head
+    }
+
+    /// Whether it shows that a past round was no checkpoint. A full list may have been thinned out.
+    pub fn had_no_checkpoint_at(&self, round: Round) -> bool {
+        round <= self.head
+            && self.checkpoints.len() < MAX_CHECKPOINTS
+            && self.checkpoints().all(|it| it.round != round)
     }
 
     /// The checkpoints that it remembers, oldest first. There is always one.
@@ -364,6 +373,9 @@ impl Ledger {
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
         self.remember_keys(&block, &carried);
         self.position = block.through();
+        if self.position > after && self.version() >= LedgerVersion::V1 {
+            self.last_event = self.chain.first_chunk().copied();
+        }
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
         self.bytes -= work.trustees_bytes;
         self.snapshots.count(&self.terms[0].council, round, self.position);

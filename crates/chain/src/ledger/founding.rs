@@ -68,6 +68,7 @@ impl Ledger {
             recoveries: Arc::default(),
             small_councils: Arc::new(small_councils),
             trusteeship: Arc::default(),
+            last_event: None,
             accounts: vec![Account::default(); founders.len()],
             chain: *seed,
             terms: [term.clone(), term],
