@@ -34,7 +34,7 @@ const CHAIN: Levels = &[
     &["params", "numbering", "gate", "hub_lot", "signed_last"],
     &["change", "census", "client_event"],
     &["parcel", "roster", "clients"],
-    &["sum", "recovery", "shares"],
+    &["sum", "recovery", "shares", "carried"],
     &["council", "histories", "handover"],
     &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],
