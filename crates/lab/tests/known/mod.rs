@@ -80,6 +80,11 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         FIXED,
     ),
+    (
+        "a few calls are slow after one of four has had its downlink choked",
+        Sims("regressions/laggard-asks", 400),
+        "hung_calls",
+    ),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
