@@ -195,7 +195,7 @@ fn version_0_delivers_no_event_of_a_clients() {
 /// A round of the reference workload: 200 events of 100 bytes, in a thousand topics of Zipf's distribution.
 #[test]
 #[ignore = "it measures, and checks nothing"]
-#[expect(clippy::disallowed_types, clippy::disallowed_methods, reason = "it reads the clock")]
+#[expect(clippy::disallowed_methods, reason = "it reads the clock")]
 fn print_what_clients_and_topics_take() {
     use crate::topics::{Index, Topics};
     use crate::types::{Post, Topic};
