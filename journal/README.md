@@ -59,6 +59,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 | [1002](1002-lateness-is-not-failure.md) | Lateness is not failure | Yes |
 | [1003](1003-a-slower-world-does-less-work.md) | A slower world does less work | Yes |
+| [1240](1240-reliable-trees.md) | Losses mended within the trees, and how much a parent gives | Yes |
+| [1241](1241-a-crowded-world.md) | A crowded world: the hubs' uplinks, and rations | Yes |
+| [1242](1242-mute-hubs-and-idle-sources.md) | Mute hubs, idle sources and forgers | Yes |
 
 ## Joining, disks and the owner
 
