@@ -123,6 +123,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
+| [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
 
 ## Testing and measuring
 

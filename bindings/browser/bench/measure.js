@@ -1,16 +1,16 @@
 // What a client costs in Chromium: `node bench/measure.js EVENTS_PER_S [TOPIC]`.
-// Three daemons are the gateways, and a fourth member publishes events of 100 bytes in the topics 0 to 99 by turns.
+// Three daemons are the gateways, and the first publishes events of 100 bytes in the topics 0 to 99 by turns.
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Peer } from "../../node/dist/src/index.js";
-import { endAll, newFolder, openBrowser, world } from "../test/harness.js";
+import { Client } from "../../node/dist/src/index.js";
+import { endAll, openBrowser, world } from "../test/harness.js";
 
 const SECONDS = 20;
 const [rate, topic] = process.argv.slice(2);
 
 const members = await world([[], [], []]);
-const peer = await Peer.start({ dataDir: newFolder(), ticket: members[0].printed.ticket, listen: "127.0.0.1:0" });
+const peer = Client.fromDataDir(members[0].data, { timeoutMs: 2000 });
 const began = performance.now();
 let sent = 0;
 const load = setInterval(() => {
@@ -53,6 +53,5 @@ try {
   console.log(JSON.stringify({ linkToFirstReceiptMs: joinsMs, corePercent, kbitPerS, eventsPerS }));
 } finally {
   clearInterval(load);
-  await peer.stop();
   await endAll();
 }

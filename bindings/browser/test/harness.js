@@ -47,7 +47,7 @@ export async function daemon(...words) {
   const run = async (...words) => (await promisify(execFile)(PROGRAM, [...words, "--data", data])).stdout.trim();
   await run("status", "--wait");
   const gateway = `127.0.0.1:${readFileSync(join(data, "gateway-port"), "utf8").trim()}`;
-  return { child, run, gateway, printed: JSON.parse(line), status: async () => JSON.parse(await run("status", "--json")) };
+  return { child, data, run, gateway, printed: JSON.parse(line), status: async () => JSON.parse(await run("status", "--json")) };
 }
 
 /** Daemons that all sit on the council, each with a gateway and these further flags. */

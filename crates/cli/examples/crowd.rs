@@ -212,8 +212,11 @@ async fn main() -> Result<()> {
             record.add(Item { delivery, time: stream.time(), place: stream.bookmark() });
         }
     });
+    eprintln!("The members are seated. Timing them alone...");
     let alone = probe(node.clone(), args.seconds).await;
+    eprintln!("The clients are joining...");
     let players = join_all(&args, &node).await?;
+    eprintln!("All are live. Publishing...");
 
     let (probes, total) =
         (tokio::spawn(probe(node.clone(), args.seconds)), args.events_per_s * args.seconds);
