@@ -126,6 +126,7 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     await using bob = new Session(await Peer.start({ dataDir: at("bob"), listen, ticket: await ann.peer.ticket() }), Bank);
     const ended = once(bob, "error");
     await ann.until(() => ann.isReady);
+    await bob.until(() => bob.isReady);
     for (const coins of upTo(50)) {
       ann.moves.pay(coins);
       ann.moves.misbehave("illegal");

@@ -166,6 +166,8 @@ def test_moves_are_predicted_and_a_patch_stops_an_old_game(tmp_path: Path) -> No
         bob = Session(Peer.join(ann.peer.ticket(), tmp_path / "bob", **HERE), Bank)
         async with ann, bob:
             await ann.until(lambda: ann.is_ready)
+            # A game that first looks after the patch may start from its snapshot, and so has no state.
+            await bob.until(lambda: bob.is_ready)
             for coins in range(50):
                 ann.moves.pay(coins)
                 refused = ann.moves.misbehave("illegal")
