@@ -32,3 +32,6 @@ Prediction now takes only moves that would get their turn. It then passed 24 of 
 | `a_burst_between_two_checkpoints_…` has rounds of 50 events, not 100 | **Weaker.** One round of the old burst was larger than the retention, and [960](960-a-burst-that-outgrows-the-retention.md) lists that as open |
 | Pinned scenarios say `stale_contacts = 0` | As strict: that was the default when they were pinned |
 | The ordeal's planted false snapshot | It could fall where the check has no truth to compare with, and then went uncaught. It now picks a place that has one |
+| `a_ticket_works_while_one_peer_…` allows 67 s, not 10, with three dead lasting contacts | **Weaker,** as the rule now waits a minute for them on purpose |
+| The stories of drafts, and the checksums in `games/recoveries.rs` | As strict, and stricter |
+| `doors-open` limits `live_p99`, not `p99` | **Weaker** for calls that a newcomer makes before it is live. A new limit on joins bounds those |
