@@ -13,6 +13,7 @@ All runs here are stories, in virtual time.
 | Have every peer ask in every run | It would outlast a restart, but would let most lasting contacts stop a whole world, which they cannot do now |
 
 **Cost.** In a small world whose lasting contacts are really gone, an old ticket takes 60 s and not 3. The story of that case now allows 67 s where it allowed 10.
+At first the minute also kept out two of three lasting contacts that came back together. Each now counts itself.
 
 **A third hole, which a daemon's test found.** A newcomer that was given a bare checkpoint of another history passed over it, and started from the founding. Such a checkpoint must now be one that the handovers prove.
 

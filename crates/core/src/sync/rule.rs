@@ -139,9 +139,12 @@ impl<'a> Rule<'a> {
         let are_awaited = self.roots.lists_contacts_that_stay(self.origin) && !is_replaced;
         // A file from before the founding does not say whether a lone lasting contact is only the host.
         let may_be_host = self.origin.is_none() && self.roots.lasting_contacts.len() == 1;
+        let listed = &self.roots.lasting_contacts;
+        let agree = listed.iter().filter(|it| yes.contains(&it.id)).count();
+        let are_most_with_it = self.standing.is_lasting && 2 * agree >= listed.len();
         let objections = match (keys >= FIRM_KEYS, are_awaited) {
             (true, false) => OBJECTIONS.0,
-            (false, true) if !may_be_host => LASTING_CONTACTS,
+            (false, true) if !may_be_host && !are_most_with_it => LASTING_CONTACTS,
             _ => OBJECTIONS.1,
         };
         let is_outvoted = are_most(no, self.witnesses());
