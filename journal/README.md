@@ -37,6 +37,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
+| [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 
 ## Gossip, load and cheaters
 
@@ -156,6 +160,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
 | [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
+| [1303](1303-a-check-of-clients.md) | A check of clients, gateways and prediction | Yes |
 
 ## Bugs
 
