@@ -136,7 +136,7 @@ impl Peer {
     }
 
     /// What a client that is level with this peer would sign for: the scope, the history and the head.
-    pub fn clients_view(&self) -> Option<([u8; 32], crate::HistoryId, Round)> {
+    pub fn clients_view(&self) -> Option<([u8; 32], crate::types::HistoryId, Round)> {
         self.ledger().map(|it| (it.client_scope(), it.history(), it.head))
     }
 

@@ -266,8 +266,10 @@ impl Publishing {
         let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
+        // Its own slack shows a change first, but may be that of its machine alone.
+        let slack = net.slack().clamp(net.slack.usual, 4 * net.slack.usual);
         let pace = Pace {
-            slack_rounds: net.slack.usual.div_duration_f64(net.round),
+            slack_rounds: slack.div_duration_f64(net.round),
             is_overdue,
             bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
             most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
