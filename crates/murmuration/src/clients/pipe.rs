@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use wtransport::{Connection, RecvStream, SendStream};
+use wtransport::{RecvStream, SendStream};
 
 /// A browser shows a WebSocket's message only once it is whole, and a client must see that bytes are coming.
 const CHUNK_BYTES: usize = 16 << 10;
@@ -59,8 +59,9 @@ impl Pipe {
         Self { sink: Box::pin(sink), stream: stream.boxed() }
     }
 
+    /// The `connection` is only kept open.
     pub fn of_web_transport(
-        connection: Connection,
+        connection: impl Send + 'static,
         (send, receive): (SendStream, RecvStream),
     ) -> Self {
         let sink = sink::unfold((send, connection), async |mut state, bytes: Bytes| {
