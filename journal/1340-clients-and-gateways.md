@@ -22,6 +22,8 @@ The last was chosen. Its price is small, since a client believes no gateway anyw
 
 The first certificate had no extension. The native client took it, and Chromium refused it. Only the test that forbids the WebSocket noticed: the others fell back, and passed.
 
+The native client first opened a UDP socket for each dial. On a busy machine, a crowd of 300 then failed to join in three runs, with every thread in the kernel for the QUIC library's probe of a new socket. Now 64 connections share one.
+
 ## Noticing a bad gateway
 
 A timeout on rounds cannot meet 2 s, because a quiet world seals only every 1.6 s. Following two gateways at once would double what clients cost the members.

@@ -111,13 +111,13 @@ fn milliseconds(all: impl IntoIterator<Item = Duration>) -> Value {
     json!({ "count": all.len(), "p50": at(50), "p99": at(99), "max": at(100) })
 }
 
-async fn until(what: &str, condition: impl Fn() -> bool) -> Result<()> {
+async fn until(what: &str, patience: Duration, condition: impl Fn() -> bool) -> Result<()> {
     let wait = async {
         while !condition() {
             sleep(Duration::from_millis(200)).await;
         }
     };
-    timeout(PATIENCE, wait).await.with_context(|| format!("waiting until {what}"))
+    timeout(patience, wait).await.with_context(|| format!("waiting until {what}"))
 }
 
 async fn start_world(args: &Args, folder: &Path) -> Result<(Vec<Child>, Node)> {
@@ -149,7 +149,8 @@ async fn start_world(args: &Args, folder: &Path) -> Result<(Vec<Child>, Node)> {
     let mut options = Options::join(&ticket.parse::<Ticket>()?, folder.join("reference"))?;
     options.listen = "127.0.0.1:0".parse()?;
     let node = Node::start(options)?;
-    until("every member has a seat", || node.status().council.seats > args.members).await?;
+    until("every member has a seat", PATIENCE, || node.status().council.seats > args.members)
+        .await?;
     Ok((daemons, node))
 }
 
@@ -234,10 +235,12 @@ async fn main() -> Result<()> {
     }
     let (answers, crowded) = (calls.join_all().await, probes.await?);
     let end = node.time() + Duration::from_secs(2);
-    let has_all = until("every client has every event", || {
-        players.iter().all(|it| it.client.status().time > end)
-    })
-    .await;
+    let behind = || players.iter().map(|it| it.client.status()).filter(|it| it.time <= end);
+    let has_all =
+        until("every client has every event", PATIENCE / 12, || behind().count() == 0).await;
+    behind().take(3).for_each(|it| {
+        eprintln!("One of {} clients that have not reached {end:?}: {it:?}", behind().count())
+    });
 
     let (world, seen) =
         (reference.seen(), Vec::from_iter(players.iter().map(|it| it.stream.seen())));
