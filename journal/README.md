@@ -37,6 +37,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
+| [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 
 ## Gossip, load and cheaters
 
@@ -59,6 +63,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 | [1002](1002-lateness-is-not-failure.md) | Lateness is not failure | Yes |
 | [1003](1003-a-slower-world-does-less-work.md) | A slower world does less work | Yes |
+| [1240](1240-reliable-trees.md) | Losses mended within the trees, and how much a parent gives | Yes |
+| [1241](1241-a-crowded-world.md) | A crowded world: the hubs' uplinks, and rations | Yes |
+| [1242](1242-mute-hubs-and-idle-sources.md) | Mute hubs, idle sources and forgers | Yes |
 
 ## Joining, disks and the owner
 
@@ -83,6 +90,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
 | [1260](1260-trustees-and-handovers.md) | One peer and a ticket: trustees and their handovers | Yes |
 | [1261](1261-a-replay-that-idled.md) | A replay that idled, and advice that nobody retained | Yes |
+| [1262](1262-a-login-wave-behind-home-routers.md) | A login wave behind home routers | Yes |
+| [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
+| [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
@@ -154,6 +164,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
 | [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
+| [1303](1303-a-check-of-clients.md) | A check of clients, gateways and prediction | Yes |
 
 ## Bugs
 
@@ -457,3 +468,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
 - [995](995-a-pause-uses-up-the-wait-for-held-rounds.md) A pause uses up the wait for held rounds
 - [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out
+- [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink

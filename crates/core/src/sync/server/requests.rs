@@ -196,6 +196,12 @@ impl Server {
             {
                 net.send_message(it.0.asker, None, request)
             }
+            // A crowd with old tickets must learn this even while all places for orders are taken.
+            Message::Fetch(object @ Object::Checkpoint(round, _), ..)
+                if round < self.oldest_checkpoint || ledger.had_no_checkpoint_at(round) =>
+            {
+                net.send_message(to, None, Message::Missing(object))
+            }
             Message::Fetch(object, first, mask)
                 if !says_it_has(net, to, ledger, object) && !is_unwritten(object) =>
             {
