@@ -63,6 +63,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 | [1002](1002-lateness-is-not-failure.md) | Lateness is not failure | Yes |
 | [1003](1003-a-slower-world-does-less-work.md) | A slower world does less work | Yes |
+| [1240](1240-reliable-trees.md) | Losses mended within the trees, and how much a parent gives | Yes |
+| [1241](1241-a-crowded-world.md) | A crowded world: the hubs' uplinks, and rations | Yes |
+| [1242](1242-mute-hubs-and-idle-sources.md) | Mute hubs, idle sources and forgers | Yes |
 
 ## Joining, disks and the owner
 
@@ -130,6 +133,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
+| [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
 
 ## Testing and measuring
 
@@ -464,3 +468,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
 - [995](995-a-pause-uses-up-the-wait-for-held-rounds.md) A pause uses up the wait for held rounds
 - [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out
+- [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink
