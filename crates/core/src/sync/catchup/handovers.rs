@@ -6,6 +6,7 @@ use super::Catchup;
 use crate::chain::archive::Archive;
 use crate::chain::descent::Pin;
 use crate::chain::ledger::Ledger;
+use crate::chain::recovery::Countersigned;
 use crate::context::Context;
 use crate::sync::descents::Descents;
 use crate::types::{Contact, Mark, Time};
@@ -31,6 +32,18 @@ impl Catchup {
 
     pub fn archive_mut(&mut self) -> &mut Archive {
         &mut self.archive
+    }
+
+    /// Notes which lasting contacts have nothing that was sealed since the `latest` recovery. Call this once a round.
+    pub fn review_left_behind(&mut self, own: Option<&Ledger>, latest: &Countersigned) {
+        let reached = self.descents.best().and_then(|it| it.reach()).map(|it| it.0);
+        let end = Some((latest.terms.history, latest.through()));
+        let others = self.roots.lasting_contacts.iter().map(|it| it.id);
+        let others = others.filter(|&it| self.bootstrap.last_claim(it).is_some_and(|it| it <= end));
+        let is_behind = |own: &Ledger| self.is_wary(own) || Some((own.history(), own.head)) <= end;
+        let is_one = self.standing.is_lasting && own.is_none_or(is_behind);
+        let all = others.chain(is_one.then_some(self.bootstrap.me.id));
+        self.left_behind = all.filter(|_| reached == Some(latest.terms.history)).collect();
     }
 
     /// Fetches the handovers that are wanted, if any.
