@@ -29,7 +29,7 @@ and those calls are stamped again or refused 2.3 s later. That still befell 23 p
 
 ## A tenth cheat
 
-These are `cheaters` with 300 peers and 14 s. Cheaters claim the least lag, so they were preferred as parents and sources, and a source that announced nothing was never found out. Sources are now judged like parents, in every row.
+These are `cheaters` with 300 peers and 14 s. Cheaters claim the least lag, so they were preferred as parents and sources, and a source that announced nothing was never found out. Sources are now judged like parents, in every row. An idle one may still end up as the one far source.
 
 | Version | Accepted | Never refused | p50, p99 (ms) | Contested rounds |
 |---|---|---|---|---|
@@ -42,3 +42,8 @@ Honest hubs that liars have divided no longer count toward giving all hubs up: 1
 
 With [1241](1241-a-crowded-world.md)'s rations too, 20 s had 99.96% accepted and a p99 of 3,760. **The target of 1.5 s is missed.** In the first 9 s the flood and false reports have half of the rounds contested.
 After that the median is about 750 ms, and each half second's p99 is from 1.0 to 2.4 s. That tail is the busy publishers that gossip after a round has left a parcel out.
+
+## Hubs that resign
+
+With every hub of 130 peers on a tenth of a core, 56 calls hung, and 114 without the rule for mute hubs. The hubs resigned, so nobody told of splits, and seats still doubled their patience as if their votes were in a queue.
+They no longer do that once their hub has missed a ping, unless the world is sluggish, and no call hung. Keeping publishers to gossip for longer did not help: 63 hung.

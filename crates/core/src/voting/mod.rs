@@ -243,6 +243,9 @@ impl Voting {
         let mut votes = Vec::new();
         let is_silent =
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        // A hub that has fallen silent has no queue, and will tell of no split.
+        let may_queue =
+            net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
         let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
@@ -254,7 +257,7 @@ impl Voting {
             // As in TCP's RACK, a vote has failed if a later one has been answered, or if none is.
             // Otherwise it is waiting its turn, and a timeout or a repeat would lengthen the queue.
             let step = usize::from(seat.voter().has_precommitted());
-            let is_queued = net.has_hubs
+            let is_queued = may_queue
                 && self.latest_certified[step] <= round
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
