@@ -43,3 +43,19 @@ The run of 3,041 ms showed a fault of its own. Stragglers completed a quorum jus
 Hubs now send stragglers at once when the votes are split, and in the first two retries a seat prevotes a certified set that it has.
 
 Afterwards one round in 806 was contested, over four more seeds. Its parcel had a single reporter. Hubs could tell each other whose reports they lack, and so tell a late report from a lost one. That was not built.
+
+## Three of those went too far
+
+`famine` slows all machines at once, and then had 680 hung calls. The neighbours' median lags such an onset, so half of the hubs marked their reports as tardy, and ten rounds were contested. These are single runs of it.
+
+| Change | Hung calls | Contested rounds | p99 (ms) |
+|---|---|---|---|
+| Tardiness goes by a hub's own slack again, and the wait is three rounds again at a sluggish hub | 131 | 3 | 3,943 |
+| And slowness is ignored while the world is slow, and the tick follows the stride again | 0 | 1 | 3,052 |
+| **And the stride goes by a peer's own slack, up to four times the usual one** | 0 | 1 | 2,961 |
+
+## The later runs
+
+These were at `c304a885`, and so before that repair. [The benchmarks](../docs/benchmarks.md#real-peers) have their figures. Eleven machines lost over a core in each of the two calm runs.
+In the best half minute, each second's p99 was from 820 to 940 ms. The worst peer's p99 was 33 s, and a peer on a machine that lost 3.9 cores had not caught up when its run ended.
+A peer that is behind replays besides its other work, so it should shed that work first. That was not built. **A p99 of 900 ms with no miss was not reached.**

@@ -13,7 +13,7 @@ These are real runs of 200 peers for 18 s with `--genesis`, on seeds 13011 and 1
 | 0.15 and 1.2 | 6 ms | 746; 768 | 1,509; 1,555 | 10.6%; 10.7% |
 | 0.5 and 1.5, and so mostly no stride | 12 ms | 899; 930 | 1,385; 1,210 | 12.1%; 12.2% |
 
-The last three rows also halve the stride at half of those figures, and not at 0.3. Shorter ticks and a later second doubling each gain about 50 ms at the median. We chose 0.15 and 0.9, and a longer tick only at the longest stride.
+The last three rows also halve the stride at half of those figures, and not at 0.3. Shorter ticks and a later second doubling each gain about 50 ms at the median. We chose 0.15 and 0.9. The shorter ticks were taken back with [the repair of `famine`](1204-a-thousand-real-peers.md#three-of-those-went-too-far).
 
 With a stride of two, most half seconds have a p99 of 900 to 1,000 ms. The run's p99 comes from one or two stops of about 0.6 s, which were not traced. They look like contested rounds.
 
