@@ -62,7 +62,10 @@ fn an_outbox_that_is_restored_or_lost_doubles_no_move_and_swallows_none() {
     let mut ann: Player = world.start("ann", None);
     ann.pay([600]);
     until!(ann => ann.game.unsettled() == 0);
-    assert_eq!(ann.outcomes(), [Outcome::Forgotten, Outcome::Taken]);
+    // If the snapshot came early, the session replays the first move and so learns its true outcome.
+    let outcomes = ann.outcomes();
+    let is_true = matches!(outcomes[..], [Outcome::Forgotten | Outcome::Taken, Outcome::Taken]);
+    assert!(is_true, "{outcomes:?}");
     ann.crash();
 
     fs::remove_file(&path).unwrap();

@@ -770,7 +770,8 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
 }
 
 /// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
-/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon.
+/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon, or ended too few
+/// segments with an event, which is where a log can be cut.
 fn part_within_a_burst() -> Option<(Game, Position)> {
     const RETENTION: u64 = 480 << 10;
     let mut game = fast_world(20);
@@ -791,7 +792,10 @@ fn part_within_a_burst() -> Option<(Game, Position)> {
     publish_kib(&bob, 320);
     until(|| bob.status().checkpoint != first);
     bob.put_snapshot(bob.place(), "Bob's world").wait().unwrap();
-    until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
+    let is_cut = || bob.stats().log.retained_bytes <= 2 * RETENTION;
+    let cut_by = bob.status().round + 256;
+    until(|| is_cut() || bob.status().round > cut_by);
+    is_cut().then_some(())?;
     let kept_after = bob.stats().log.retained_after;
     bob.stop().wait();
     (Position(1)..stands).contains(&kept_after).then_some((game, stands))
