@@ -23,7 +23,7 @@ Its acknowledgements and its answers to pings waited behind all that. Publishers
 | With those changes | 95.9% | 807, 1,240 | 151 |
 | And admission at the mean uplink ÷ 2.15, in place of 2.4 | 99.6% | 861, 1,323 | 145 |
 
-At 10,000 a second the trees are now the slow part: a parent has room for three children, and gives up to 91% of its line. Seats have the certificate of prevotes after 390 ms, and the set after 570.
+**The run of 3,000 has not been repeated.** At 10,000 a second the trees are now the slow part: a parent has room for three children, and gives up to 91% of its line. Seats have the certificate of prevotes after 390 ms, and the set after 570.
 
 **The default capacity stays at 1,310,720.** A stream of 10,000 small events takes about 1.35 MB/s, so the default refuses a part of it. Raising it would not bring that rate under a second,
 and it would let every flood grow by as much before the throttle begins.
@@ -43,3 +43,6 @@ They had two faults, which the tests of floods found.
 | Eight in a full world, and else one (kept) | 99.5% | 10,082; 4; none |
 
 The runs of 400 begin with 1.5 s at 5,000 a second, and last 9 s. In the last, 98.2% of the refusals came within a round, and the p99 was 3,092 ms. Its rounds still swing between 80 and 220 KB, about every 2 s.
+
+**Large events on a loaded machine** were blamed on the rations too. Four real peers with rounds of 20 ms took only seven events of 16 KiB from each batch, for 17 s. That fits neighbours that have never probed their lines,
+so a small world's peers now probe however short of time they are. This is a guess: it was not tried on those peers, and a simulated busy world accepted 22 a second with it and without.
