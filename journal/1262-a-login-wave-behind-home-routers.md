@@ -31,3 +31,8 @@ They now say so from the ledger, with no read. A newcomer also spares them for i
 It held the p99 of deliveries *to* those who were playing to 1 s. But a newcomer's game calls before its peer is live and retries for 1.6 s, and each such call that gets in counts from its first try.
 In a wave those are over 1% of all calls, however fast the world is. The limit is now on `live_p99`, which leaves out just those: 753 ms, against 1,351 with them, on seed 7101. The p99 of joins has a new limit of 5 s.
 The limit on latency applies only at the full rate. Shrunk to 30 peers, which have no hubs, the figure is 1,005 ms.
+
+## What has not been shown
+
+The whole scenario has passed at 300 peers on one fresh seed, 7101, with joins in just under 5 s at the p99. That was before the changes for 3,000 peers, and before the first piece of a replay was hedged sooner.
+Those changes have run only in worlds of 30 peers or so, so their gain is unmeasured. No run of 3,000 peers has finished.
