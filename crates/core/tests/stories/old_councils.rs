@@ -471,6 +471,8 @@ fn players_that_quit_after_most_lasting_contacts() -> Village {
 #[should_panic(expected = "[LastingContactsSilent, Publishing]")]
 fn known_issue_players_that_have_quit_come_back_while_most_lasting_contacts_are_gone() {
     let mut village = players_that_quit_after_most_lasting_contacts();
+    // Silent lasting contacts have a minute to object.
+    village.run(45.0);
     assert_eq!([2, 5].map(|index| status(&mut village, index).cause), [Cause::Publishing; 2]);
 }
 
