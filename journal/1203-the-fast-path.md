@@ -22,5 +22,7 @@ Busy machines lose far more than either to waiting for a core, so neither was bu
 
 ## What that leaves
 
+Among 10,000 simulated peers the p99 is 748 ms with the processor charged, where 650 was the target and light with hops needs about 430. Before, it was 727 to 853 on idle processors, with up to 72% of a line given.
+
 On one continent, with round trips of up to 80 ms, 1,000 simulated peers have 440/518 ms. A call waits 83 ms for its round's end at the median, and the proof comes 352 ms later.
 That is three crossings of 60 to 70 ms each, and five hops between a seat and its hub of about 30, of which 12 are the two access lines. The fast path would save about 80 ms there, and rounds of 50 ms about 50. A p99 of 400 ms would need both.

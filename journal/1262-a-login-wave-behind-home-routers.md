@@ -36,3 +36,7 @@ The limit on latency applies only at the full rate. Shrunk to 30 peers, which ha
 
 The whole scenario has passed at 300 peers on one fresh seed, 7101, with joins in just under 5 s at the p99. That was before the changes for 3,000 peers, and before the first piece of a replay was hedged sooner.
 Those changes have run only in worlds of 30 peers or so, so their gain is unmeasured. No run of 3,000 peers has finished.
+
+## Fresh seeds
+
+At `80f93c14`, `old-contacts` passed on seeds 13311 to 13313. `doors-open` passed on the second, and on the others missed only the p99 of joins, with 5,112 and 5,013 ms.
