@@ -30,3 +30,5 @@ On 2 seeds of 400 `crowded-server` still has late deliveries, 42 and 75 of them.
 A call that hung on another seed is [771](771-a-second-try-with-no-time-left.md).
 
 **Test.** `a_load_of_several_times_what_the_uplinks_carry_is_refused_and_nothing_is_late`, in the lab's `deadline.rs`.
+
+With [1241](1241-a-crowded-world.md)'s rations, none of that test's 900 seeds had a late delivery at `c90e3bf9`, so it was removed. The lab's list still runs 100 seeds of the file, and all must pass.

@@ -30,6 +30,7 @@ import record
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
 import small_print  # noqa: F401, for its trials
+import visitors  # noqa: F401, for its trials and checks
 from trials import TRIALS
 from world import Stuck, World
 

@@ -613,7 +613,8 @@ def walls(f):
 
 @promise(37, "presence")
 def presence(f):
-    here, position = set(), 1
+    # Clients are on no roster, so they neither join nor leave.
+    here, position = {f.ids[it["peer"], 1] for it in f["visitor"]}, 1
     while f.world["presence"] and (item := f.at(f.latest, position)):
         if item["type"] == "event" and item["broadcaster"] not in here:
             yield f"position {position} is an event of {item['broadcaster'][:8]}, who is not there"

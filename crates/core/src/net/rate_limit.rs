@@ -105,8 +105,19 @@ impl RateLimits {
 impl RateLimit {
     /// Charges a peer for `bytes`, and says whether they are within its rate limit.
     pub fn covers(&mut self, now: Time, peer: PeerId, bytes: usize) -> bool {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(LEAST_BYTES_PER_S));
-        self.debts.covers(now, peer, cost)
+        self.debts.covers(now, peer, self.cost(bytes))
+    }
+
+    /// Takes `bytes` off what a peer owes. It earns no credit by that.
+    pub fn refund(&mut self, now: Time, peer: PeerId, bytes: usize) {
+        let cost = self.cost(bytes);
+        if let Some(paid_at) = self.debts.paid_at.get_mut(&peer) {
+            *paid_at = now + paid_at.since(now).saturating_sub(cost);
+        }
+    }
+
+    fn cost(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(LEAST_BYTES_PER_S))
     }
 
     /// The same, and counts a refusal.

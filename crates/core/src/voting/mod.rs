@@ -24,6 +24,7 @@ use crate::store::record::Votes;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
+use crate::vote::Attempt;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
 const ROUNDS_BEGUN_PER_TICK: usize = 2;
@@ -43,6 +44,8 @@ pub(crate) struct Voting {
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
     resigned_until: Time,
+    /// The latest round in which most hubs had parcels to report.
+    busy_round: Round,
 }
 
 /// What a sum that was sent as a certificate turns out to be.
@@ -62,6 +65,7 @@ impl Voting {
             certified: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
+            busy_round: Round(0),
         }
     }
 
@@ -114,6 +118,10 @@ impl Voting {
         (spread, restart): (&mut Spread, &mut Restart),
         catchup: &Catchup,
     ) {
+        self.look_for_phantoms(cx, replica);
+        for split in self.exchange.take_splits(cx.net.now) {
+            self.on_split(cx, replica, cx.me, split);
+        }
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
         let head_elsewhere = replica.head_elsewhere();
@@ -174,15 +182,8 @@ impl Voting {
                 .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
-            // Rounds wait for seats, so those ask elsewhere sooner.
-            let slack = if open.seat.is_some() { net.round / 4 } else { net.round };
-            // What a parent has pushed may still be in the modem.
-            let slack = slack + net.inbound_queue() + net.slack() * 2;
-            let pushed_by = spread
-                .gossip()
-                .tree
-                .lag_if_fed(net)
-                .map(|lag| clock.end_of(round) + timing.farthest + lag + slack);
+            let patience = spread.gossip().tree.patience(net).filter(|_| trusts_hubs);
+            let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
             open.pool.awaits_replay = relies_on_replay;
@@ -242,6 +243,9 @@ impl Voting {
         let mut votes = Vec::new();
         let is_silent =
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        // A hub that has fallen silent has no queue, and will tell of no split.
+        let may_queue =
+            net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
         let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
@@ -253,7 +257,7 @@ impl Voting {
             // As in TCP's RACK, a vote has failed if a later one has been answered, or if none is.
             // Otherwise it is waiting its turn, and a timeout or a repeat would lengthen the queue.
             let step = usize::from(seat.voter().has_precommitted());
-            let is_queued = net.has_hubs
+            let is_queued = may_queue
                 && self.latest_certified[step] <= round
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
@@ -300,7 +304,7 @@ impl Voting {
             let anchor = ledger.term(round).anchor;
             let statement = Statement { round, span, attempt, step, digest, anchor };
             // Memory only improves from one round to the next, so the first round speaks for all.
-            let memory = fence.memory_in(round, cx.world.council);
+            let memory = fence.memory_in(round, ledger.doubts_logs());
             let signer = Signer { memory, times: 1, seat };
             let vote = cx.notary.sign(secret, statement, signer);
             self.exchange.send_vote(net, ledger, seat, vote, resends);
@@ -364,7 +368,14 @@ impl Voting {
     }
 
     /// Takes another collector's sum.
-    pub fn on_sum(&mut self, cx: &Context, replica: &Replica, from: PeerId, sum: Arc<Sum>) {
+    pub fn on_sum(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        from: PeerId,
+        sum: Arc<Sum>,
+        is_checked: bool,
+    ) {
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let latest = clock.read(cx.net.now).0 + CLOCK_SLACK_ROUNDS;
         // A large council's sums take much room. In a small one, a seat whose clock is behind needs them.
@@ -373,7 +384,39 @@ impl Voting {
         };
         let open = window.open(sum.statement.round).filter(may_hold);
         if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
-            self.exchange.on_sum(ledger, (from, open.attempt()), sum);
+            self.exchange.on_sum((&cx.net, ledger), (from, open.attempt()), sum, is_checked);
+        }
+    }
+
+    /// Takes another collector's word that it has met a forgery.
+    pub fn on_check_sums(&mut self, cx: &mut Context, ledger: &Ledger, from: PeerId) {
+        if ledger.councils().any(|it| it.seat_of(from).is_some()) {
+            self.exchange.be_careful(cx.net.now);
+        }
+    }
+
+    /// Has this seat give an attempt up at once, on the word of its hub. The rounds that rode with it are split too.
+    pub fn on_split(
+        &self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        (round, attempt): (Round, Attempt),
+    ) {
+        let (ledger, _, window) = replica.split();
+        if window.open(round).is_some()
+            && (from == cx.me
+                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
+        {
+            let rides = |it: &Round| {
+                attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
+            };
+            let riders = Vec::from_iter(window.rounds().map(|it| it.round).filter(rides));
+            for round in riders.into_iter().chain([round]) {
+                let seat = window.open_mut(round).and_then(|open| open.seat.as_mut());
+                seat.into_iter().for_each(|seat| seat.on_split(attempt));
+            }
+            cx.ticks.by(cx.net.now);
         }
     }
 

@@ -71,7 +71,7 @@ fn cause(village: &mut Village) -> Cause {
 fn just_mended() -> Village {
     let mut village = Village::of(5);
     village.forger = Some(Box::new(|_, _, frame| {
-        if let Frame::Message(Message::Vote { .. } | Message::Sum(_)) = frame {
+        if let Frame::Message(Message::Vote { .. } | Message::Sum { .. }) = frame {
             *frame = Frame::Have(Round(0), Vec::new());
         }
     }));

@@ -179,7 +179,11 @@ fn a_hole_is_stepped_over_from_its_last_rounds() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(BOB));
     assert!(village.accepts(BOB, "good night"));
     run_to(&mut village, HOST, 2 * STRETCH - 10);
+    // An accusation must not fall in the rounds that prove the checkpoint, or the stretch is kept.
+    let log = village.houses[BOB].disk.clone();
+    run_to(&mut village, HOST, 2 * STRETCH + 48);
     village.cut_power(BOB);
+    village.houses[BOB].disk = log;
     run_to(&mut village, HOST, 2 * STRETCH + 400);
     assert!(village.accepts(HOST, "good morning"));
     assert_bob_crosses_a_hole(village);
@@ -318,8 +322,7 @@ fn an_old_ticket_works_although_the_lasting_contacts_are_reached_only_through_ot
 
 /// Nothing is dropped here. The one member that is left has skipped, as newcomers do.
 #[test]
-#[should_panic(expected = "give it a checkpoint to trust")]
-fn known_issue_a_host_returns_to_a_guest_who_joined_later_and_skipped() {
+fn a_host_returns_to_a_guest_who_joined_later_and_skipped() {
     let mut village = Village::of(2).listing(&[HOST]);
     village.with(HOST, Peer::leave);
     village.run(10.0);

@@ -113,7 +113,7 @@ fn no_flood_keeps_honest_publishers_from_their_share() {
     });
 }
 
-/// About three seeds in eight show it.
+/// About one seed in six shows it.
 #[test]
 #[should_panic(expected = "honest events are slow")]
 fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {

@@ -76,12 +76,15 @@ fn check_origin(
     violations: &mut Violations,
 ) -> bool {
     let event = &case.history.events[index as usize];
-    let by_caller = |call: &CallRecord| {
+    let by_caller = |number, call: &CallRecord| {
+        if let Some(client) = case.audience.as_ref().and_then(|it| it.client_of(number)) {
+            return client.id() == event.id.broadcaster;
+        }
         let ids = &case.history.streams[call.peer as usize].ids;
         ids.contains(&event.id.broadcaster) || (ids.is_empty() && !case.history.complete)
     };
     let (breach, problem) = match (event.payload, case.calls[index as usize]) {
-        (Payload::Call(number), Some(call)) if by_caller(call) => {
+        (Payload::Call(number), Some(call)) if by_caller(number, call) => {
             if *outcomes.entry(number).or_insert(index) == index {
                 return true;
             }
@@ -139,7 +142,11 @@ fn check_publisher_order(case: &Case, outcomes: &HashMap<u32, u32>, violations: 
     let mut latest = HashMap::new();
     for (index, number) in events {
         let call = &case.history.calls[&number];
-        if call.tries > 1 {
+        // The modelled clients name no event that another must follow.
+        let broadcaster = &case.history.events[index as usize].id.broadcaster;
+        let is_carried = case.audience.is_some()
+            && !case.history.streams[call.peer as usize].ids.contains(broadcaster);
+        if call.tries > 1 || is_carried {
             continue;
         }
         let latest = latest.entry(call.peer).or_insert((call.made, number));

@@ -203,8 +203,12 @@ impl Keeper {
         }
         let (stage, peer) = (self.stage.clone(), self.peer);
         let observe = move |what| stage.observe(peer, what);
-        let reader =
-            api.clone().follow(self.position.clone(), self.surroundings.subscribe(), observe);
+        let reader = api.clone().follow(
+            self.stage.lines.clone(),
+            self.position.clone(),
+            self.surroundings.subscribe(),
+            observe,
+        );
         running.client = Some((api, tokio::spawn(reader)));
     }
 

@@ -1,8 +1,8 @@
 //! The scenario's network, applied to the IP packets that leave the peers' sockets.
 //!
 //! The router takes each packet from the `namespace`'s TUN device, asks the simulator's [`Link`]
-//! what becomes of it, holds it for that long, and hands it back to the kernel. So QUIC's
-//! handshakes and acknowledgements are delayed, lost and queued like everything else, and upload
+//! what becomes of it, holds it for that long, and hands it back to the kernel. So
+//! handshakes and signs of life are delayed, lost and queued like everything else, and upload
 //! is counted on the wire. A packet for another machine's peer goes through a UDP tunnel to the
 //! router there, which applies the downlink.
 //!
@@ -11,7 +11,7 @@
 //! for one tick less than the link says.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -82,6 +82,9 @@ struct Lane {
     queue: File,
     /// The socket to the other machines, and the port that they all use.
     tunnel: Option<Arc<(UdpSocket, u16)>>,
+    /// The packets on their way, by the millisecond in which they are due. One heap of them all is slow.
+    distant: BTreeMap<u64, Vec<Reverse<Held>>>,
+    /// Those whose millisecond has begun, or that wait in a downlink.
     held: BinaryHeap<Reverse<Held>>,
     serial: u64,
 }
@@ -128,9 +131,8 @@ impl Router {
             lateness: Mutex::default(),
         });
         for queue in queues {
-            let tunnel = tunnel.clone();
-            let lane =
-                Lane { router: router.clone(), queue, tunnel, held: BinaryHeap::new(), serial: 0 };
+            let (tunnel, (distant, held)) = (tunnel.clone(), Default::default());
+            let lane = Lane { router: router.clone(), queue, tunnel, distant, held, serial: 0 };
             std::thread::Builder::new().name("router".into()).spawn(move || {
                 // A lane that died quietly would look like a cut that nobody injected.
                 let outcome = std::panic::catch_unwind(move || lane.run());
@@ -268,12 +270,16 @@ impl Lane {
     fn hold(&mut self, due: Micros, to: PeerIx, packet: &[u8]) {
         self.serial += 1;
         let (serial, packet) = (self.serial, packet.into());
-        self.held.push(Reverse(Held { due, serial, to, received: false, packet }));
+        let held = Held { due, serial, to, received: false, packet };
+        self.distant.entry(due / 1000).or_default().push(Reverse(held));
     }
 
     /// Moves on every packet that is due.
     fn release(&mut self) -> io::Result<()> {
         let (now, mut lateness) = (self.router.now(), Lateness::default());
+        while let Some(soon) = self.distant.first_entry().filter(|it| *it.key() <= now / 1000) {
+            self.held.extend(soon.remove());
+        }
         while self.held.peek().is_some_and(|first| first.0.due <= now) {
             let Reverse(held) = self.held.pop().expect("there is a first");
             match &self.router.peers[held.to as usize].place {

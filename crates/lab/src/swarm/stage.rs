@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use super::clock::Clock;
 use super::folders::Folders;
+use super::lines::Lines;
 use super::meter::Meter;
 use super::router::Router;
 use super::scribe::Dictation;
@@ -27,6 +28,8 @@ pub struct Stage {
     pub program: Option<PathBuf>,
     /// What applies the scenario's network, unless the network is shaped from outside.
     pub router: Option<Arc<Router>>,
+    /// What reads the peers' streams.
+    pub lines: Arc<Lines>,
     clock: OnceLock<Clock>,
     meter: Arc<Mutex<Meter>>,
     scribe: mpsc::Sender<Dictation>,
@@ -43,8 +46,19 @@ impl Stage {
         meter: Arc<Mutex<Meter>>,
         scribe: mpsc::Sender<Dictation>,
     ) -> Arc<Self> {
-        let (live, clock) = (watch::Sender::new(0), OnceLock::new());
-        Arc::new(Self { schedule, folders, machine, live, program, router, clock, meter, scribe })
+        let (live, lines, clock) = (watch::Sender::new(0), Arc::default(), OnceLock::new());
+        Arc::new(Self {
+            schedule,
+            folders,
+            machine,
+            live,
+            program,
+            router,
+            lines,
+            clock,
+            meter,
+            scribe,
+        })
     }
 
     /// Fixes time zero, unless it is fixed already.

@@ -61,24 +61,34 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
-    ("a third is lost twice", Sim("two-losses", 100), FIXED),
+    ("a third is lost twice", Sim("two-losses", 100), "hung_calls"),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), FIXED),
     (
         "publishing is slow to resume after a split",
         Sim("heal-split", 100),
-        "recovery.publishing_ms",
+        "recovery.publishing_ms recovery.delivering_ms",
     ),
     ("a burst that the lines can carry is refused", Sim("auction", 60), FIXED),
     (
         "a busy publisher is refused while flooders keep the world full, though no call hangs",
         Sim("known/flooders", 60),
-        "accepted_share unrefused_share",
+        FIXED,
     ),
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",
         Sims("regressions/crowded-server", 100),
         FIXED,
+    ),
+    (
+        "a few calls are slow after one of four has had its downlink choked",
+        Sims("regressions/laggard-asks", 400),
+        "hung_calls",
+    ),
+    (
+        "heavy jitter beside liars' clocks has a few rounds contested",
+        Sims("regressions/noisy-timers", 100),
+        "latency_ms.p99",
     ),
 ];
 

@@ -1,0 +1,10 @@
+//! Clients and gateways on real peers, in virtual time.
+
+mod crowds;
+mod doubles;
+mod hostile;
+mod publishing;
+mod reading;
+mod recoveries;
+mod topics;
+mod town;
