@@ -242,11 +242,8 @@ fn a_starved_fifth_does_not_hold_up_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "a few calls hang")]
-fn known_issue_hubs_with_a_tenth_of_a_core_hang_a_few_calls() {
-    let hung = hung_calls_beside("on.roles = ['hubs']", 0.1);
-    assert!(hung < 100, "they hold up the rest: {hung} calls");
-    assert_eq!(hung, 0, "a few calls hang");
+fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
+    assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1), 0);
 }
 
 static HUBS_WITH_A_FORTIETH: LazyLock<History> =

@@ -96,6 +96,11 @@ impl Tally {
         )
     }
 
+    /// How many seats its votes and sums claim to speak for.
+    pub fn seats(&self, council: &Council) -> usize {
+        Self::speakers(std::iter::once(self), council).1
+    }
+
     /// The sum of the votes, for the other collectors, unless one is malformed.
     pub fn unchecked_sum(&self, notary: &mut Notary) -> Option<Arc<Sum>> {
         notary.add(self.votes.iter().map(Part::term)).map(Arc::new)

@@ -203,7 +203,8 @@ impl Voting {
                 if let Some(carrier) = carrier.filter(|_| open.attempt() == 0) {
                     riders.push((round, carrier));
                 } else if open.attempt() > 0 || room > 0 || round <= first || is_quiet {
-                    let has_begun = open.prevote(net, ledger, timing, unsettled);
+                    let leading = || self.exchange.front_runner(&ledger.term(round).council, round);
+                    let has_begun = open.prevote(net, ledger, timing, unsettled, leading);
                     room -= usize::from(has_begun).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {

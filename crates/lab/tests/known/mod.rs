@@ -85,11 +85,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/laggard-asks", 400),
         "hung_calls",
     ),
-    (
-        "heavy jitter beside liars' clocks has a few rounds contested",
-        Sims("regressions/noisy-timers", 100),
-        "latency_ms.p99",
-    ),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.

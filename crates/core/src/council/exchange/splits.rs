@@ -9,7 +9,7 @@ use crate::chain::sum::Statement;
 use crate::council::tally::Tally;
 use crate::net::Net;
 use crate::types::{Round, Time};
-use crate::vote::{Attempt, Step};
+use crate::vote::{Attempt, Digest, Step};
 use crate::wire::Message;
 
 /// Prevotes count as split only once so many of the hubs have sent some.
@@ -17,16 +17,21 @@ const HEARD_PERCENT: usize = 75;
 
 impl Exchange {
     /// Notes when an attempt's prevotes seem split: most hubs and a quorum of seats have spoken, for several sets.
+    /// The seats of a small council vote far apart in time, so there it must be certain that no set can win.
     pub(super) fn look_for_split(&mut self, net: &Net, council: &Council, prevote: Statement) {
         let key = (prevote.last_round(), prevote.attempt);
         let is_rival =
             |it: &Statement| (it.last_round(), it.attempt) == key && it.step == Step::Prevote;
         let rivals = self.counts.iter().filter(|(it, _)| is_rival(it)).map(|(_, it)| &it.tally);
         if rivals.clone().nth(1).is_some() && !self.splits.contains_key(&key) {
-            let (hubs, seats) = Tally::speakers(rivals, council);
-            if hubs >= council.hubs().len() * HEARD_PERCENT / 100
-                && seats >= council.thresholds().quorum()
-            {
+            let (hubs, seats) = Tally::speakers(rivals.clone(), council);
+            let quorum = council.thresholds().quorum();
+            if !council.is_large() {
+                let unheard = council.len() - seats;
+                if rivals.clone().all(|it| it.seats(council) + unheard < quorum) {
+                    self.splits.insert(key, Some(net.now));
+                }
+            } else if hubs >= council.hubs().len() * HEARD_PERCENT / 100 && seats >= quorum {
                 let due = net.now + net.round + 2 * net.slack();
                 self.splits.insert(key, Some(due));
                 // The stragglers may yet make a quorum, and had better do so before the seats give up.
@@ -35,6 +40,16 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// A set that so many have prevoted in a round's first attempt that no other can win it.
+    pub fn front_runner(&self, council: &Council, round: Round) -> Option<Digest> {
+        let spare = council.len() - council.thresholds().quorum();
+        let mut prevotes = self
+            .counts
+            .iter()
+            .filter(|(it, _)| (it.last_round(), it.attempt, it.step) == (round, 0, Step::Prevote));
+        prevotes.find(|(_, it)| it.tally.seats(council) > spare).map(|(it, _)| it.digest)
     }
 
     /// Notes that the first attempt at a round is hopeless, since its draft names a parcel that nobody has.
