@@ -14,6 +14,8 @@ use crate::types::stats::quantile;
 const MEANS: f64 = 3.0;
 /// The other waits allow for this share of a round already, which covers an ordinary network's jitter.
 const ALLOWED_ROUNDS: f64 = 0.22;
+/// Machines that are half busy give the usual voter less than this many rounds (journal 1402).
+const GENERAL_ROUNDS: f64 = 0.12;
 /// It is at most this many rounds.
 const MOST_ROUNDS: u32 = 2;
 /// It follows a rise within the first number of rounds, and a fall within the second.
@@ -47,6 +49,11 @@ impl Slack {
         [self.per_hop, self.usual] =
             [self.delay, usual].map(|it| it.saturating_sub(allowed).min(round * MOST_ROUNDS));
         self.slowness = self.delay.saturating_sub(usual + DELAY_UNIT);
+    }
+
+    /// Whether the world as a whole is slow, and not just some of its machines.
+    pub fn is_general(&self, round: Duration) -> bool {
+        self.usual > round.mul_f64(GENERAL_ROUNDS)
     }
 
     /// This peer's delay, as its heartbeats give it.

@@ -267,7 +267,8 @@ impl Publishing {
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
         // Its own slack shows a change first, but may be that of its machine alone.
-        let slack = net.slack().clamp(net.slack.usual, 4 * net.slack.usual);
+        let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
+        let slack = net.slack().clamp(net.slack.usual, most);
         let pace = Pace {
             slack_rounds: slack.div_duration_f64(net.round),
             is_overdue,

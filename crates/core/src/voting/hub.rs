@@ -18,22 +18,33 @@ use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
+/// A hub that is only slower than the rest may resign in one of this many rounds.
+const RESIGNING_TURNS: u64 = 16;
 
 impl Voting {
-    /// Gives up a hub's work if this peer is too short of processor time for it. Others then take it for a
-    /// dead hub, which they can do without, where a slow one sets their pace. If most peers are short of
+    /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
+    /// where a slow one sets their pace. If most peers are short of
     /// time, doing without hubs would only cost them more. Call this once a round.
-    pub fn review_role(&mut self, cx: &Context, replica: &Replica) {
+    pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
         let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
-        if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
+        let council = ledger.councils().find(|it| it.is_large() && it.is_hub(cx.me));
+        let cannot_cope = net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
+            && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count();
+        // They take turns, so that each hears of the others before it goes.
+        let turn = replica.clock().read(net.now).0.0.wrapping_add(cx.sample_seed);
+        let is_spare = net.slack.slowness > net.duration(timeouts::HUB_SLOWER)
+            && net.cpu_lag.is_felt()
+            && turn.is_multiple_of(RESIGNING_TURNS)
+            && council.is_some_and(|it| self.exchange.hubs.can_spare_one(it));
+        if council.is_none() {
             self.resigned_until = net.now;
-        } else if net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
-            && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
-        {
+        } else if cannot_cope || is_spare {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
+        let has_resigned = self.has_resigned(cx);
+        self.exchange.hubs.set_resigned(&mut cx.net, ledger, has_resigned);
     }
 
     /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of

@@ -1,0 +1,4 @@
+# 1402. A thousand real peers again
+
+**The question.** In [1204](1204-a-thousand-real-peers.md) all misses came from peers on full machines that never caught up. A model showed that [hubs which had resigned were still sent their work](1401-hubs-that-resign.md),
+which grows with the number of hubs, and so cannot be seen on one machine. Do 1,000 real peers now run without a miss, and what is left of their tail? The machines are as before: 48 of 8 cores.
