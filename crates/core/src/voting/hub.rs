@@ -18,8 +18,6 @@ use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
-/// A hub that is only slower than the rest may resign in one of this many rounds.
-const RESIGNING_TURNS: u64 = 16;
 
 impl Voting {
     /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
@@ -29,18 +27,11 @@ impl Voting {
         let ledger = replica.ledger();
         let net = &cx.net;
         let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
-        let council = ledger.councils().find(|it| it.is_large() && it.is_hub(cx.me));
-        let cannot_cope = net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
-            && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count();
-        // They take turns, so that each hears of the others before it goes.
-        let turn = replica.clock().read(net.now).0.0.wrapping_add(cx.sample_seed);
-        let is_spare = net.slack.slowness > net.duration(timeouts::HUB_SLOWER)
-            && net.cpu_lag.is_felt()
-            && turn.is_multiple_of(RESIGNING_TURNS)
-            && council.is_some_and(|it| self.exchange.hubs.can_spare_one(it));
-        if council.is_none() {
+        if !ledger.councils().any(|it| it.is_large() && it.is_hub(cx.me)) {
             self.resigned_until = net.now;
-        } else if cannot_cope || is_spare {
+        } else if net.cpu_lag.turns(2) > net.duration(timeouts::HUB_TOO_SLOW)
+            && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
+        {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
         let has_resigned = self.has_resigned(cx);
