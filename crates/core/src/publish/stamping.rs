@@ -337,9 +337,11 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
+        let pause = net.cpu_lag.turns(4) * net.slack.is_general(net.round).into();
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
-            && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
+            && net.now.since(self.stamped) >= pause
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)
