@@ -14,7 +14,7 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
-use crate::params::SIGNATURE_US;
+use crate::params::{SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
 
 pub(crate) struct Replica {
@@ -76,6 +76,11 @@ impl Replica {
 
     pub fn held_through(&self) -> Round {
         self.held_through
+    }
+
+    /// Whether it has held, and has sealed less than a window of rounds since.
+    pub fn has_just_resumed(&self) -> bool {
+        self.held_through > Round(0) && self.ledger.head < self.held_through + WINDOW
     }
 
     /// The open rounds to work on, with what may only be read meanwhile.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::net::links::Net;
+use crate::params::GIVEN_SHARE;
 use crate::types::{PeerId, Time};
 
 /// No rate limit is more than this share of the uplink, however a flood swells the stream.
@@ -98,6 +99,14 @@ impl RateLimits {
             [&mut self.replies, &mut self.heartbeats, &mut self.forgeries, &mut self.stragglers]
         {
             debts.review(net.now);
+        }
+    }
+
+    /// Allows more until the next review, since the world has held and now publishes what waited. The stream then
+    /// outruns its measure, and a listener that is cut off for asking too much would split the vote (journal 1420).
+    pub fn allow_for_backlog(&mut self, net: &Net) {
+        for rate_limit in [&mut self.requests, &mut self.pushes] {
+            rate_limit.bytes_per_s = GIVEN_SHARE * net.uplink.bytes_per_s();
         }
     }
 }

@@ -101,7 +101,11 @@ impl Voting {
         {
             return;
         }
-        if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
+        if replica
+            .window()
+            .open(round)
+            .is_some_and(|it| cx.net.now > it.cutoff(&cx.net, replica.clock()))
+        {
             cx.net.counters.dropped_over_limit += 1;
             return Spread::turn_away(replica, from.0, header, bytes);
         }
@@ -172,7 +176,7 @@ impl Voting {
         let mut is_held = false;
         for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
             let council = &ledger.term(open.round).council;
-            let cutoff = clock.end_of(open.round) + params::cutoff(net.round);
+            let cutoff = open.cutoff(net, clock);
             // The round waits for its last parcel, so the earlier ones can wait for company.
             if net.now >= cutoff || open.admissions.sharing.is_full() {
                 open.admissions.sharing.pass(net, (ledger, hubs), open.round);
@@ -190,7 +194,7 @@ impl Voting {
                     open.admissions.make_up(net, (ledger, hubs), open.round);
                 }
                 if net.now >= echo {
-                    open.admissions.echo(net, (ledger, hubs), open.round);
+                    open.admissions.echo(net, (ledger, hubs), &open.pool);
                 }
                 if net.now < due {
                     cx.ticks.by(if net.now < echo { echo } else { due });

@@ -13,7 +13,7 @@ use crate::council::exchange::Exchange;
 use crate::council::fence::Fence;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
-use crate::net::pacer::ANSWER_BACKLOG;
+use crate::net::pacer::{ANSWER_BACKLOG, SPARE_BACKLOG};
 use crate::order::ballot::{self, Ballot};
 use crate::order::round::OpenRound;
 use crate::params::{FOLLOW_ROUNDS, WINDOW};
@@ -35,6 +35,9 @@ const CLOCK_SLACK_ROUNDS: u64 = 1;
 /// A seat is this many times as patient with a vote while certificates keep coming, and none has overtaken it.
 /// The second number is for a sluggish world.
 const QUEUED_PATIENCE: [u32; 2] = [2, 4];
+
+/// A vote that seems lost is repeated after this part of a seat's patience (journal 1206).
+const LOST_VOTE_PARTS: u32 = 3;
 
 pub(crate) struct Voting {
     exchange: Exchange,
@@ -96,9 +99,7 @@ impl Voting {
             self.exchange.on_backlog(&cx.net, cx.net.now.since(ended));
         }
         // With a quarter of the world out of reach a quorum has few votes to spare.
-        let silent = cx.net.witnesses().filter(|link| !link.alive).count();
-        self.exchange.is_wary =
-            cx.timing.is_hurried(&cx.net) || 4 * silent > cx.net.witnesses().count();
+        self.exchange.is_wary = cx.timing.is_hurried(&cx.net) || cx.net.silent_share() > 0.25;
         self.exchange.review(&mut cx.net, ledger, busy, |round| Some(unsealed(round)?.attempt()));
         spread.review_ingress(cx, replica, &self.exchange.hubs);
         // Decompressing all of a council's keys for its first proof would hold that up by 60 ms.
@@ -246,6 +247,8 @@ impl Voting {
         // A hub that has fallen silent has no queue, and will tell of no split.
         let may_queue =
             net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
+        let has_room = net.backlog() < SPARE_BACKLOG
+            && !(net.is_swamped() || net.is_sluggish() || net.cpu_lag.is_felt());
         let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
@@ -269,6 +272,13 @@ impl Voting {
             // And while no round gets a certificate, the first vote's repeats do to find a quorum again.
             if round > first && (net.backlog() > patience / 2 || is_silent) {
                 continue;
+            }
+            // Where a quorum has no votes to spare, one that is lost holds up the world, so its timeout does not
+            // put its repeat off. With no hubs to queue at, a later round's proof shows the loss.
+            if has_room {
+                let seems_lost =
+                    if net.has_hubs { !may_queue } else { self.latest_certified[1] > round };
+                seat.resend_early(net.now, patience / if seems_lost { LOST_VOTE_PARTS } else { 1 });
             }
             // A stall that outlasted its cause would turn a peer that is live into one that holds.
             // One that is only behind would fill its downlink with the answers.

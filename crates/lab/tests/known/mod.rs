@@ -61,13 +61,13 @@ const KNOWN: &[(&str, Case, &str)] = &[
     ("a gang shops for seats", Sim("cheaters-council", 40), FIXED),
     ("the chosen end of a link never dials back", Sim("known/no-dial-back", 120), FIXED),
     ("a region is lost", Sim("region-lost", 100), FIXED),
-    ("a third is lost twice", Sim("two-losses", 100), "hung_calls"),
+    ("a third is lost twice", Sim("two-losses", 100), FIXED),
     ("a clump overflows a short queue", Sim("short-queue", 60), FIXED),
     ("a stampede's calls wait for many seconds", Sim("stampede", 80), FIXED),
     (
         "publishing is slow to resume after a split",
         Sim("heal-split", 100),
-        "recovery.publishing_ms recovery.delivering_ms",
+        "recovery.publishing_ms",
     ),
     ("a burst that the lines can carry is refused", Sim("auction", 60), FIXED),
     (
@@ -79,11 +79,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         "a newcomer to overloaded lines may replay nothing until the load ends",
         Sims("regressions/crowded-server", 100),
         FIXED,
-    ),
-    (
-        "a few calls are slow after one of four has had its downlink choked",
-        Sims("regressions/laggard-asks", 400),
-        "hung_calls",
     ),
     (
         "heavy jitter beside liars' clocks has a few rounds contested",

@@ -12,7 +12,7 @@ use crate::types::{Round, Time};
 use crate::vote::{Attempt, Step};
 use crate::wire::Message;
 
-/// Prevotes count as split only once so many of the hubs have sent some.
+/// Prevotes count as split only once so many of the hubs that answer have sent some.
 const HEARD_PERCENT: usize = 75;
 
 impl Exchange {
@@ -24,7 +24,7 @@ impl Exchange {
         let rivals = self.counts.iter().filter(|(it, _)| is_rival(it)).map(|(_, it)| &it.tally);
         if rivals.clone().nth(1).is_some() && !self.splits.contains_key(&key) {
             let (hubs, seats) = Tally::speakers(rivals, council);
-            if hubs >= council.hubs().len() * HEARD_PERCENT / 100
+            if hubs >= self.hubs.living(council) * HEARD_PERCENT / 100
                 && seats >= council.thresholds().quorum()
             {
                 let due = net.now + net.round + 2 * net.slack();
