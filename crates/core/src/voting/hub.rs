@@ -101,11 +101,8 @@ impl Voting {
         {
             return;
         }
-        if replica
-            .window()
-            .open(round)
-            .is_some_and(|it| cx.net.now > it.cutoff(&cx.net, replica.clock()))
-        {
+        let open = replica.window().open(round);
+        if open.is_some_and(|it| cx.net.now > it.cutoff(&cx.net, replica.clock())) {
             cx.net.counters.dropped_over_limit += 1;
             return Spread::turn_away(replica, from.0, header, bytes);
         }
