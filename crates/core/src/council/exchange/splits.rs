@@ -12,7 +12,7 @@ use crate::types::{Round, Time};
 use crate::vote::{Attempt, Digest, Step};
 use crate::wire::Message;
 
-/// Prevotes count as split only once so many of the hubs have sent some.
+/// Prevotes count as split only once so many of the hubs that answer have sent some.
 const HEARD_PERCENT: usize = 75;
 
 impl Exchange {
@@ -31,7 +31,7 @@ impl Exchange {
                 if rivals.clone().all(|it| it.seats(council) + unheard < quorum) {
                     self.splits.insert(key, Some(net.now));
                 }
-            } else if hubs >= council.hubs().len() * HEARD_PERCENT / 100 && seats >= quorum {
+            } else if hubs >= self.hubs.living(council) * HEARD_PERCENT / 100 && seats >= quorum {
                 let due = net.now + net.round + 2 * net.slack();
                 self.splits.insert(key, Some(due));
                 // The stragglers may yet make a quorum, and had better do so before the seats give up.
