@@ -93,6 +93,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1262](1262-a-login-wave-behind-home-routers.md) | A login wave behind home routers | Yes |
 | [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
 | [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
+| [1460](1460-lasting-contacts-that-have-left.md) | Lasting contacts that have signed that they left | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |

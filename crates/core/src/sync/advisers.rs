@@ -176,8 +176,12 @@ impl Advisers {
                     if it.has_named(id) && it.lacks_next { &mut words.yes } else { &mut words.no };
                 side.push(it.contact.id);
             }
-            let backing =
-                Backing { descent: best, council: None, is_unrivalled: descents.is_settled(now) };
+            let backing = Backing {
+                descent: best,
+                way: best,
+                council: None,
+                is_unrivalled: descents.is_settled(now),
+            };
             // The world's file names the first checkpoint, and what follows that is vetted.
             let is_true = rule.believes(&words, backing) || (is_first(id) && waited >= HEAD_START);
             if is_true && waited >= self.wait_for_rounds(rule) {

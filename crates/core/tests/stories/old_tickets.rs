@@ -59,17 +59,41 @@ fn use_the_ticket(village: &mut Village) {
 
 #[test]
 fn a_ticket_works_while_one_peer_that_it_names_runs_even_if_the_lasting_contacts_are_gone() {
-    for (lasting_contacts, wait_s) in [(vec![], 0.0), (vec![HOST], 0.0), (vec![0, 1, 2], 57.0)] {
+    for lasting_contacts in [vec![], vec![HOST], vec![0, 1, 2]] {
         let mut village = much_later();
         village.kill(SURVIVOR);
         village.start(SURVIVOR, 5);
         village.lasting_contacts = lasting_contacts;
         use_the_ticket(&mut village);
         village.cut.extend((5..8).map(|it| (it, HOLDER)));
-        village.run(10.0 + wait_s);
+        village.run(10.0);
         assert_eq!(lost_gaps(&village, HOLDER).len(), 1);
         village.cut.clear();
         village.assert_skipped_once(HOLDER, 5);
+    }
+}
+
+/// Liars can evict whom they like in a history that they make up.
+#[test]
+fn lasting_contacts_have_their_minute_unless_most_have_signed_that_they_left() {
+    for (leavers, came_back) in [(0, false), (1, false), (3, true)] {
+        let mut village = Village::with_settings(4, |it| _ = it.followers.insert(SURVIVOR));
+        issue_ticket(&mut village, 1, HOLDER);
+        join(&mut village, 4, HOST);
+        leave(&mut village, 0..leavers);
+        (0..leavers).filter(|_| came_back).for_each(|index| village.start(index, 5));
+        for index in (0..3).filter(|&it| came_back || it >= leavers) {
+            village.run(30.0);
+            village.cut_power(index);
+        }
+        village.run(30.0);
+        village.outlive_retention(5);
+        village.lasting_contacts = vec![0, 1, 2];
+        use_the_ticket(&mut village);
+        village.run(55.0);
+        assert_eq!(lost_gaps(&village, HOLDER).len(), 0, "{leavers} left");
+        village.run(15.0);
+        assert_eq!(lost_gaps(&village, HOLDER).len(), 1, "{leavers} left");
     }
 }
 

@@ -28,7 +28,12 @@ impl<'a> Evidence<'a> {
             && !self.descents.has_rivals()
             && (is_excused || self.descents.best().is_none_or(|it| it.marks().all(is_passed)));
         let is_unrivalled = self.descents.is_settled(self.now) && !is_excused;
-        Backing { descent: None, council: counts.then_some(council), is_unrivalled }
+        Backing {
+            descent: None,
+            way: self.descents.best(),
+            council: counts.then_some(council),
+            is_unrivalled,
+        }
     }
 
     /// The same, with the handovers if they prove that very thing.
