@@ -28,6 +28,8 @@ pub(super) struct Advisers {
     next: Option<Round>,
     /// The checkpoint that its player gave, if that is of use.
     given: Option<CheckpointId>,
+    /// Most of those that had answered at some time lacked that.
+    was_lacked: bool,
     all: Vec<Adviser>,
     /// With fewer than this, others may yet answer that have the next round.
     enough: usize,
@@ -64,10 +66,13 @@ impl Advisers {
     }
 
     /// The player's checkpoint, if most of them lack it and none says that it has it. In a large world there is
-    /// always another stranger to try.
+    /// always another stranger to try. One that has only just answered changes nothing until it says that it has it.
     pub fn lacked(&self) -> Option<CheckpointId> {
-        let saying = |has| self.all.iter().filter(|it| it.has_given == Some(has)).count();
-        self.given.filter(|_| saying(true) == 0 && 2 * saying(false) > self.all.len())
+        self.given.filter(|_| self.was_lacked && self.saying_of_given(true) == 0)
+    }
+
+    fn saying_of_given(&self, has: bool) -> usize {
+        self.all.iter().filter(|it| it.has_given == Some(has)).count()
     }
 
     pub fn ask_about_given(&self) -> impl Iterator<Item = (Contact, Message)> {
@@ -136,6 +141,7 @@ impl Advisers {
             Message::Chunk(ref it) if Some(it.object) == next => adviser.lacks_next = false,
             _ => {}
         }
+        self.was_lacked |= 2 * self.saying_of_given(false) > self.all.len();
     }
 
     pub fn on_unserved(&mut self, id: CheckpointId) {

@@ -52,7 +52,9 @@ impl Catchup {
     ) {
         let me = self.bootstrap.me;
         let is_lasting = |it: &Source| self.roots.is_lasting(it.contact.id);
-        sources.sort_by_key(|it| (!it.is_heard, is_lasting(it)));
+        // The few pieces of a start should not wait for a handshake through a relay.
+        let is_far = |it: &Source| own.is_none() && me.needs_relay_to(it.contact);
+        sources.sort_by_key(|it| (!it.is_heard, is_lasting(it), is_far(it)));
         let large = own.filter(|own| own.councils().all(|it| it.is_large()));
         let others = sources.iter().filter(|it| it.is_heard && !is_lasting(it));
         let voters = others.filter(|it| large.is_some_and(|own| votes(own, it.contact.id)));
