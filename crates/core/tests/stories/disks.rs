@@ -1,6 +1,5 @@
 //! Old and empty disks cost time, and never a right answer.
 
-use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{Phase, Record, Round};
 
 use crate::village::Village;
@@ -133,11 +132,6 @@ fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both()
         village.run(0.1);
     }
     village.cut.clear();
-    // Otherwise the other two may be the first to stop, and then show nothing.
-    village.censor = Some(Box::new(|_, to, datagram| {
-        let is_proof = |it| matches!(it, Frame::Message(Message::Proof(_) | Message::Rival(_)));
-        to != 0 && Frame::parse(datagram).flatten().any(is_proof)
-    }));
     village.run(20.0);
     assert_eq!(village.phase(0), Phase::Diverged);
 }
