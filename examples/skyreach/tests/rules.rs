@@ -119,6 +119,17 @@ fn a_restored_snapshot_has_the_same_future() {
     assert_eq!(checked.state.hash(), replay(Economy::default(), &moves).hash());
 }
 
+#[test]
+fn a_snapshot_that_is_cut_short_or_has_made_up_coins_is_refused() {
+    let economy = replay(Economy::default(), &bot_moves(1234));
+    let (snapshot, restore) =
+        (postcard::to_stdvec(&economy).unwrap(), postcard::from_bytes::<Economy>);
+    assert_eq!(restore(&snapshot).as_ref(), Ok(&economy));
+    assert!(restore(&snapshot[..snapshot.len() - 1]).is_err());
+    let richer = (economy.players(), economy.islands(), 1_000_000_u64, economy.tally());
+    assert!(postcard::from_bytes::<Economy>(&postcard::to_stdvec(&richer).unwrap()).is_err());
+}
+
 /// On a 32-bit machine this number is no `usize`, so there the payload is malformed, like any noise.
 #[test]
 fn a_move_has_the_same_effect_on_machines_of_either_word_size() {

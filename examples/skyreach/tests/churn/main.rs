@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use murmuration::seam::Seams;
 use murmuration::{
-    CheckpointId, Contact, EventId, MAX_PAYLOAD_BYTES, Node, Options, Position, WorldFile,
+    CheckpointId, Contact, Delivery, EventId, Gap, MAX_PAYLOAD_BYTES, Node, Options, Position,
+    WorldFile,
 };
 use murmuration_game::{GameError, News, SNAPSHOT_STEP, Wait};
 use skyreach::{Bot, Game};
@@ -158,30 +159,37 @@ async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -
     let own_newest = node.snapshots().last().map_or(Position(0), |it| it.position);
     let (mut game, mut bot) =
         (Game::new(node.clone()).unwrap(), Bot::new(node.id(), fastrand::u64(..)));
+    let mut stream = node.subscribe(own_newest);
     let mut moves = tokio::time::interval(Duration::from_millis(20));
     loop {
         let news = tokio::select! {
             news = game.next() => news,
+            Ok(delivery) = stream.next() => {
+                match delivery {
+                    Delivery::Event(event) => claims.lock().unwrap().event(event.position, event.id),
+                    Delivery::Gap(Gap::Lost { .. }) => progress.used_a_snapshot.store(true, SeqCst),
+                    _ => {}
+                }
+                continue;
+            }
             _ = moves.tick() => {
                 let action = bot.choose(game.state());
-                // Half of the moves go past the outbox, since only those have a receipt.
-                if fastrand::bool() {
-                    drop(game.play(&action));
-                } else {
-                    let (call, claims) = (node.publish(serde_json::to_vec(&action).unwrap()), claims.clone());
-                    tokio::spawn(async move {
-                        call.await.map(|receipt| claims.lock().unwrap().event(receipt.position, receipt.id))
-                    });
+                let (call, claims) = (node.publish(serde_json::to_vec(&action).unwrap()), claims.clone());
+                tokio::spawn(async move {
+                    call.await.map(|receipt| claims.lock().unwrap().event(receipt.position, receipt.id))
+                });
+                // Those have receipts. These go through the outbox.
+                if fastrand::u8(..4) == 0 {
+                    drop(game.play(&bot.choose(game.state())));
                 }
                 continue;
             }
         };
         match news {
             Ok(News::Move { position, event, .. }) => claims.lock().unwrap().event(position, event),
-            Ok(News::Loaded(at)) => _ = progress.used_a_snapshot.fetch_or(at > own_newest, SeqCst),
+            Ok(News::Loaded(_)) => {}
             Ok(News::Waiting(why, words)) => {
                 assert_ne!(why, Wait::Desync, "{words}");
-                progress.used_a_snapshot.fetch_or(why == Wait::Gap, SeqCst);
                 continue;
             }
             Ok(_) => continue,
