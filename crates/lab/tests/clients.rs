@@ -34,4 +34,9 @@ fn clients_miss_nothing_and_the_checker_would_see_it_if_they_did() {
     assert_eq!(breaches(|it| _ = it.events.pop()), [Breach::NoProgress]);
     let stalled = spoilt(&|it| it.streams.iter_mut().for_each(|it| it.served.truncate(40)));
     assert!(stalled.figures.clients.misses > 0);
+    let second_try_hung = spoilt(&|it| {
+        let call = it.calls.values_mut().find(|it| it.accepted.is_some()).unwrap();
+        call.unanswered.extend((0..12).map(|peer| (call.made + 1, peer)));
+    });
+    assert_eq!(second_try_hung.figures.hung_calls, 1);
 }

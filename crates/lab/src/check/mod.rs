@@ -194,11 +194,9 @@ impl<'a> Case<'a> {
 
     /// Whether some try of a call had no definite answer for 40 rounds, at a healthy peer.
     fn hung(&self, call: &CallRecord) -> bool {
-        // A client's later tries go to other peers, which may not be healthy.
-        let is_here =
-            |made| self.audience.is_none() || made == call.made || call.accepted.is_none();
-        let mut tries = call.unanswered.iter().copied().filter(|&made| is_here(made));
-        tries.any(|made| self.is_healthy(call.peer, made..made + self.deadline))
+        call.unanswered
+            .iter()
+            .any(|&(made, peer)| self.is_healthy(peer, made..made + self.deadline))
     }
 
     fn is_healthy(&self, peer: PeerIx, during: Range<Millis>) -> bool {

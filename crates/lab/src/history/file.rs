@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallRecord, History, Millis, Payload, Plan, Runner, Seen, Stream, hash};
 
-const MAGIC: &[u8] = b"murmuration history 7\n";
+const MAGIC: &[u8] = b"murmuration history 8\n";
 /// A page starts at each event whose call's number is a multiple of this.
 const PAGE_CALLS: u32 = 512;
 /// How many machines keep each page, so that it survives the loss of all but one of them.
@@ -54,8 +54,14 @@ enum PayloadRow {
 }
 
 /// Number and due time (since the last row's), when made and accepted (since due), and the rest.
-type CallRow =
-    (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, (u8, u32), [bool; 2]), Vec<Millis>);
+type CallRow = (
+    u32,
+    i32,
+    i32,
+    Option<(i32, [u8; 2])>,
+    (u32, u32, u8, (u8, u32), [bool; 2]),
+    Vec<(Millis, u32)>,
+);
 
 impl History {
     /// Writes one machine's history. The file is replaced whole or not at all.

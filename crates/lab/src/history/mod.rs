@@ -126,8 +126,8 @@ pub struct CallRecord {
     pub accepted: Option<(Millis, u16)>,
     /// Whether a later try was accepted with another receipt.
     pub receipts_differ: bool,
-    /// When each try was made that was neither accepted nor refused within 40 rounds.
-    pub unanswered: Vec<Millis>,
+    /// When and where each try was made that was neither accepted nor refused within 40 rounds.
+    pub unanswered: Vec<(Millis, PeerIx)>,
 }
 
 /// What one peer's client saw, across all its restarts.

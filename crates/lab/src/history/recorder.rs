@@ -221,7 +221,7 @@ impl Recorder {
             ..CallRecord::default()
         });
         record.tries += 1;
-        record.unanswered.push(now);
+        record.unanswered.push((now, call.peer));
     }
 
     fn answered(&mut self, call: u32, answer: Answer, now: Millis) {
@@ -233,7 +233,7 @@ impl Recorder {
                 let receipt = fingerprint(&receipt);
                 record.receipts_differ |=
                     record.accepted.get_or_insert((now, receipt)).1 != receipt;
-                record.unanswered.retain(|made| !in_time.contains(made));
+                record.unanswered.retain(|(made, _)| !in_time.contains(made));
             }
             // A refusal speaks for one try, and says nothing of an earlier one that is still open.
             Answer::Refused | Answer::NotLive => {
@@ -242,7 +242,7 @@ impl Recorder {
                     record.refused_after = now.saturating_sub(record.made);
                 }
                 record.refusals += 1;
-                let latest = record.unanswered.iter().rposition(|made| in_time.contains(made));
+                let latest = record.unanswered.iter().rposition(|(made, _)| in_time.contains(made));
                 latest.map(|latest| record.unanswered.remove(latest));
             }
             Answer::Unknown => {}

@@ -44,7 +44,7 @@ fn draw(seed: u64, lot: Lot, number: u64) -> f64 {
 }
 
 /// Whether a client makes the call with this number.
-pub(super) fn is_clients(scenario: &Scenario, call: u32) -> bool {
+pub fn is_clients(scenario: &Scenario, call: u32) -> bool {
     scenario.clients.is_some_and(|it| draw(scenario.seed, Lot::IsClient, call.into()) < it.calls)
 }
 

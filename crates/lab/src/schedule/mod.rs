@@ -22,7 +22,7 @@ use bytes::Bytes;
 use murmuration_core::wire::Line;
 use serde::{Deserialize, Serialize};
 
-pub use audience::Audience;
+pub use audience::{Audience, is_clients};
 pub use calls::{Answer, Call};
 pub use conditions::{Condition, Effect, InForce};
 pub use health::Life;
