@@ -627,6 +627,31 @@ fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_nobody_else_answers() {
     }
 }
 
+/// Its witnesses serve history, and confirm nothing. Peer 4 is not one of them.
+#[test]
+fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_no_witness_answers() {
+    for age in [0.0, 200.0] {
+        let (mut village, old) = grown_world(&[]);
+        village.run(age);
+        issue_ticket(&mut village, 2, 5);
+        let mut village = turn_liar((village, old), is_about_marks);
+        village.more_contacts = vec![3, LIAR];
+        let newcomer = village.add(2);
+        village.isolate(&HONEST);
+        village.run(30.0);
+        assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+        village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+        censor(&mut village, |_| false);
+        village.forger = Some(Box::new(|from, _, frame| {
+            if from != 4 && matches!(frame, Frame::Message(Message::Mark(_))) {
+                *frame = Frame::Have(Round(0), Vec::new());
+            }
+        }));
+        village.run(20.0);
+        assert_finds_the_true_history(&mut village, newcomer);
+    }
+}
+
 /// The liar's history then has the ticket's mark too.
 #[test]
 fn a_mark_from_the_founders_time_alone_does_not_end_the_wait() {

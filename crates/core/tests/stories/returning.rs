@@ -179,11 +179,7 @@ fn a_hole_is_stepped_over_from_its_last_rounds() {
     let mut village = Village::with_settings(2, |it| _ = it.followers.insert(BOB));
     assert!(village.accepts(BOB, "good night"));
     run_to(&mut village, HOST, 2 * STRETCH - 10);
-    // An accusation must not fall in the rounds that prove the checkpoint, or the stretch is kept.
-    let log = village.houses[BOB].disk.clone();
-    run_to(&mut village, HOST, 2 * STRETCH + 48);
     village.cut_power(BOB);
-    village.houses[BOB].disk = log;
     run_to(&mut village, HOST, 2 * STRETCH + 400);
     assert!(village.accepts(HOST, "good morning"));
     assert_bob_crosses_a_hole(village);

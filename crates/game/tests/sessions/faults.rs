@@ -55,17 +55,15 @@ fn an_outbox_that_is_restored_or_lost_doubles_no_move_and_swallows_none() {
     let (path, backup) = (outbox_of(&ann), fs::read(outbox_of(&ann)).unwrap());
     until!(ann => ann.game.unsettled() == 0);
     ann.pay(2..600);
-    until!(ann => ann.game.unsettled() == 0 && !ann.node().snapshots().is_empty());
+    // A crash loses a snapshot that the log has yet to list.
+    until!(ann => ann.game.unsettled() == 0 && ann.node().status().sealed_snapshot.is_some());
     ann.crash();
 
     fs::write(&path, backup).unwrap();
     let mut ann: Player = world.start("ann", None);
     ann.pay([600]);
     until!(ann => ann.game.unsettled() == 0);
-    // If the snapshot came early, the session replays the first move and so learns its true outcome.
-    let outcomes = ann.outcomes();
-    let is_true = matches!(outcomes[..], [Outcome::Forgotten | Outcome::Taken, Outcome::Taken]);
-    assert!(is_true, "{outcomes:?}");
+    assert_eq!(ann.outcomes(), [Outcome::Forgotten, Outcome::Taken]);
     ann.crash();
 
     fs::remove_file(&path).unwrap();
