@@ -5,5 +5,6 @@ mod checks;
 mod faults;
 mod patches;
 mod play;
+mod process;
 mod support;
 mod years;

@@ -1,8 +1,9 @@
 //! A world of a few named players, and waits that fail if they last too long.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use murmuration::{Node, Options, OwnerKey, WorldFile};
+use murmuration::{Contact, Node, Options, OwnerKey, WorldFile};
 use murmuration_game::*;
 use tempfile::TempDir;
 
@@ -40,12 +41,10 @@ impl World {
         Player::new(Node::start(self.options(name, contact)).unwrap())
     }
 
-    /// Ann is the founder. In a certified world, every peer is a device of hers.
+    /// In a certified world, every peer is a device of hers.
     pub fn options(&self, name: &str, contact: Option<&Node>) -> Options {
-        let mut options = Options::new(self.file.clone(), self.dir.path().join(name));
-        (options.listen, options.no_port_mapping) = (([127, 0, 0, 1], 0).into(), true);
-        (options.found, options.retention_bytes) = (name == "ann", 4 << 20);
-        options.join.extend(contact.map(|it| it.status().contact.into()));
+        let contact = contact.map(|it| it.status().contact);
+        let mut options = options(&self.file, self.dir.path(), name, contact);
         if self.file.world.certified {
             let (key, life) =
                 (murmuration::peer_id(&options.data_dir).unwrap(), Duration::from_secs(3600));
@@ -54,6 +53,15 @@ impl World {
         }
         options
     }
+}
+
+/// Ann is the founder.
+pub fn options(world: &WorldFile, dir: &Path, name: &str, contact: Option<Contact>) -> Options {
+    let mut options = Options::new(world.clone(), dir.join(name));
+    (options.listen, options.no_port_mapping) = (([127, 0, 0, 1], 0).into(), true);
+    (options.found, options.retention_bytes) = (name == "ann", 4 << 20);
+    options.join.extend(contact.map(Into::into));
+    options
 }
 
 impl<G: Versions> Player<G> {

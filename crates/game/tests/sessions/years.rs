@@ -1,80 +1,36 @@
-//! What a world goes through in years, while its players never stop.
+//! What a world goes through in years, while its players never stop. Each is a process, and most are killed.
 //!
 //! It prints each stage's longest stall for `docs/benchmarks.md`, and sets no limit on it, since the machine may be busy.
 
 use std::collections::BTreeMap;
-use std::fmt::Debug;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use murmuration::seam::Seams;
-use murmuration::{
-    LedgerVersion, Node, Options, Pending, Phase, Position, SettingsChange, Stopped,
-};
-use murmuration_core::{Peer, Shared};
-use murmuration_game::*;
+use murmuration::{LedgerVersion, PeerId, Position};
 
-use crate::bank::*;
+use crate::process::*;
 use crate::support::*;
 
-type Both = Patched<Bank, Bank2>;
+/// Each process has so many numbers to pay, so a coin shows which one paid it.
+const COINS_EACH: u32 = 100_000;
 
-/// A peer of a later release.
-fn updated(options: Options) -> Node {
-    let core: fn(_, _, _, _) -> _ =
-        |config, log, seed, now| Peer::updated(config, Shared::default(), log, seed, now);
-    let (reply, started) = std::sync::mpsc::channel();
-    let host = async move {
-        let seams = Seams { core: Some(core), ..Seams::default() };
-        let node = Node::spawn_with(options, seams).await.unwrap();
-        let stopped = node.stopped();
-        reply.send(node).unwrap();
-        stopped.await;
-    };
-    std::thread::spawn(|| murmuration::runtime().unwrap().block_on(host));
-    started.recv().unwrap()
-}
-
-fn progress<G: Versions>(player: &Player<G>) -> Option<(String, Position)> {
-    player.game.is_ready().then(|| (player.account(), player.game.position()))
-}
-
-/// Players of both releases. Each pays its next number five times a second.
 #[derive(Default)]
 struct Town {
-    old: Vec<Player>,
-    new: Vec<Player<Both>>,
-    paid: BTreeMap<String, u32>,
-    pay_at: Option<Instant>,
+    players: Vec<Process>,
+    started: u32,
+    /// What each process that has ended had paid, and whether it was killed.
+    paid: BTreeMap<PeerId, Vec<(Range<u32>, bool)>>,
     /// How far each game has come, and when, from its first being ready until it is closed.
-    heads: BTreeMap<String, (Position, Instant)>,
+    heads: BTreeMap<PeerId, (Position, Instant)>,
     longest_stall: Duration,
 }
 
 impl Town {
     fn step(&mut self) {
-        if self.pay_at.take_if(|it| *it <= Instant::now()).is_some() {
-            self.pay_at = Some(Instant::now() + Duration::from_millis(200));
-            for player in &mut self.old {
-                let coin = self.paid.entry(player.account()).or_default();
-                match player.game.play(&Move::Pay(*coin)) {
-                    Ok(_) => *coin += 1,
-                    // The world moves on without the last fifth.
-                    Err(error) => assert!(matches!(error, GameError::Stopped(Stopped::TooOld))),
-                }
-            }
-            for player in &mut self.new {
-                let coin = self.paid.entry(player.account()).or_default();
-                let is_patched = player.game.state().newest().is_some();
-                let version = if is_patched { Patched::New } else { Patched::Old };
-                player.game.play(&version(Move::Pay(*coin))).unwrap();
-                *coin += 1;
-            }
-        }
-        self.old.iter_mut().for_each(Player::update);
-        self.new.iter_mut().for_each(Player::update);
-        let all = self.old.iter().map(progress).chain(self.new.iter().map(progress));
-        for (account, position) in all.flatten() {
-            let head = self.heads.entry(account).or_insert((position, Instant::now()));
+        for player in &mut self.players {
+            assert!(player.listen(), "{} has ended by itself", player.role.name);
+            let Report { is_ready: true, position, .. } = player.report else { continue };
+            let head = self.heads.entry(player.id()).or_insert((position, Instant::now()));
             if position > head.0 {
                 self.longest_stall = self.longest_stall.max(head.1.elapsed());
                 *head = (position, Instant::now());
@@ -82,35 +38,57 @@ impl Town {
         }
     }
 
-    fn nodes(&self) -> impl DoubleEndedIterator<Item = &Node> {
-        self.old.iter().map(Player::node).chain(self.new.iter().map(Player::node))
+    #[track_caller]
+    fn until(&mut self, mut holds: impl FnMut(&[Process]) -> bool) {
+        patiently(|| {
+            self.step();
+            let stops = || Vec::from_iter(self.players.iter().flat_map(|it| &it.report.stopped));
+            holds(&self.players).then_some(()).ok_or_else(|| format!("{:?}", stops()))
+        })
     }
 
     #[track_caller]
-    fn until(&mut self, holds: impl Fn(&Self) -> bool) {
-        patiently(|| {
-            self.step();
-            let errors = || Vec::from_iter(self.new.iter().filter_map(|it| it.error.as_ref()));
-            holds(self).then_some(()).ok_or_else(|| format!("{:?}", errors()))
-        })
+    fn until_all(&mut self, holds: impl Fn(&Report) -> bool) {
+        self.until(|all| all.iter().all(|it| holds(&it.report)))
     }
 
-    /// Plays on during a call that blocks.
-    fn during<T: Send + 'static>(&mut self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        let call = std::thread::spawn(call);
-        self.until(|_| call.is_finished());
-        call.join().unwrap()
+    /// It becomes the last player.
+    fn start(&mut self, role: Role) {
+        self.players.push(Process::start(Role { first_coin: self.started * COINS_EACH, ..role }));
+        self.started += 1;
+        self.until_all(|it| it.contact.is_some());
     }
 
-    /// Gives the owner's order at one peer, and again if that was not live, as on a busy machine.
-    fn order<T: Send + 'static, E: Debug + Send + 'static>(
-        &mut self,
-        order: impl Fn(&Node) -> Pending<Result<T, E>>,
-    ) {
-        patiently(|| {
-            let answer = order(self.new[1].node());
-            self.during(|| answer.wait()).map(drop).map_err(|error| format!("{error:?}"))
-        })
+    /// Ends a player's process, and starts the updated program in its folder.
+    fn restart(&mut self, index: usize, is_killed: bool) {
+        let mut player = self.players.remove(index);
+        self.heads.remove(&player.id());
+        if is_killed {
+            player.kill()
+        } else {
+            player.order(Order::Quit)
+        }
+        self.until(|_| !player.listen());
+        self.count(&player, is_killed);
+        let contact = self.players.last().unwrap().report.contact;
+        let role = Role { contact, is_updated: true, ..player.role.clone() };
+        drop(player);
+        self.start(role);
+        self.until(|all| all.last().unwrap().report.is_live);
+    }
+
+    fn count(&mut self, player: &Process, is_killed: bool) {
+        let first = player.role.first_coin;
+        self.paid
+            .entry(player.id())
+            .or_default()
+            .push((first..first + player.report.paid, is_killed));
+    }
+
+    /// Gives the owner's order at one player, and kills another at that moment.
+    fn order(&mut self, index: usize, order: Order) {
+        self.players[index].order(order);
+        self.restart(2, true);
     }
 
     fn note(&mut self, what: &str) {
@@ -120,69 +98,62 @@ impl Town {
 
 #[test]
 fn twenty_players_lose_no_move_to_an_update_a_patch_new_settings_and_a_ban() {
+    play_if_child();
     let mut world = World::new();
     world.file.world.round_ms = 100;
-    let round = Duration::from_millis(world.file.world.round_ms.into());
-    let names =
-        Vec::from_iter(["ann".into()].into_iter().chain((1..20).map(|it| format!("p{it}"))));
-    let mut town = Town { pay_at: Some(Instant::now()), ..Town::default() };
-    for name in &names {
-        let player = world.start(name, town.nodes().next());
-        town.old.push(player);
+    let (dir, round) = (world.dir.path(), Duration::from_millis(world.file.world.round_ms.into()));
+    world.file.save(&dir.join("world")).unwrap();
+    world.owner.save(&dir.join("owner")).unwrap();
+    let mut town = Town::default();
+    for name in ["ann".into()].into_iter().chain((1..20).map(|it| format!("p{it}"))) {
+        let contact = town.players.first().and_then(|it| it.report.contact);
+        town.start(Role { dir: dir.into(), name, contact, is_updated: false, first_coin: 0 });
     }
-    town.until(|town| town.nodes().all(|it| it.status().council.seats >= 19));
+    town.until_all(|it| it.seats >= 19);
     town.note("gathering");
 
-    // Every fifth player quits, and the rest crash.
-    for (turn, name) in names.iter().enumerate() {
-        let player = town.old.remove(0);
-        town.heads.remove(&player.account());
-        town.during(move || match turn % 5 {
-            1 => drop(player.node().leave().wait()),
-            _ => player.crash(),
-        });
-        let options = world.options(name, town.nodes().next_back());
-        let node = town.during(|| updated(options));
-        town.new.push(Player::new(node));
-        town.until(|town| town.new[turn].node().status().phase == Phase::Live);
-    }
-    town.until(|town| town.nodes().all(|it| it.status().ledger_version == LedgerVersion::NEXT));
+    // Every fifth player quits, and the rest are killed.
+    (0..20).for_each(|turn| town.restart(0, turn % 5 != 1));
+    town.until_all(|it| it.ledger_version == LedgerVersion::NEXT);
     town.note("update");
 
-    town.until(|town| town.new[0].game.is_ready());
-    town.new[0].game.activate(&world.owner).unwrap();
-    town.until(|town| town.new.iter().all(|it| it.game.state().newest().is_some()));
+    town.until(|all| all[0].report.is_ready);
+    town.order(0, Order::Activate);
+    town.until_all(|it| it.is_patched);
     town.note("patch");
 
-    let change = SettingsChange {
-        rollbacks: Some(Some(2)),
-        capacity_bytes_per_s: Some(1 << 18),
-        ..SettingsChange::default()
-    };
-    town.order(|node| node.change_settings(&world.owner, change.clone()));
-    town.until(|town| town.nodes().all(|it| it.settings().rollbacks == Some(2)));
+    town.order(1, Order::ChangeSettings);
+    town.until_all(|it| it.rollbacks == Some(2));
     // Councils are fixed two terms ahead.
-    let then = town.new[1].game.time() + 100 * round;
-    town.until(|town| town.new[1].game.time() > then);
+    let then = town.players[1].report.time + 100 * round;
+    town.until(|all| all[1].report.time > then);
     town.note("settings");
 
-    let mut cheat = town.new.pop().unwrap();
-    town.order(|node| node.ban(&world.owner, cheat.node().id()));
-    town.until(|town| town.nodes().all(|it| it.status().members == 19));
-    let cheat = town.during(move || (until!(cheat => cheat.error.is_some()), cheat).1);
-    assert!(matches!(cheat.error, Some(GameError::Stopped(_))), "{:?}", cheat.error);
+    let mut cheat = town.players.pop().unwrap();
+    town.order(1, Order::Ban(cheat.id()));
+    town.until_all(|it| it.members == 19);
+    town.until(|_| cheat.listen() && cheat.report.stopped.is_some());
     town.note("ban");
 
-    town.pay_at = None;
-    let has_settled = |it: &Player<Both>, at| it.game.unsettled() == 0 && it.game.position() == at;
-    town.until(|town| town.new.iter().all(|it| has_settled(it, town.new[0].game.position())));
-    let state = town.new[0].game.state();
-    assert!(town.new.iter().all(|it| it.game.state() == state && it.error.is_none()));
-    let Bank2 { bank, taken, .. } = state.newest().unwrap();
-    assert!(*taken > 0);
-    for (account, &paid) in &town.paid {
-        let coins = &bank.paid[account];
-        let count = if *account == cheat.account() { coins.len() as u32 } else { paid };
-        assert!(coins.iter().copied().eq(0..count), "{account} paid {coins:?}");
+    town.players.iter().for_each(|it| it.order(Order::StopPaying));
+    let has_settled = |it: &Report, at| it.settled.is_some() && it.position == at;
+    town.until(|all| all.iter().all(|it| has_settled(&it.report, all[0].report.position)));
+    let state = town.players[0].report.settled.clone().unwrap();
+    for player in std::mem::take(&mut town.players) {
+        assert!(player.report.settled.as_ref() == Some(&state) && player.report.stopped.is_none());
+        town.count(&player, false);
+    }
+    town.count(&cheat, false);
+    assert!(state.taken > 0 && town.paid.len() == 20);
+    for (id, lives) in town.paid {
+        let coins = &state.bank.paid[&id.to_string()];
+        // A kill can fall between a move and the report of it.
+        let mut owed = Vec::from_iter(lives.into_iter().flat_map(|(paid, is_killed)| {
+            paid.start..paid.end + u32::from(is_killed && coins.contains(&paid.end))
+        }));
+        if id == cheat.id() {
+            owed.truncate(coins.len());
+        }
+        assert_eq!(*coins, owed, "{id}");
     }
 }
