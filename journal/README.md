@@ -470,3 +470,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out
 - [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink
 - [1207](1207-limits-that-no-longer-hold.md) Limits that no longer hold
+- [1440](1440-followers-may-cut-a-rate-once.md) Followers may cut a rate only once

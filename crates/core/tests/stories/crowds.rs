@@ -118,8 +118,7 @@ fn followers_that_claim_to_be_near_and_serve_nothing_cannot_keep_a_far_guest_fro
 
 /// They acknowledge no probe, report losses, and ask to be told of every parcel.
 #[test]
-#[should_panic(expected = "a stall costs calls")]
-fn known_issue_followers_stall_restarted_voters_for_some_seconds() {
+fn followers_cannot_make_restarted_voters_take_their_lines_for_too_narrow_to_vote() {
     let mut crowd = Crowd::around(2, 40);
     crowd.play(30, 0, |_| {});
     for (index, via) in [(0, 1), (1, 0)] {
@@ -130,8 +129,7 @@ fn known_issue_followers_stall_restarted_voters_for_some_seconds() {
         (it.missed, it.sent) = (it.number.wrapping_mul(5), it.sent.wrapping_mul(3));
         (it.uplink, it.mean_uplink, it.flags.listening) = (1, 1, true);
     });
-    assert!(accepted.iter().all(|&it| it > 150), "they keep the voters from voting: {accepted:?}");
-    assert!(accepted.iter().all(|&it| it > 170), "a stall costs calls: {accepted:?}");
+    assert!(accepted.iter().all(|&it| it > 170), "{accepted:?}");
 }
 
 #[test]
