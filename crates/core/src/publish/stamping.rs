@@ -338,7 +338,8 @@ impl Publishing {
         }
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
-            && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
+            // A backlog fills its parcels anyway, so a pause would save no signature.
+            && (net.now.since(self.stamped) >= net.cpu_lag.turns(4) || self.publisher.has_backlog())
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)

@@ -161,7 +161,8 @@ impl Voting {
 
         // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
         // does so, the window fills, and the world's clock waits.
-        let mut room = if net.backlog() < ANSWER_BACKLOG { ROUNDS_BEGUN_PER_TICK } else { 0 };
+        let most = ROUNDS_BEGUN_PER_TICK * net.rounds_per_turn();
+        let mut room = if net.backlog() < ANSWER_BACKLOG { most } else { 0 };
         let first = window.next_awaited().map_or(ledger.head + 1, |it| it.round);
         let mut riders = Vec::new();
         for round in (ledger.head.0 + 1..=last_active.0).map(Round) {
