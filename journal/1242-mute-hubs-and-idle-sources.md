@@ -29,7 +29,7 @@ and those calls are stamped again or refused 2.3 s later. That still befell 23 p
 
 ## A tenth cheat
 
-These are `cheaters` with 300 peers and 14 s. Cheaters claim the least lag, so they were preferred as parents and sources, and a source that announced nothing was never found out. Sources are now judged like parents, in every row. An idle one may still end up as the one far source.
+These are `cheaters` with 300 peers and 14 s. Cheaters claim the least lag, so they were preferred as parents and sources, and a source that announced nothing was never found out. Sources are now judged like parents, in every row. In these runs an idle one could still end up as the one far source, since idle links sort last as far ones do. Since `a4f2e768` it cannot.
 
 | Version | Accepted | Never refused | p50, p99 (ms) | Contested rounds |
 |---|---|---|---|---|

@@ -471,3 +471,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink
 - [1207](1207-limits-that-no-longer-hold.md) Limits that no longer hold
 - [1440](1440-followers-may-cut-a-rate-once.md) Followers may cut a rate only once
+- [1441](1441-waits-that-outlast-a-round.md) Waits for the processor that outlast a round
