@@ -341,7 +341,9 @@ impl Publishing {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
         // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
-        let pause = net.cpu_lag.turns(4) * net.slack.is_general(net.round).into();
+        // Nor does one with a backlog, which fills its parcels anyway.
+        let may_save = net.slack.is_general(net.round) && !self.publisher.has_backlog();
+        let pause = net.cpu_lag.turns(4) * may_save.into();
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
             && net.now.since(self.stamped) >= pause
