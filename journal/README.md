@@ -473,3 +473,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1207](1207-limits-that-no-longer-hold.md) Limits that no longer hold
 - [1440](1440-followers-may-cut-a-rate-once.md) Followers may cut a rate only once
 - [1441](1441-waits-that-outlast-a-round.md) Waits for the processor that outlast a round
+- [1400](1400-split-rounds-in-small-councils.md) Split rounds in small councils
+- [1401](1401-hubs-that-resign.md) Hubs that resign
+- [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again

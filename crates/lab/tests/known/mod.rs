@@ -80,8 +80,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         FIXED,
     ),
-    (
-    ),
+    (),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
