@@ -87,6 +87,8 @@ pub struct ClientFigures {
     pub p99_over_members_ms: Millis,
     /// The owed pairs of the sample, which runs the shipped code.
     pub sample_pairs: u64,
+    /// The median time from a call to its delivery at those.
+    pub sample_p50_ms: Millis,
     /// Their 99th percentile.
     pub sample_p99_ms: Millis,
     /// By how much that is over the members'.
@@ -195,7 +197,7 @@ impl Figures {
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
             Some("other_traffic") => self.other_traffic.packets > 0,
-            Some("clients") => self.clients.owed_pairs > 0,
+            Some("clients") => self.clients.owed_pairs + self.clients.sample_pairs > 0,
             Some("recovery") => self.recovery.peers > 0,
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);

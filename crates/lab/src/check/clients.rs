@@ -99,6 +99,7 @@ impl View<'_> {
         let most_bytes = streams.clone().map(|it| it.1.bytes).max().unwrap_or(0);
         ClientFigures {
             sample_pairs: sample.pairs,
+            sample_p50_ms: sample.latencies.quantile(0.5, sample.pairs),
             sample_p99_ms,
             sample_p99_over_members_ms: sample_p99_ms.saturating_sub(members_p99),
             sample_kbit_s: most_bytes * 16_000 / (history.plan.load.end - history.plan.load.start),

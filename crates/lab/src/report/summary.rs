@@ -94,6 +94,13 @@ impl Report {
                 clients.sample_join_ms
             );
             rows.extend([("clients", text), ("their sample", sample)]);
+        } else if clients.sample_pairs > 0 {
+            let [p50, p99] = [clients.sample_p50_ms, clients.sample_p99_ms].map(shown);
+            let text = format!(
+                "{} misses of {} owed pairs; p50 {p50}, p99 {p99} ms; at most {} ms to join",
+                clients.misses, clients.sample_pairs, clients.sample_join_ms
+            );
+            rows.push(("clients", text));
         }
         let relays = figures.relays;
         if relays != Default::default() {

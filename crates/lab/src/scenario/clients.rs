@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Clients of topics. Only the simulator has them.
+/// Clients of topics.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
-    /// How many there are for each member.
+    /// How many the simulator models for each member.
     pub per_member: f64,
     /// The share of the load's calls that they make.
     pub calls: f64,

@@ -2,6 +2,8 @@
 //!
 //! All of it follows from the seed and a number, so neither the simulator nor the checker keeps a list of clients.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use murmuration_core::wire::Line;
 use murmuration_core::{Identity, Topic};
 
@@ -24,6 +26,8 @@ pub struct Audience {
     sums: Vec<f64>,
     /// The topics of each client of the sample.
     pub sample: Vec<Vec<u32>>,
+    /// The same by topic.
+    followers: BTreeMap<u32, Vec<u32>>,
 }
 
 /// What a draw is for.
@@ -58,16 +62,21 @@ impl Audience {
             *sum += weight / total;
             Some(*sum)
         });
-        let audience = Self {
+        let mut audience = Self {
             settings,
             seed: scenario.seed,
             count: settings.per_member * f64::from(scenario.peers),
             churn: scenario.churn.per_minute / 60.0 / scenario.load.rate.max(1.0),
             sums: sums.collect(),
             sample: Vec::new(),
+            followers: BTreeMap::new(),
         };
-        let sample = (0..settings.sample).map(|it| audience.followed_by_sample(it)).collect();
-        Some(Self { sample, ..audience })
+        for client in 0..settings.sample {
+            let topics = audience.followed_by_sample(client);
+            topics.iter().for_each(|&it| audience.followers.entry(it).or_default().push(client));
+            audience.sample.push(topics);
+        }
+        Some(audience)
     }
 
     /// The name of the topic with this number.
@@ -91,11 +100,15 @@ impl Audience {
         Identity::from_secret(blake3::derive_key("sampled client", name.as_flattened()))
     }
 
-    /// The client of the sample that makes a call. They make one in a hundred of clients' calls in their topics.
+    /// The client of the sample that makes a call. They make one in a hundred of clients' calls in their topics, or all
+    /// of those if no clients are modelled.
     pub fn sampled_of(&self, call: u32) -> Option<u32> {
-        let is_theirs = draw(self.seed, Lot::IsClient, call.into()) < self.settings.calls / 100.0;
-        let topic = is_theirs.then(|| self.topic_of(call))?;
-        Some(self.sample.iter().position(|it| it.contains(&topic))? as u32)
+        let share = self.settings.calls / if self.count > 0.0 { 100.0 } else { 1.0 };
+        let topic =
+            (draw(self.seed, Lot::IsClient, call.into()) < share).then(|| self.topic_of(call))?;
+        let followers = self.followers.get(&topic)?;
+        let place = draw(self.seed, Lot::Client, call.into()) * followers.len() as f64;
+        Some(followers[place as usize])
     }
 
     /// The client that makes a call, unless a member does. Each that departs is replaced by a stranger.
@@ -106,7 +119,7 @@ impl Audience {
         let place = (draw(self.seed, Lot::Client, call.into()) * self.count) as u64;
         let turn = (draw(self.seed, Lot::Arrival, place) + self.churn * f64::from(call)) as u64;
         let name = [self.seed, place, turn].map(u64::to_le_bytes);
-        (draw(self.seed, Lot::IsClient, call.into()) < self.settings.calls)
+        (self.count > 0.0 && draw(self.seed, Lot::IsClient, call.into()) < self.settings.calls)
             .then(|| Identity::from_secret(blake3::derive_key("client", name.as_flattened())))
     }
 
@@ -130,7 +143,7 @@ impl Audience {
         let client = mix(u64::from(gateway) << 32 | u64::from(guest));
         let draws =
             (0..self.settings.follows).map(|it| self.topic(Lot::Follows, client ^ u64::from(it)));
-        std::collections::BTreeSet::from_iter(draws).into_iter().collect()
+        BTreeSet::from_iter(draws).into_iter().collect()
     }
 
     /// The same for a client of the sample: as many topics as others have, with a hundredth of the events in all.

@@ -15,7 +15,7 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Phase, Position, Receipt};
+use murmuration_core::{Phase, Position, Post, Receipt};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -88,10 +88,19 @@ impl Api {
         Ok(serde_json::from_slice(&body.to_bytes())?)
     }
 
+    /// Asks for a ticket.
+    pub async fn ticket(&self) -> anyhow::Result<String> {
+        let request = self.request(Method::GET, "ticket").body(Full::default())?;
+        let body = self.client.request(request).await?.into_body().collect().await?;
+        let answer: serde_json::Value = serde_json::from_slice(&body.to_bytes())?;
+        Ok(answer["ticket"].as_str().with_context(|| answer.to_string())?.into())
+    }
+
     /// Makes one call.
-    pub async fn publish(&self, payload: Bytes, key: Option<String>) -> Answer {
+    pub async fn publish(&self, Post { topic, payload }: Post, key: Option<String>) -> Answer {
         let call = async {
-            let mut request = self.request(Method::POST, "events");
+            let path = topic.map(|it| format!("events?topic={it}").replace(' ', "%20"));
+            let mut request = self.request(Method::POST, path.as_deref().unwrap_or("events"));
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }

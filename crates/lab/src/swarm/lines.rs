@@ -25,6 +25,7 @@ pub struct Item<'a> {
     /// The event's ID.
     pub id: &'a str,
     payload: &'a str,
+    topic: Option<&'a str>,
     /// Its position.
     pub position: Position,
     after: Position,
@@ -82,7 +83,7 @@ impl Lines {
                     let event = Event {
                         position: item.position,
                         id: item.id.parse()?,
-                        topic: None,
+                        topic: item.topic.map(str::parse).transpose()?,
                         payload,
                     };
                     if let Some(known) = &mut known {

@@ -11,6 +11,7 @@
 
 mod api;
 mod backup;
+mod clients;
 mod clock;
 mod conductor;
 mod folders;
@@ -161,8 +162,8 @@ impl SwarmArgs {
     fn settle(&self) -> anyhow::Result<Setting> {
         let mut scenario = self.run.scenario()?;
         anyhow::ensure!(
-            scenario.clients.is_none(),
-            "only the simulator has a scenario's `[clients]`"
+            scenario.clients.is_none_or(|it| it.per_member == 0.0),
+            "only the simulator models clients; set `clients.per_member` to 0, and raise `clients.sample`"
         );
         // Real peers are given no tickets, without which stale contacts need lasting ones.
         scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);

@@ -106,12 +106,21 @@ impl Router {
     pub fn start(schedule: &Schedule, layout: &Layout) -> anyhow::Result<Arc<Self>> {
         let tunnel = layout.tunnel().map(open_tunnel).transpose()?.map(Arc::new);
         let lanes = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_LANE);
-        let queues = namespace::enter(schedule.scenario.network.mtu, lanes).context(
+        // After the peers comes one endpoint for each machine's clients.
+        let (count, own) = (
+            schedule.peers.len(),
+            layout.first_peers().take_while(|&it| !layout.is_local(it)).count(),
+        );
+        let source = namespace::address_of((count + own) as PeerIx);
+        let queues = namespace::enter(schedule.scenario.network.mtu, lanes, source).context(
             "the scenario's network is not available here; run as root, or do without it by \
              `--network outside`",
         )?;
-        let endpoint = |peer| {
-            let (site, line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
+        let endpoint = |(peer, is_clients)| {
+            let (site, mut line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
+            if is_clients {
+                (line.up_bits_per_s, line.down_bits_per_s) = (None, None);
+            }
             let link = Link::new(site, line, schedule.scenario.seed.rotate_right(16) ^ peer as u64);
             let place = if layout.is_local(peer) {
                 Place::Here(Box::new(Mutex::new(Access { link, latest: 0, sent: Sent::default() })))
@@ -120,12 +129,17 @@ impl Router {
             };
             Endpoint { site, place }
         };
+        let clients = layout.first_peers().map(|it| (it, true));
         let network = schedule.network();
         let shortest_us = network.round_trips_us.iter().flatten().min().map_or(0, |us| us / 2);
         let router = Arc::new(Self {
             network,
             tick_us: (shortest_us / TICKS_PER_HOP).clamp(SHORTEST_TICK_US, LONGEST_TICK_US),
-            peers: (0..schedule.peers.len() as PeerIx).map(endpoint).collect(),
+            peers: (0..count as PeerIx)
+                .map(|it| (it, false))
+                .chain(clients)
+                .map(endpoint)
+                .collect(),
             in_force: RwLock::default(),
             origin: Instant::now(),
             lateness: Mutex::default(),
@@ -148,7 +162,7 @@ impl Router {
     /// Applies the cuts and the faults of links that are now in force.
     pub fn set_conditions(&self, schedule: &Schedule, in_force: &InForce) {
         let mut current = self.in_force.write().expect("a panic in the router ends the process");
-        for peer in 0..self.peers.len() as PeerIx {
+        for peer in 0..schedule.peers.len() as PeerIx {
             let line = schedule.line(peer, in_force);
             if line != schedule.line(peer, &current)
                 && let Some(mut access) = self.access(peer)

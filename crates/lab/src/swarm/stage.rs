@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 
+use murmuration_core::Post;
 use tokio::sync::watch;
 
 use super::clock::Clock;
@@ -12,12 +13,14 @@ use super::meter::Meter;
 use super::router::Router;
 use super::scribe::Dictation;
 use crate::history::{Observation, What};
-use crate::schedule::{Micros, PeerIx, Schedule};
+use crate::schedule::{Audience, Call, Micros, PeerIx, Schedule};
 
 /// One machine's part of a run.
 pub struct Stage {
     /// What is to happen.
     pub schedule: Schedule,
+    /// Its clients, if it has any.
+    pub audience: Option<Audience>,
     /// Where the files are.
     pub folders: Folders,
     /// This machine's index.
@@ -48,6 +51,7 @@ impl Stage {
     ) -> Arc<Self> {
         let (live, lines, clock) = (watch::Sender::new(0), Arc::default(), OnceLock::new());
         Arc::new(Self {
+            audience: Audience::of(&schedule.scenario),
             schedule,
             folders,
             machine,
@@ -74,6 +78,12 @@ impl Stage {
     /// The time, which stands at zero until the run begins.
     pub fn now(&self) -> Micros {
         self.clock().map_or(0, Clock::now)
+    }
+
+    /// What a call publishes.
+    pub fn post(&self, call: &Call) -> Post {
+        let topic = self.audience.as_ref().map(|it| Audience::name(it.topic_of(call.number)));
+        Post { topic, payload: self.schedule.payload(call) }
     }
 
     /// The tally of what the run costs.
