@@ -28,9 +28,10 @@ const DIAL_HEAD_START: Duration = Duration::from_millis(400);
 const MAX_CONNECTIONS: usize = 6;
 /// A client stops looking for a nearer gateway once its round trip is this short, as it is within a region.
 const NEAR: Duration = Duration::from_millis(60);
-/// Until then it tries another this often: so many at the first pace, and the rest at the second.
+/// Until then it tries another this often: so many at the first pace, and the rest at the second. A near one
+/// has answered by the next try, and so many find a region with 7% of the gateways nine times in ten (journal 1481).
 const SCOUTING: (u32, Duration, Duration) =
-    (12, Duration::from_millis(500), Duration::from_secs(60));
+    (32, Duration::from_millis(200), Duration::from_secs(60));
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {

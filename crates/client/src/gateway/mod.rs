@@ -2,21 +2,22 @@
 //!
 //! | What a client could use up | Its own bound | The crowd's |
 //! |---|---|---|
-//! | Connections | 64 from one address, and 5 s to say hello | `MAX_CONNECTIONS` |
-//! | The uplink | An equal turn at what new rounds leave | The budget. No more clients follow than fit |
+//! | Connections | 64 from one address, and 5 s to say hello | `MAX_CONNECTIONS`, in equal parts for each network |
+//! | The uplink | An equal turn at what new rounds leave | The budget. No more clients follow than fit, in the same parts |
 //! | Memory | One message of 17 KiB coming in, and shared bytes going out | 48 MiB of rounds and objects |
 //! | The disk | An equal turn | Two reads at a time, and 16 MB/s |
 //! | The processor | A rate of bytes and messages | 2,000 hellos a second, from those with the pass |
 //! | The member's time | An equal part | About 3,000 events a second |
 
 mod bucket;
+mod fairness;
 mod guest;
 mod interface;
 mod sending;
 mod store;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{Refused, Time, World};
 
 use self::bucket::Bucket;
+pub use self::fairness::{source_of, who_yields};
 use self::guest::{Guest, Heads};
 pub use self::interface::{Found, Member, Output, Stats, Want};
 use self::store::{Name, Store};
@@ -55,6 +57,8 @@ const READ_BYTES_PER_S: f64 = 16e6;
 const LEAST_READ_BYTES: usize = 16 << 10;
 /// New followers are taken until the stream needs this much of the budget. The rest is for those who catch up.
 const ADMITTED_SHARE: f64 = 0.8;
+/// If the stream grows, followers are dropped to keep it under this much, or nobody could catch up.
+const KEPT_SHARE: f64 = 0.9;
 /// The stream's rate is an average over about this many beats.
 const RATE_BEATS: f64 = 12.0;
 /// How many events it hands its member between two beats, in equal parts for each publisher, and the least part.
@@ -153,6 +157,7 @@ impl Gateway {
             self.announce(standing);
         }
         let before = self.last_block.replace(block.clone());
+        self.beat_bytes += PACKET_OVERHEAD_BYTES;
         self.beat_bytes += match self.guests.is_empty() {
             true => block.parcel_bytes(),
             false => self.store.add_block(now, block, before.as_ref()),
@@ -194,7 +199,15 @@ impl Gateway {
         self.now = now;
         let source = source_of(from);
         let neighbours = self.guests.values().filter(|it| source.is_some() && it.source == source);
-        if self.guests.len() >= MAX_CONNECTIONS || neighbours.count() >= MAX_FROM_ONE_ADDRESS {
+        let is_crowded = neighbours.count() >= MAX_FROM_ONE_ADDRESS;
+        let holders = self.guests.iter().map(|(&id, it)| (id, it.source, 1.0));
+        if self.guests.len() >= MAX_CONNECTIONS
+            && !is_crowded
+            && let Some(other) = who_yields(holders.chain([(id, source, 1.0)]), source)
+        {
+            self.refuse(other, Refusal::Full);
+        }
+        if self.guests.len() >= MAX_CONNECTIONS || is_crowded {
             self.stats.turned_away += 1;
             return self.outputs.push_back(Output::Close(id));
         }
@@ -295,7 +308,7 @@ impl Gateway {
             (Request::Follow(from), _) => {
                 let is_new = guest.next.is_none();
                 guest.follow(from);
-                if is_new && !self.has_room() {
+                if is_new && !self.make_room(id) {
                     return Err(Refusal::Full);
                 }
             }
@@ -355,7 +368,7 @@ impl Gateway {
         guest.news_bytes_per_s = TOPICS_BYTES_PER_S;
         // One that is turned away still learns where else to go.
         self.send(id, self.standing.1.clone());
-        self.has_room().then_some(()).ok_or(Refusal::Full)?;
+        self.make_room(id).then_some(()).ok_or(Refusal::Full)?;
         self.send(id, frame(&Reply::Head(self.guests[&id].claim(&self.heads))));
         Ok(())
     }
@@ -372,8 +385,15 @@ impl Gateway {
         self.guests.values().filter(|it| it.player.is_some()).map(|it| self.demand_of(it)).sum()
     }
 
-    fn has_room(&self) -> bool {
-        self.demand() <= ADMITTED_SHARE * self.uplink.per_s
+    /// Whether the budget covers this guest too, once networks that have more than their part have given way.
+    fn make_room(&mut self, id: ConnectionId) -> bool {
+        while self.demand() > ADMITTED_SHARE * self.uplink.per_s {
+            let known = self.guests.iter().filter(|(_, it)| it.player.is_some());
+            let holders = known.map(|(&id, it)| (id, it.source, self.demand_of(it)));
+            let Some(other) = who_yields(holders, self.guests[&id].source) else { return false };
+            self.refuse(other, Refusal::Full);
+        }
+        true
     }
 
     fn beat(&mut self) {
@@ -394,7 +414,7 @@ impl Gateway {
         signed.retain(|it| delivered.since(it.0) <= 2 * SIGNED_HEADS as u64);
         self.store.expire(now);
         // The newest followers go first, and at once: each has another gateway standing by.
-        let (mut excess, mut going) = (self.demand() - self.uplink.per_s, Vec::new());
+        let (mut excess, mut going) = (self.demand() - KEPT_SHARE * self.uplink.per_s, Vec::new());
         for (&id, guest) in self.guests.iter().rev() {
             let standing =
                 guest.player.map(|(player, validity)| self.gate.standing(player, validity));
@@ -416,14 +436,5 @@ impl Gateway {
         self.send(id, frame(&Reply::Refused(why)));
         self.outputs.push_back(Output::Close(id));
         self.handle_closed(id);
-    }
-}
-
-/// What limits by address go by: an IPv4 address, or the network of an IPv6 one. The machine itself has none.
-pub fn source_of(addr: IpAddr) -> Option<IpAddr> {
-    match addr.to_canonical() {
-        addr if addr.is_loopback() => None,
-        IpAddr::V6(addr) => Some(Ipv6Addr::from_bits(addr.to_bits() >> 64 << 64).into()),
-        addr => Some(addr),
     }
 }

@@ -1,3 +1,5 @@
+use std::net::IpAddr;
+
 use murmuration_chain::types::*;
 use murmuration_client::gateway::{MAX_CONNECTIONS, Output};
 use murmuration_client::wire::{Frames, Hello, Reply, Request, frame};
@@ -7,9 +9,13 @@ use crate::town::{Town, identity, pass};
 
 /// Opens a connection by hand, and says hello.
 fn greet(town: &mut Town, number: u64) -> ConnectionId {
+    greet_from(town, number, [10, 1, 0, number as u8].into())
+}
+
+fn greet_from(town: &mut Town, number: u64, from: IpAddr) -> ConnectionId {
     let (id, gateway, mut frames) =
         (ConnectionId(1 << 32 | number), &mut town.houses[0].gateway, Frames::default());
-    gateway.handle_open(town.now, id, [10, 1, 0, number as u8].into());
+    gateway.handle_open(town.now, id, from);
     while let Some(output) = gateway.poll_output() {
         if let Output::Send(to, bytes) = output
             && to == id
@@ -81,6 +87,35 @@ fn connections_are_bounded_and_the_silent_and_the_noisy_are_dropped() {
     assert_eq!(town.houses[0].gateway.stats().connections, 1);
     town.houses[0].gateway.handle_bytes(town.now, noisy, &frame(&Request::Ack(0)).repeat(10_000));
     assert_eq!(town.houses[0].gateway.stats().connections, 0);
+}
+
+#[test]
+fn a_stranger_who_holds_every_connection_or_the_whole_budget_gives_way_to_a_player() {
+    let of_32: fn(u64) -> IpAddr = |it| [10, 1, 0, (it % 32) as u8].into();
+    let of_one_subscriber: fn(u64) -> IpAddr =
+        |it| [0x2001, 0xdb8, 0, it as u16, 0, 0, 0, 1].into();
+    for (count, address, budget) in [
+        (MAX_CONNECTIONS, of_32, 1 << 24),
+        (MAX_CONNECTIONS, of_one_subscriber, 1 << 24),
+        (64, of_one_subscriber, 200_000),
+    ] {
+        let mut town = Town::of(1);
+        town.houses[0].budget = budget;
+        town.chatter(10.0, 400);
+        let follow = frame(&Request::Follow(town.houses[0].peer.status(town.now).round));
+        for number in 0..count as u64 {
+            let id = greet_from(&mut town, number, address(number));
+            if count < MAX_CONNECTIONS {
+                town.houses[0].gateway.handle_bytes(town.now, id, &follow);
+            }
+        }
+        let stats = town.houses[0].gateway.stats();
+        assert!(stats.connections == MAX_CONNECTIONS || stats.turned_away > 0);
+        let player = town.join_from_the_beginning();
+        town.chatter(8.0, 400);
+        town.run(1.0);
+        assert!(town.players[player].events() == town.houses[0].events, "{count}, {}", address(0));
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod crowds;
 mod doubles;
 mod hostile;
+mod known_issues;
 mod publishing;
 mod reading;
 mod recoveries;

@@ -36,7 +36,8 @@ pub struct House {
     pub lie: Option<Lie>,
     pub is_down: bool,
     pub censors: bool,
-    id: PeerId,
+    /// The members reach it by this.
+    pub id: PeerId,
     appended: u64,
 }
 
@@ -258,6 +259,13 @@ impl Town {
 
     pub fn join_for_ore(&mut self, start: Start) -> usize {
         self.join(Config { topics: Topics::new(ore()).ok(), ..self.config(start) })
+    }
+
+    pub fn close_tabs(&mut self) {
+        for (id, (.., house)) in std::mem::take(&mut self.connections) {
+            self.houses[house].gateway.handle_closed(id);
+        }
+        (self.players, self.flights) = Default::default();
     }
 
     pub fn events_of_ore(&self) -> Vec<Event> {

@@ -1,16 +1,16 @@
 //! A gateway's two listening sockets, and the bounds on strangers who have yet to finish a handshake.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use murmuration_client::TlsKey;
-use murmuration_client::gateway::{MAX_CONNECTIONS, MAX_FROM_ONE_ADDRESS, source_of};
+use murmuration_client::gateway::{MAX_CONNECTIONS, MAX_FROM_ONE_ADDRESS, source_of, who_yields};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use wtransport::config::QuicTransportConfig;
 use wtransport::{Endpoint, ServerConfig};
@@ -33,34 +33,45 @@ pub(super) struct Caller {
 }
 
 /// One of a listener's places. Dropping it frees that.
-pub(super) struct Place(Places, Option<IpAddr>);
+pub(super) struct Place(Places, u64, oneshot::Receiver<()>);
 
-/// How many connections there are, and from each source.
+/// The connections' sources, oldest first. Dropping one tells its holder to go.
 #[derive(Clone, Default)]
-struct Places(Arc<Mutex<(usize, BySource)>>);
+struct Places(Arc<Mutex<(u64, BTreeMap<u64, Holder>)>>);
 
-type BySource = HashMap<Option<IpAddr>, usize>;
+type Holder = (Option<IpAddr>, oneshot::Sender<()>);
 
 impl Places {
+    fn count(&self) -> usize {
+        lock(&self.0).1.len()
+    }
+
     fn take(&self, from: IpAddr, most: usize) -> Option<Place> {
-        let (source, (all, by_source)) = (source_of(from), &mut *lock(&self.0));
-        let is_crowded = source.is_some() && by_source.get(&source) >= Some(&MAX_FROM_ONE_ADDRESS);
-        if *all >= most || is_crowded {
+        let (source, (number, all)) = (source_of(from), &mut *lock(&self.0));
+        *number += 1;
+        let neighbours = all.values().filter(|it| source.is_some() && it.0 == source);
+        if neighbours.count() >= MAX_FROM_ONE_ADDRESS {
             return None;
+        } else if all.len() >= most {
+            let holders = all.iter().map(|(&number, it)| (number, it.0, 1.0));
+            all.remove(&who_yields(holders.chain([(*number, source, 1.0)]), source)?);
         }
-        *all += 1;
-        *by_source.entry(source).or_default() += 1;
-        Some(Place(self.clone(), source))
+        let (keep, lost) = oneshot::channel();
+        all.insert(*number, (source, keep));
+        Some(Place(self.clone(), *number, lost))
+    }
+}
+
+impl Place {
+    /// Does some work, unless a newcomer is given this place first.
+    pub async fn hold<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! { done = work => Some(done), _ = &mut self.2 => None }
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let (all, by_source) = &mut *lock(&self.0.0);
-        *all -= 1;
-        if let Some(count @ 2..) = by_source.remove(&self.1) {
-            by_source.insert(self.1, count - 1);
-        }
+        lock(&self.0.0).1.remove(&self.1);
     }
 }
 
@@ -105,11 +116,11 @@ fn most_web_sockets() -> usize {
 }
 
 async fn admit(
-    (from, place): (IpAddr, Place),
+    (from, mut place): (IpAddr, Place),
     handshake: impl Future<Output = Option<Pipe>>,
     callers: mpsc::Sender<Caller>,
 ) {
-    if let Ok(Some(pipe)) = timeout(TIME_FOR_HANDSHAKE, handshake).await {
+    if let Some(Ok(Some(pipe))) = place.hold(timeout(TIME_FOR_HANDSHAKE, handshake)).await {
         _ = callers.send(Caller { from, pipe, place }).await;
     }
 }
@@ -139,8 +150,10 @@ async fn accept_web_transports(
     let (places, handshakes) = (Places::default(), Arc::new(()));
     loop {
         let incoming = endpoint.accept().await;
+        // A forged address must not cost anyone a place.
         if !incoming.remote_address_validated()
-            && Arc::strong_count(&handshakes) > UNVALIDATED_HANDSHAKES
+            && (Arc::strong_count(&handshakes) > UNVALIDATED_HANDSHAKES
+                || places.count() >= MAX_CONNECTIONS)
         {
             incoming.retry();
             continue;
@@ -203,4 +216,18 @@ impl ResolvesServerCert for Weekly {
         }
         last.as_ref().map(|it| it.1.clone())
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_newcomer_takes_the_newest_place_of_the_address_that_has_most() {
+    let places = Places::default();
+    let take = |host| places.take([192, 0, 2, host].into(), 3);
+    let mut held = [1, 1, 2].map(|it| take(it).unwrap());
+    assert!(take(2).is_none());
+    let newcomer = take(3);
+    assert!(newcomer.is_some() && take(4).is_none());
+    assert_eq!(held[1].hold(std::future::pending::<()>()).await, None);
+    drop(held);
+    assert_eq!(places.count(), 1);
 }

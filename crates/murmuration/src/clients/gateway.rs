@@ -271,15 +271,17 @@ impl Server {
         }
     }
 
-    fn on_caller(&mut self, Caller { from, pipe, place }: Caller) {
+    fn on_caller(&mut self, Caller { from, pipe, mut place }: Caller) {
         self.calls += 1;
         let (id, (outlet, pump), arrive) =
             (ConnectionId(self.calls), outlet(), self.arrive.clone());
         self.outlets.insert(id, outlet);
         self.gateway.handle_open(self.state.now(), id, from);
         tokio::spawn(async move {
-            pump.run(id, std::future::ready(Some(pipe)), arrive).await;
-            drop(place);
+            let pumping = pump.run(id, std::future::ready(Some(pipe)), arrive.clone());
+            if place.hold(pumping).await.is_none() {
+                _ = arrive.send((id, None)).await;
+            }
         });
     }
 
