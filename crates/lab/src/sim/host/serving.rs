@@ -8,7 +8,7 @@ use murmuration_core::{Block, Read, Record};
 
 use super::Host;
 use crate::history::What;
-use crate::schedule::Micros;
+use crate::schedule::{Micros, mix};
 use crate::sim::guests::News;
 use crate::sim::stage::Outside;
 
@@ -36,7 +36,15 @@ impl Host {
 
     pub(super) fn serve_block(&mut self, now: Micros, block: &Arc<Block>, outside: &Outside) {
         self.guests.tell(now, || News::Block(block.clone()));
-        outside.stage.clients.iter().for_each(|it| self.guests.on_block(it, block));
+        let (stage, local) = (outside.stage, self.timer.read(now));
+        let Some(clients) = &stage.clients else { return };
+        self.guests.on_block(clients, block);
+        // Gateways get their first clients once the world has its links, and not all in one round.
+        let has_clients = !self.guests.is_empty()
+            && now >= stage.origin / 2 + mix(self.peer.into()) % (stage.origin / 2 + 1);
+        if let Some(peer) = self.process.as_mut().and_then(|it| it.node.peer_mut()) {
+            peer.want_signed_heads(local, has_clients);
+        }
     }
 
     pub(super) fn serve_head(
