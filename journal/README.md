@@ -41,6 +41,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
 | [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
 | [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
+| [1480](1480-a-full-gateway.md) | A full gateway, and two faults of clients that stay | Yes |
+| [1482](1482-a-game-in-topics.md) | One copy of a game in each topic | Yes |
 
 ## Gossip, load and cheaters
 

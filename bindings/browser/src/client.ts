@@ -34,6 +34,7 @@ export interface Call {
 }
 
 export let internals: (client: Client) => { call: Call; isEnding: boolean; watch(): void };
+export let firstTopic: (client: Client) => string | undefined;
 
 /** Follows a world through its gateways, and checks all that they send. */
 export class Client implements AsyncDisposable, AsyncIterable<Item> {
@@ -60,6 +61,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #tellStopped!: (why: Stopped) => void;
 
   static {
+    firstTopic = (client) => client.#options.topics?.[0];
     internals = (client) => {
       const changed = ({ seen }: { seen: number }): Promise<void> => {
         if (seen) client.#wake();
@@ -91,7 +93,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     const { certificate, topics, start = "snapshot" } = options;
     const join = { link: last === given ? renewed : given, certificate, topics, start: String(start) };
     const [id, world] = wasm({ join }, Uint8Array.of(...this.#shelf.key, ...random())).ok;
-    [this.id, this.#outboxName] = [id, `outbox:${world}:${id}`];
+    [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
     this.#bell.port1.onmessage = () => this.#turn();
     this.#wake();
   }
@@ -154,12 +156,15 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
     if (this.#ended) throw this.#ended;
     if (verb === "open") {
       const { topics, start = "snapshot" } = this.#options;
-      if (topics || start !== "snapshot" || this.#reader) {
-        throw new Refused("bad_request", "a session needs a client of its own, with no `topics` or `start`");
+      const [, , topic] = request as [number, number, string | null];
+      if (JSON.stringify(topics ?? [null]) !== JSON.stringify([topic]) || start !== "snapshot" || this.#reader) {
+        const wanted = topic === null ? "no `topics`" : `\`topics: ${JSON.stringify([topic])}\``;
+        throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
       }
       if (!this.#isOnlyTab) throw new Refused("directory_in_use", "this player is in this world in another tab; close that first");
+      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...(this.#shelf.getBytes(this.#outboxName) ?? [])]));
       this.#reader = "game";
-      return this.#wasm({ open: request }, new Uint8Array([...random(), ...(this.#shelf.getBytes(this.#outboxName) ?? [])])).ok;
+      return ok;
     }
     const answer = this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
     if (typeof request === "object" || answer.news?.length > 0) queueMicrotask(() => this.#turn());

@@ -1,6 +1,6 @@
 /** What the game layer's files, which Node.js shares, need of a browser. */
 
-export { type Call, type Client as Peer, internals } from "./client.js";
+export { type Call, type Client as Peer, firstTopic, internals } from "./client.js";
 export { Stopped } from "./errors.js";
 
 export const soon = (work: () => void): void => void setTimeout(work);

@@ -3,7 +3,7 @@ import { after, before, describe, it } from "node:test";
 
 import * as node from "../../node/dist/src/index.js";
 import { endAll, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
-import { market } from "./market.js";
+import { islands, market } from "./market.js";
 
 /** Joins, and keeps each event as a member would print it. */
 async function follow(page, link, options = {}) {
@@ -104,6 +104,46 @@ describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
       await host.until(() => !host.state.forSale[1]);
       assert.deepEqual(accounts.map((it) => host.state.coins[it]), [120, 70]);
       assert.equal(await bob.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
+    } finally {
+      host.close();
+      await host.peer.stop();
+    }
+  });
+
+  it("a page plays one topic of a game from its section, even one that was saved during a showdown", async () => {
+    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    let host = new node.Session(await node.Peer.start(options), islands(node));
+    try {
+      const [link, ann, bob] = [await host.until(() => host.isReady).then(() => host.peer.link()), await chromium.tab(), await chromium.tab()];
+      const play = (page, topics) =>
+        page.evaluate(async ([link, topics]) => {
+          globalThis.game = new m.Session(await m.Client.join(link, { topics }), (await import("/market.js")).islands(m));
+          globalThis.news = [];
+          await game.on("news", (it) => news.push(it)).until(() => game.isReady);
+          return game.account;
+        }, [link, topics]);
+      await assert.rejects(play(ann), /topics: \["north"\]/);
+      await assert.rejects(play(ann, ["east"]), /"east" is not among/);
+      const [seller, buyer] = [await play(ann, ["south"]), await play(bob, ["south"])];
+      await ann.evaluate(() => Promise.all([game.moves.claim(0), game.moves.auction(0)]));
+      await bob.evaluate(() => game.until(() => game.state.forSale[0]).then(() => (game.commit("0", 30), game.moves.claim(1))));
+      assert.ok((await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0))))[0].ok);
+
+      const startsWithSnapshot = async (link) => {
+        const client = await m.Client.join(link, { topics: ["west"] });
+        for await (const item of client) return client.close(), item.type === "snapshot";
+      };
+      await until(() => ann.evaluate(startsWithSnapshot, link));
+      await play(await chromium.load(ann), ["south"]);
+      for (const page of [ann, bob]) await page.evaluate(() => game.until(() => !game.state.forSale[0]));
+      assert.ok(await ann.evaluate(() => news.find((it) => it.type === "loaded").position >= 500));
+      assert.equal(await bob.evaluate(() => news.filter((it) => it.type === "move").length), 3);
+
+      host.close();
+      host = new node.Session(host.peer, islands(node), { topic: "south" });
+      await host.until(() => host.state.land[0] === buyer);
+      assert.deepEqual([host.state.coins[seller], host.state.coins[buyer], host.state.notes.length], [120, 60, 5]);
+      for (const page of [ann, bob]) assert.equal(await page.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
     } finally {
       host.close();
       await host.peer.stop();

@@ -34,3 +34,29 @@ export const market = ({ Game, Illegal }) =>
       this.land[plot] = winner;
     }
   };
+
+/** One such market on each of three islands, which note when each rule ran. */
+export const islands = (library) =>
+  class Islands extends market(library) {
+    static topics = ["north", "south", "west"];
+    notes = [];
+
+    start(ctx) {
+      ctx.after(1500, "note");
+    }
+
+    note(ctx) {
+      this.notes.push([ctx.topic, ctx.now, ctx.position]);
+    }
+
+    claim(ctx, plot) {
+      super.claim(ctx, plot);
+      this.note(ctx);
+      ctx.after(300, "note");
+    }
+
+    auction(ctx, plot) {
+      this.forSale[plot] = true;
+      ctx.showdown({ name: String(plot), commitMs: 20_000, revealMs: 5000 }, "close", plot);
+    }
+  };

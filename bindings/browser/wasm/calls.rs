@@ -29,8 +29,8 @@ enum Call {
     Publish(Option<String>, Option<String>),
     Status,
     Link,
-    /// Opens a game with these versions. The bytes are a seed, and its saved outbox.
-    Open([u32; 2]),
+    /// Opens a game with these versions and topics. The bytes are a seed, and its saved outbox.
+    Open(Value),
     /// The bytes are a request of the game layer.
     Game,
 }
@@ -156,10 +156,16 @@ impl Joined {
             }
             Call::Status => return Ok(report::status(client.status())),
             Call::Link => return Ok(client.link().to_string().into()),
-            Call::Open(versions) => {
+            Call::Open(opening) => {
                 let (seed, outbox) = secret(data)?;
                 let outbox = Some(outbox).filter(|it| !it.is_empty());
-                let game = ClientSession::open(client, &self.identity, versions, outbox, seed)?;
+                let game = ClientSession::open(
+                    client,
+                    &self.identity,
+                    &opening.to_string(),
+                    outbox,
+                    seed,
+                )?;
                 return Ok(json!(self.game.insert(game).player()));
             }
             Call::Id | Call::Join(_) | Call::Game => return Err(bad_request("no game is open")),

@@ -21,6 +21,8 @@ const TYPES = {
 export class Game {
   /** The methods that any player may call, with their arguments' types: "integer", "number", "string", "boolean" or "any". */
   static moves: Record<string, readonly string[]> = {};
+  /** With topics, the world holds one copy of the game for each, and a session plays in one. They never change. */
+  static topics: readonly string[] = [];
   static version = 1;
   /** The class of the version before, which plays until the owner activates this one. */
   static previous?: GameClass;
@@ -37,7 +39,7 @@ export class Game {
   }
 }
 
-export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game, "moves" | "version" | "previous">;
+export type GameClass<G extends Game = Game> = (new () => G) & Pick<typeof Game, "moves" | "topics" | "version" | "previous">;
 
 /** The result of a showdown that the rules opened. */
 export interface Reveal {
@@ -55,6 +57,8 @@ export interface Context {
   readonly account: string;
   /** The key of that player's peer. */
   readonly player: string;
+  /** The topic whose copy of the game this is, if the game has topics. */
+  readonly topic: string | null;
   /** The world's time in milliseconds. */
   readonly now: number;
   readonly position: number;
@@ -86,14 +90,19 @@ const wellFormed = (text: string): string => String(text).replace(/\p{Surrogate}
 export class Shell {
   readonly classes = new Map<number, GameClass>();
   readonly versions: [number, number];
+  readonly topics: readonly string[];
+  /** The topic of the first two states. The other topics' follow, at a member. */
+  readonly topic: string | null;
   readonly states: any[] = [];
   readonly #games: GameClass[] = [];
   #guesses: { changes: Changes; state: unknown; game: GameClass }[] = [];
 
-  constructor(newest: GameClass) {
+  constructor(newest: GameClass, topic?: string) {
+    [this.topics, this.topic] = [newest.topics, topic ?? newest.topics[0] ?? null];
     for (let game: GameClass | undefined = newest; game; game = game.previous) {
       const version = newest.version - this.classes.size;
       if (game.version !== version) throw new TypeError(`the version of ${game.name} must be ${version}`);
+      if (JSON.stringify(game.topics) !== JSON.stringify(this.topics)) throw new TypeError("every version must have the same topics");
       for (const [name, types] of Object.entries(game.moves)) {
         const isSound = typeof game.prototype[name] === "function" && types.every((it) => Object.hasOwn(TYPES, it));
         if (!isSound) throw new TypeError(`the move ${name} needs a method, and types among ${Object.keys(TYPES)}`);
@@ -107,13 +116,13 @@ export class Shell {
   readonly obey = (text: string): string => {
     const [order, index, ...rest] = JSON.parse(text);
     if (order === "run" || order === "guess") return this.#run(order === "guess", index, rest);
-    if (order === "save") return JSON.stringify({ ...unwrap(this.states[0]) });
+    if (order === "save") return JSON.stringify({ ...unwrap(this.states[index ?? 0]) });
     if (order === "load") this.#load(index, rest[0], rest[1]);
     for (const { changes, state, game } of order === "undo" ? this.#guesses.reverse() : []) {
       undo(changes);
       [this.states[1], this.#games[1]] = [state, game];
     }
-    this.#guesses = [];
+    if (order === "undo" || index < 2) this.#guesses = [];
     return "";
   };
 
@@ -127,7 +136,7 @@ export class Shell {
     if (rule === "move" && !isMove(game, call)) return '"malformed"';
     const next = rule === "migrate" ? this.classes.get(game.version + 1) : undefined;
     const asked = { timers: [], told: [] };
-    const ctx = context(next ?? game, facts, asked);
+    const ctx = context(next ?? game, this.topics[index - 2] ?? this.topic, facts, asked);
     try {
       const changes = transact(() => {
         const [name, ...args] = call ?? [rule];
@@ -142,14 +151,14 @@ export class Shell {
       if (isGuess) this.#guesses.push({ changes, state, game });
     } catch (error) {
       if (error instanceof Illegal) return JSON.stringify({ illegal: wellFormed(error.message) });
-      if (index === 0) warn(`a rule failed: ${(error as Error)?.stack}`);
+      if (index !== 1) warn(`a rule failed: ${(error as Error)?.stack}`);
       return JSON.stringify({ failed: wellFormed((error as Error)?.message) });
     }
-    return index === 0 && asked.timers.length + asked.told.length > 0 ? JSON.stringify({ asked }) : "";
+    return index !== 1 && asked.timers.length + asked.told.length > 0 ? JSON.stringify({ asked }) : "";
   }
 }
 
-function context(game: GameClass, facts: any[], asked: Record<"timers" | "told", unknown[]>): Context {
+function context(game: GameClass, topic: string | null, facts: any[], asked: Record<"timers" | "told", unknown[]>): Context {
   const [account, player, now, position, revealed] = facts;
   const setTimer = (wish: object, rule: string, args: unknown[]) => {
     if (typeof rule !== "string" || typeof game.prototype[rule] !== "function") {
@@ -160,6 +169,7 @@ function context(game: GameClass, facts: any[], asked: Record<"timers" | "told",
   return {
     account,
     player,
+    topic,
     now,
     position,
     revealed,

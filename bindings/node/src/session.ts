@@ -1,6 +1,6 @@
 /** A game on a peer. */
 
-import { type Call, EventEmitter, internals, type Peer, soon, Stopped } from "./platform.js";
+import { type Call, EventEmitter, firstTopic, internals, type Peer, soon, Stopped } from "./platform.js";
 import { type Context, type Game, type GameClass, isMove, Shell } from "./rules.js";
 import { adopt } from "./state.js";
 
@@ -58,15 +58,17 @@ export class Session<G extends Game> extends EventEmitter<{ news: [News]; error:
   readonly #waits = new Map<Waiter<void>, () => unknown>();
   #ended?: Error;
 
+  /** A game with topics is played in one. By default that is its client's first, or else the game's. */
   constructor(
     readonly peer: Peer,
     game: GameClass<G>,
+    { topic = firstTopic(peer) }: { topic?: string } = {},
   ) {
     super();
-    [this.#shell, this.#call] = [new Shell(game), internals(peer).call];
+    [this.#shell, this.#call] = [new Shell(game, topic), internals(peer).call];
     const names = [...this.#shell.classes.values()].flatMap((it) => Object.keys(it.moves));
     this.moves = Object.fromEntries(names.map((name) => [name, this.play.bind(this, name)])) as Moves<G>;
-    [this.account, this.unsettled] = this.#ask("open", this.#shell.versions);
+    [this.account, this.unsettled] = this.#ask("open", [...this.#shell.versions, this.#shell.topic, this.#shell.topics]);
     soon(() => this.#follow());
   }
 

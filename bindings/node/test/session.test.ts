@@ -142,6 +142,33 @@ describe("sessions", { concurrency: true, timeout: 240_000 }, () => {
     assert.deepEqual(bob.state.paid, ann.state.paid);
   });
 
+  test("each topic has its own state and outbox, and one activation patches all", async (t) => {
+    class Banks extends Bank {
+      static topics = upTo(1024).map(String);
+    }
+    class Banks2 extends Banks {
+      static version = 2;
+      static previous: typeof Banks | undefined = Banks;
+      patched = true;
+    }
+    const at = folder(t);
+    await using peer = await host(at("ann"));
+    assert.throws(() => new Session(peer, Bank, { topic: "7" }), /not among/);
+    const first = new Session(peer, Banks2, { topic: "7" });
+    first.moves.pay(7);
+    first.close();
+    const second = new Session(peer, Banks2);
+    await second.moves.pay(0);
+    assert((await second.activate(at("ann/world.toml.owner-key"))).ok);
+    assert.deepEqual(second.state.paid, { [second.account]: [0] });
+    second.close();
+    Banks2.previous = undefined;
+    const third = new Session(peer, Banks2, { topic: "7" });
+    await third.until(() => third.isReady && third.unsettled === 0);
+    assert.deepEqual([third.state.paid, third.state.patched], [{ [third.account]: [7] }, true]);
+    third.close();
+  });
+
   test("another player's move shows before it is final", async (t) => {
     const at = folder(t);
     await using ann = new Session(await Peer.start({ dataDir: at("ann"), listen, host: { voters: ["host"] } }), Bank);

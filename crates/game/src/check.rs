@@ -190,7 +190,7 @@ impl<'a> Run<'a> {
     fn take(&mut self, step: &Step) -> Result<(), GameError> {
         if self.manner == Manner::Reloading {
             let snapshot = self.snapshot()?;
-            self.replica.restore(self.host, &snapshot)?;
+            self.replica.restore(self.host, &snapshot.into())?;
         }
         let (position, timestamp) = (self.replica.record.position + 1, Timestamp(0));
         let event = |broadcaster, payload| Event {

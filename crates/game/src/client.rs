@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use murmuration_chain::types::codec::prefix;
 use murmuration_chain::types::{
-    Gap, Identity, Manifest, Offer, Phase, Position, Snapshot, Ticket, Time,
+    Gap, Identity, Manifest, Offer, Phase, Position, Snapshot, Ticket, Time, Topic,
 };
 use murmuration_client::showdown::Tally;
-use murmuration_client::{Client, Delivery, Ended, Item, Output, Reading, Start};
+use murmuration_client::{Bookmark, Client, Delivery, Ended, Item, Output, Reading, Start};
 
 use crate::context::millis;
 use crate::host::Host;
@@ -53,6 +53,7 @@ impl Engine {
     pub fn new(
         client: &Client,
         identity: &Identity,
+        topic: Option<Topic>,
         outbox: Outbox,
         seed: [u8; 32],
     ) -> Result<Self, GameError> {
@@ -61,7 +62,7 @@ impl Engine {
         let signature = identity.sign(b"murmuration commitment secret");
         let secret = blake3::derive_key("murmuration commitment", signature.0.as_flattened());
         Ok(Self {
-            player: Player::new(&client.link().world, identity.id(), proof, outbox)?,
+            player: Player::new((&client.link().world, topic), identity.id(), proof, outbox)?,
             secrets: (secret, seed),
             is_live: client.status().phase == Phase::Live,
             is_loaded: false,
@@ -123,12 +124,12 @@ impl Engine {
         name: &str,
         value: &[u8],
     ) -> Result<(), GameError> {
-        let terms = self.player.terms_for(name, value, client.status().time)?;
+        let terms = self.player.terms_for(name, value, client.status().time)?.terms;
         self.secrets.1 = blake3::hash(&self.secrets.1).into();
         let tally = Tally::new(&self.player.replica.world.id(), terms);
         let event =
             tally.commitment(self.player.id, &self.secrets.0, prefix(&self.secrets.1), value);
-        client.publish(now, event.into(), None).map(drop).map_err(GameError::bad_request)
+        client.publish(now, self.player.post(event), None).map(drop).map_err(GameError::bad_request)
     }
 
     /// Does up to so many steps of work. Returns whether there is more. An error waits until its news has been taken.
@@ -165,15 +166,28 @@ impl Engine {
                 delivery: Delivery::Gap(Gap::Lost { through, .. }),
                 ..
             })) => {
-                self.cross_gap((client, now), through);
+                self.cross_gap((client, now), through.max(self.player.position() + 1));
                 return Ok(true);
             }
             Some(Reading::Snapshot { place, bytes, before }) => {
                 self.player.replica.restore(host, &bytes)?;
                 self.player.check_loaded(place.position)?;
-                self.open_showdowns(place.position - before.len() as u64);
-                before.iter().for_each(|it| self.count(it));
+                // A section comes with no events before it, so those of its showdowns are read again.
+                if let Some(&position) = self.player.replica.began.values().min() {
+                    client
+                        .restart(now, Start::After(Bookmark { position, checksum: None, ..place }));
+                    self.open_showdowns(position);
+                } else {
+                    self.open_showdowns(place.position - before.len() as u64);
+                    before.iter().for_each(|it| self.count(it));
+                }
                 self.is_loaded = true;
+                return Ok(true);
+            }
+            Some(Reading::Item(item @ Item { delivery: Delivery::Event(_), .. }))
+                if self.is_loaded && item.place.position <= self.player.position() =>
+            {
+                self.count(&item);
                 return Ok(true);
             }
             Some(Reading::Item(item)) => item,
@@ -215,17 +229,18 @@ impl Engine {
     /// Starts to count the showdowns that the rules have opened. It will be shown all events after `seen_after`.
     fn open_showdowns(&mut self, seen_after: Position) {
         let replica = &mut self.player.replica;
-        for id in replica.opened.drain(..) {
-            if let Some(terms) = replica.record.showdown(id) {
-                let (is_whole, tally) =
-                    (seen_after <= terms.after, Tally::new(&replica.world.id(), terms));
-                self.showdowns.insert(id, Open { tally, is_whole, has_revealed: false });
-            }
+        for it in replica.take_opened() {
+            let (is_whole, tally) =
+                (seen_after <= it.events.1, Tally::new(&replica.world.id(), it.terms));
+            self.showdowns.insert(it.id, Open { tally, is_whole, has_revealed: false });
         }
     }
 
     fn count(&mut self, item: &Item) {
-        if let Delivery::Event(event) = &item.delivery {
+        let topic = &self.player.replica.topic;
+        if let Delivery::Event(event) = &item.delivery
+            && (topic.is_none() || event.topic == *topic)
+        {
             let open =
                 self.showdowns.values_mut().filter(|it| it.tally.terms.after < event.position);
             open.for_each(|it| it.tally.add(event.id.broadcaster, item.time, &event.payload));
@@ -252,7 +267,7 @@ impl Engine {
             if !open.has_revealed
                 && let Some(event) = open.tally.opening(self.player.id, &self.secrets.0)
             {
-                open.has_revealed = client.publish(now, event.into(), None).is_ok();
+                open.has_revealed = client.publish(now, self.player.post(event), None).is_ok();
             }
         }
         self.send(client, now);
@@ -262,7 +277,7 @@ impl Engine {
     pub fn send(&mut self, client: &mut Client, now: Time) {
         let Some((unsent, _)) = self.unsent.filter(|it| now >= it.1) else { return };
         for (number, payload) in self.player.outbox.envelopes_from(unsent) {
-            let Ok(ticket) = client.publish(now, payload.into(), None) else { return };
+            let Ok(ticket) = client.publish(now, self.player.post(payload), None) else { return };
             self.calls.insert(ticket, number);
             self.unsent = Some((number + 1, now));
         }

@@ -12,7 +12,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use murmuration::{
     Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, Node, OwnerKey, Pending, Phase,
-    Position, Revealed, ShowdownError, Stopped, Subscription,
+    Position, Revealed, ShowdownError, Stopped, Subscription, Topic,
 };
 
 use crate::context::millis;
@@ -27,6 +27,7 @@ use crate::restore::{self, Found, Saver};
 use crate::sender::Sender;
 use crate::signal::Signal;
 use crate::tentative::Guesses;
+use crate::topics::OtherTopics;
 use crate::{GameError, MoveId, News, Wait};
 
 /// A game that is behind works for this long at a time: half a frame at 60 Hz.
@@ -42,6 +43,7 @@ pub(crate) struct Engine {
     source: Source,
     saver: Saver,
     others: Guesses,
+    topics: OtherTopics,
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up.
     goal: Option<Position>,
@@ -60,19 +62,23 @@ struct Reading {
     /// The stream's last item, while the timers before it fire.
     held: Option<Delivery>,
     desynced: Pending<Result<Desync, Stopped>>,
-    showdowns: BTreeMap<TimerId, Pending<Result<Revealed, ShowdownError>>>,
+    showdowns: BTreeMap<(TimerId, Option<Topic>), Following>,
 }
+
+type Following = Pending<Result<Revealed, ShowdownError>>;
 
 fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
     stream::unfold(node.states(), |mut it| async { Some((it.next().await?, it)) }).fuse().boxed()
 }
 
 impl Engine {
-    pub fn new(node: Node) -> Result<Self, GameError> {
+    /// A game with `topics` is played in one of them.
+    pub fn new(node: Node, topic: Option<Topic>, topics: Vec<Topic>) -> Result<Self, GameError> {
         let signal = Arc::<Signal>::default();
-        let outbox = Outbox::open(&node.options().data_dir, node.id())?;
+        let outbox = Outbox::open(&node.options().data_dir, node.id(), topic.as_ref())?;
         Ok(Self {
-            player: Player::new(node.world(), node.id(), node.account_proof(), outbox)?,
+            topics: OtherTopics::new(node.world(), topics, &topic),
+            player: Player::new((node.world(), topic), node.id(), node.account_proof(), outbox)?,
             source: Source::Restoring(restore::newest(node.clone()).boxed()),
             saver: Saver::default(),
             others: Guesses::default(),
@@ -87,7 +93,7 @@ impl Engine {
     }
 
     pub fn position(&self) -> Position {
-        self.player.replica.record.position
+        self.player.position()
     }
 
     pub fn version(&self) -> u32 {
@@ -112,7 +118,7 @@ impl Engine {
     }
 
     pub fn show_tentative(&mut self, is_wanted: bool) {
-        self.others.want(is_wanted);
+        self.others.want(is_wanted && self.player.replica.topic.is_none());
         self.waker.wake_by_ref();
     }
 
@@ -155,7 +161,7 @@ impl Engine {
 
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
         let showdown = self.player.terms_for(name, value, self.node.time())?;
-        drop(self.node.commit_reveal(&showdown, Some(value)));
+        drop(self.node.commit_reveal_in(showdown.events, &showdown.terms, Some(value)));
         Ok(())
     }
 
@@ -248,7 +254,7 @@ impl Engine {
         let has_caught_up = self.goal.is_some_and(|goal| goal <= self.position());
         if has_caught_up && !self.is_ready() && matches!(self.source, Source::Stream(_)) {
             self.player.become_ready(self.node.time())?;
-            self.sender = Some(Sender::default());
+            self.sender = Some(Sender::new(self.player.replica.topic.clone(), self.topics.names()));
         }
         if let Some(sender) = &mut self.sender {
             sender.poll(cx, &self.node, &mut self.player.outbox);
@@ -269,9 +275,9 @@ impl Engine {
             unreachable!("the caller has looked")
         };
         let replica = &mut self.player.replica;
-        for id in replica.opened.drain(..) {
-            let follow = |terms| (id, self.node.commit_reveal(&terms, None));
-            reading.showdowns.extend(replica.record.showdown(id).map(follow));
+        for it in replica.take_opened().into_iter().chain(self.topics.opened.drain(..)) {
+            let name = (it.id, it.events.0.clone());
+            reading.showdowns.insert(name, self.node.commit_reveal_in(it.events, &it.terms, None));
         }
         if let Poll::Ready(desync) = reading.desynced.poll_unpin(cx) {
             let desync = desync?;
@@ -286,7 +292,8 @@ impl Engine {
             };
         }
         let time_ms = millis(reading.stream.time());
-        if let Some(id) = replica.due(time_ms) {
+        let own = replica.due(time_ms).map(|it| (it, replica.topic.clone()));
+        if let Some(id) = own.or_else(|| self.topics.due(time_ms).map(|it| (it.0, Some(it.1)))) {
             let revealed = match reading.showdowns.get_mut(&id) {
                 None => None,
                 Some(result) => match ready!(result.poll_unpin(cx)) {
@@ -297,11 +304,17 @@ impl Engine {
                 },
             };
             reading.showdowns.remove(&id);
+            if let Some(other) = id.1.filter(|it| Some(it) != replica.topic.as_ref()) {
+                return Poll::Ready(self.topics.fire(host, &other, revealed));
+            }
             replica.fire(host, revealed)?;
             self.player.prediction.expire();
         } else {
             let delivery = reading.held.take().expect("it was just read");
-            let snapshot = self.player.apply(host, time_ms, &delivery)?;
+            let mut snapshot = self.player.apply(host, time_ms, &delivery)?;
+            if self.player.replica.topic.is_some() {
+                snapshot = self.topics.apply(host, &mut self.player.replica, time_ms, &delivery)?;
+            }
             if let Delivery::Event(event) = delivery {
                 self.others.confirm(event.id, &mut self.player.replica.news);
             }
@@ -311,12 +324,21 @@ impl Engine {
     }
 
     fn resume(&mut self, host: &mut dyn Host, found: Found) -> Result<(), GameError> {
+        let (replica, topics) = (&mut self.player.replica, &mut self.topics);
         let (place, loaded) = match found {
-            Found::Snapshot(it) => (it.bookmark(), self.player.replica.restore(host, &it.bytes)),
-            Found::Beginning => (
-                Bookmark::default(),
-                self.player.replica.begin(host, first_version(self.node.world())),
-            ),
+            Found::Snapshot(it) => {
+                let loaded = replica.restore(host, &it.bytes).and_then(|()| {
+                    replica.topic.iter().try_for_each(|_| topics.restore(host, &it.bytes))
+                });
+                (it.bookmark(), loaded)
+            }
+            Found::Beginning => {
+                let version = first_version(self.node.world());
+                (
+                    Bookmark::default(),
+                    replica.begin(host, version).and_then(|()| topics.begin(host, version)),
+                )
+            }
             Found::Peer(node) => {
                 (self.states, self.node) = (states_of(&node), node.clone());
                 self.restore(restore::newest(node));

@@ -31,6 +31,9 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
+    /// That of an event which no outbox holds, and which counts whenever it comes.
+    pub const ANY: Self = Self { number: 0, follows: 0, unsettled: 0 };
+
     /// Whether the move has not had its turn, and has overtaken no earlier one.
     pub fn is_next_after(self, last: u64) -> bool {
         (self.follows..self.number).contains(&last)
@@ -67,7 +70,8 @@ pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
         let (number, back, open, body): (u64, u64, u64, Body) =
             postcard::from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
         let follows = if back == 0 { 0 } else { number.checked_sub(back)? };
-        Some((Some(Turn { number, follows, unsettled: number.checked_sub(open)? }), body))
+        let turn = Turn { number, follows, unsettled: number.checked_sub(open)? };
+        Some((Some(turn).filter(|it| *it != Turn::ANY), body))
     };
     let bare =
         || (!payload.starts_with(SHOWDOWN_PREFIX)).then(|| (None, Body::Move(payload.clone())));

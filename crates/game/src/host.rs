@@ -35,6 +35,12 @@ pub enum Refusal {
 pub(crate) trait Host {
     fn versions(&self) -> RangeInclusive<u32>;
 
+    /// Has `load`, `save` and `run` use the state of the topic with this place among the game's, or else the player's own.
+    #[cfg(feature = "member")]
+    fn turn_to(&mut self, _place: Option<usize>) {
+        unreachable!("only a game in a shell has topics")
+    }
+
     /// Replaces the state with a saved one, or with a new one.
     fn load(&mut self, version: u32, saved: Option<&[u8]>) -> Result<(), GameError>;
 

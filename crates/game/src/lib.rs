@@ -10,6 +10,7 @@
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
 //! | `player` | One player's side of a game, on a member or on a client |
 //! | `engine`, `restore` | Keeping that in step with a member |
+//! | `topics` | The copies of a game that a member runs for its other topics |
 //! | `client` | Keeping it in step with a client, without I/O |
 //! | `tentative`, `prediction` | Showing moves before they are final |
 //! | `host` | All that those ask of a game, in any language |
@@ -46,6 +47,8 @@ pub mod shell;
 mod signal;
 #[cfg(feature = "member")]
 mod tentative;
+#[cfg(feature = "member")]
+mod topics;
 
 pub use check::{Checked, Script, check_determinism, player};
 pub use context::{Context, Illegal};

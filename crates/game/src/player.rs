@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{AccountProof, PeerId, Position, World};
+use murmuration_chain::types::{AccountProof, PeerId, Position, Post, Topic, World};
 use murmuration_client::Delivery;
-use murmuration_client::showdown::Showdown;
 
 use crate::context::millis;
 use crate::envelope::{Body, MAX_MOVE_BYTES};
 use crate::host::Host;
 use crate::outbox::{MAX_WAITING, Outbox};
 use crate::prediction::{Prediction, Shown};
-use crate::replica::Replica;
+use crate::replica::{Opened, Replica};
 use crate::{GameError, MoveId, News};
 
 /// A run numbers its moves from the world's time in milliseconds, times this. No run makes moves faster, so
@@ -29,7 +28,7 @@ pub(crate) struct Player {
 
 impl Player {
     pub fn new(
-        world: &World,
+        (world, topic): (&World, Option<Topic>),
         id: PeerId,
         proof: Option<AccountProof>,
         mut outbox: Outbox,
@@ -40,14 +39,19 @@ impl Player {
         Ok(Self {
             id,
             account,
-            replica: Replica::new(world.clone()),
+            replica: Replica { topic, ..Replica::new(world.clone()) },
             outbox,
             prediction: Prediction::default(),
         })
     }
 
     pub fn position(&self) -> Position {
-        self.replica.record.position
+        self.replica.passed
+    }
+
+    /// An event in the player's topic.
+    pub fn post(&self, payload: Bytes) -> Post {
+        Post { topic: self.replica.topic.clone(), payload }
     }
 
     pub fn unsettled(&self) -> usize {
@@ -63,21 +67,16 @@ impl Player {
         self.outbox.push(Body::Move(json))
     }
 
-    /// The terms of the open showdown of this name, if the player may commit to this value at this time.
-    pub fn terms_for(
-        &self,
-        name: &str,
-        value: &[u8],
-        time: Duration,
-    ) -> Result<Showdown, GameError> {
-        let (_, showdown) = self.replica.record.open_showdown(name, time)?;
+    /// The open showdown of this name, if the player may commit to this value at this time.
+    pub fn terms_for(&self, name: &str, value: &[u8], time: Duration) -> Result<Opened, GameError> {
+        let (id, showdown) = self.replica.record.open_showdown(name, time)?;
         showdown.check(Some(value)).map_err(GameError::bad_request)?;
         if !showdown.players.is_empty() && !showdown.players.contains(&self.id) {
             return Err(GameError::BadRequest(format!(
                 "this player is not in the showdown {name:?}"
             )));
         }
-        Ok(showdown)
+        Ok(self.replica.showdown(id).expect("it was just found"))
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
@@ -100,10 +99,20 @@ impl Player {
         time_ms: u64,
         delivery: &Delivery,
     ) -> Result<Option<Bytes>, GameError> {
+        let replica = &mut self.replica;
+        replica.passed = match delivery {
+            Delivery::Event(it) => it.position,
+            Delivery::Presence(it) => it.position,
+            Delivery::Time(_) | Delivery::Gap(_) => replica.passed,
+        };
         match delivery {
-            Delivery::Event(event) => self.replica.event(host, time_ms, event)?,
-            Delivery::Presence(presence) => self.replica.presence(host, time_ms, *presence)?,
-            Delivery::Time(_) | Delivery::Gap(_) => return Ok(None),
+            Delivery::Event(it) if replica.topic.is_none() || it.topic == replica.topic => {
+                replica.event(host, time_ms, it)?
+            }
+            Delivery::Presence(it) if replica.topic.is_none() => {
+                replica.presence(host, time_ms, *it)?
+            }
+            _ => return Ok(None),
         }
         self.prediction.expire();
         Ok(self.replica.snapshot.take())

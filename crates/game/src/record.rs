@@ -150,7 +150,7 @@ impl Record {
         Ok((record, state))
     }
 
-    fn count_from(&mut self, snapshot: &[u8]) {
+    pub fn count_from(&mut self, snapshot: &[u8]) {
         let its_bytes = (snapshot.len() as u64).next_power_of_two();
         self.since_snapshot = SinceSnapshot { its_time_ms: self.time_ms, its_bytes, log_bytes: 0 };
     }

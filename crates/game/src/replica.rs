@@ -1,12 +1,13 @@
 //! A game as a pure function of the stream. It reads no peer, clock or disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{AccountProof, Event, PeerId, Position, Signature, World};
+use murmuration_chain::topics::Sections;
+use murmuration_chain::types::{AccountProof, Event, PeerId, Position, Signature, Topic, World};
 use murmuration_client::Presence;
-use murmuration_client::showdown::Revealed;
+use murmuration_client::showdown::{Revealed, Showdown};
 
 use crate::envelope::{Body, activation_text, unwrap};
 use crate::host::{Call, Host, Occasion, Refusal};
@@ -18,12 +19,31 @@ const MAX_REASON_BYTES: usize = 200;
 
 pub(crate) struct Replica {
     pub world: World,
+    /// With one, it is given only that topic's events, and its state is one section of each snapshot.
+    pub topic: Option<Topic>,
+    /// How far the stream has got. Without a topic, that is the record's position.
+    pub passed: Position,
+    /// How far it had got when each open showdown began. A quiet topic's last event may be older than any log.
+    pub began: BTreeMap<TimerId, Position>,
     pub record: Record,
     pub news: VecDeque<News>,
     /// The showdowns that have opened since this was last emptied.
     pub opened: Vec<TimerId>,
     /// The snapshot of the last position, if one was due there.
     pub snapshot: Option<Bytes>,
+}
+
+/// A showdown that has opened, with the topic of its events and the position after which they come.
+pub(crate) struct Opened {
+    pub id: TimerId,
+    pub terms: Showdown,
+    pub events: (Option<Topic>, Position),
+}
+
+pub(crate) fn other_topics() -> GameError {
+    GameError::Broken(
+        "cannot load this world's snapshot, which a game with other topics made".into(),
+    )
 }
 
 /// The version that a world begins with: the number at the end of its rules' name, or else 1.
@@ -41,26 +61,68 @@ fn require(host: &dyn Host, version: u32) -> Result<(), GameError> {
 
 impl Replica {
     pub fn new(world: World) -> Self {
-        let (record, news, opened) = Default::default();
-        Self { world, record, news, opened, snapshot: None }
+        let (topic, passed, began, record, news, opened) = Default::default();
+        Self { world, topic, passed, began, record, news, opened, snapshot: None }
     }
 
     pub fn begin(&mut self, host: &mut dyn Host, version: u32) -> Result<(), GameError> {
         require(host, version)?;
         host.load(version, None)?;
-        self.record = Record::new(version);
+        (self.record, self.passed, self.began) =
+            (Record::new(version), Position(0), BTreeMap::new());
         self.news.push_back(News::Loaded(Position(0)));
         let refusal = self.run(host, self.occasion(None), &Call::Start)?;
         refusal.map_or(Ok(()), |why| Err(GameError::Broken(format!("failed to start: {why}"))))
     }
 
-    pub fn restore(&mut self, host: &mut dyn Host, snapshot: &[u8]) -> Result<(), GameError> {
-        let (record, state) = Record::restore(snapshot)?;
+    pub fn restore(&mut self, host: &mut dyn Host, snapshot: &Bytes) -> Result<(), GameError> {
+        match &self.topic {
+            None => self.load(host, snapshot).map(|()| self.passed = self.record.position)?,
+            Some(topic) => {
+                let section = Sections::split(snapshot).topics.remove(topic);
+                self.restore_section(host, &section.ok_or_else(other_topics)?)?;
+            }
+        }
+        self.news.push_back(News::Loaded(self.passed));
+        Ok(())
+    }
+
+    pub fn restore_section(
+        &mut self,
+        host: &mut dyn Host,
+        section: &[u8],
+    ) -> Result<(), GameError> {
+        let rest;
+        ((self.passed, self.began), rest) =
+            postcard::take_from_bytes(section).map_err(|_| other_topics())?;
+        self.load(host, rest)
+    }
+
+    /// Its topic's section of a snapshot.
+    #[cfg(feature = "member")]
+    pub fn section(&self, host: &mut dyn Host) -> Result<Bytes, GameError> {
+        let start =
+            postcard::to_stdvec(&(self.passed, &self.began)).expect("plain data always encodes");
+        Ok([start, self.record.encode(), host.save()?].concat().into())
+    }
+
+    fn load(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<(), GameError> {
+        let (record, state) = Record::restore(bytes)?;
         require(host, record.version)?;
         host.load(record.version, Some(state))?;
-        self.news.push_back(News::Loaded(record.position));
         (self.opened, self.record) = (record.timers.keys().copied().collect(), record);
         Ok(())
+    }
+
+    /// The showdown that a timer ends.
+    pub fn showdown(&self, id: TimerId) -> Option<Opened> {
+        let terms = self.record.showdown(id)?;
+        let after = self.began.get(&id).copied().unwrap_or(terms.after);
+        Some(Opened { id, terms, events: (self.topic.clone(), after) })
+    }
+
+    pub fn take_opened(&mut self) -> Vec<Opened> {
+        std::mem::take(&mut self.opened).into_iter().filter_map(|id| self.showdown(id)).collect()
     }
 
     /// The next timer, if it comes before whatever happens at `time_ms`.
@@ -75,6 +137,7 @@ impl Replica {
     ) -> Result<(), GameError> {
         let (id, timer) = self.record.timers.pop_first().expect("a timer is due");
         self.record.time_ms = id.0;
+        self.began.remove(&id);
         let players = revealed.iter().flat_map(|it| it.values.keys().chain(&it.withheld));
         let accounts = players.map(|&it| (it, self.record.account(it))).collect();
         self.run(
@@ -108,6 +171,9 @@ impl Replica {
         time_ms: u64,
         event: &Event,
     ) -> Result<(), GameError> {
+        if self.topic.is_some() {
+            self.record.position = self.record.position.max(event.position - 1);
+        }
         self.record.pass(event.position, time_ms, event.payload.len());
         let (player, version) = (event.id.broadcaster, self.record.version);
         if self.is_stranger(player) {
@@ -229,6 +295,8 @@ impl Replica {
                 let is_showdown = wish.showdown.is_some();
                 let id = self.record.set_timer(wish, json);
                 self.opened.extend(is_showdown.then_some(id));
+                self.began
+                    .extend((is_showdown && self.topic.is_some()).then_some((id, self.passed)));
             }
             self.news.extend(at.told.iter().map(|it| News::Told(it.get().to_owned().into())));
         }
@@ -236,7 +304,7 @@ impl Replica {
     }
 
     fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
-        if is_forced || self.record.is_snapshot_due() {
+        if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
             self.snapshot = Some(self.record.snapshot(&host.save()?));
         }
         Ok(())

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use futures_timer::Delay;
 use futures_util::FutureExt;
-use murmuration::{Coded, Node, Pending, PublishError, Receipt};
+use murmuration::{Coded, Node, Pending, Publication, PublishError, Receipt, Topic};
 
+use crate::envelope::{Body, Turn, unwrap, wrap};
 use crate::outbox::Outbox;
 
 /// The least pause after a call that failed: one round of a usual world.
@@ -17,6 +18,8 @@ const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Sender {
+    /// The player's topic, and the game's others.
+    topics: (Option<Topic>, Vec<Topic>),
     /// Each move before this one is accepted or on its way.
     unsent: u64,
     calls: VecDeque<(u64, Pending<Result<Receipt, PublishError>>)>,
@@ -24,6 +27,10 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
+    pub fn new(own: Option<Topic>, others: Vec<Topic>) -> Self {
+        Self { topics: (own, others), ..Self::default() }
+    }
+
     /// Every move of the `outbox` must have its number.
     pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, outbox: &mut Outbox) {
         loop {
@@ -34,18 +41,28 @@ impl Sender {
             self.send(node, outbox);
             let Some((number, error)) = self.first_failure(cx) else { return };
             let pause = Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
-            *self = Self { unsent: number, calls: VecDeque::new(), pause };
+            (self.unsent, self.calls, self.pause) = (number, VecDeque::new(), pause);
         }
     }
 
     fn send(&mut self, node: &Node, outbox: &mut Outbox) {
-        let (numbers, events): (Vec<_>, Vec<_>) =
-            outbox.envelopes_from(self.unsent).into_iter().unzip();
+        let (mut numbers, mut events) = (Vec::new(), Vec::new());
+        for (number, payload) in outbox.envelopes_from(self.unsent) {
+            let mut add = |topic, payload| {
+                numbers.push(number);
+                events.push(Publication { topic, payload, ..Publication::default() });
+            };
+            // A batch stops at its first failure, so an activation is settled only once every topic has had it.
+            if let (Some(_), others) = &self.topics
+                && let Some((_, body @ Body::Activation(..))) = unwrap(&payload)
+            {
+                others.iter().for_each(|it| add(Some(it.clone()), wrap(Turn::ANY, &body)));
+            }
+            add(self.topics.0.clone(), payload);
+        }
         if let Some(last) = numbers.last() {
             self.unsent = last + 1;
-            self.calls.extend(
-                numbers.into_iter().zip(node.publish_all(events.into_iter().map(|it| (it, None)))),
-            );
+            self.calls.extend(numbers.into_iter().zip(node.publish_batch(events, Vec::new())));
         }
     }
 

@@ -25,7 +25,7 @@ impl<G: Versions> Session<G> {
         // A state that cannot be stored should fail now, and not at the first snapshot.
         let saved = host.save()?;
         host.load(*G::ALL.start(), Some(&saved))?;
-        Ok(Self { engine: Engine::new(node)?, host })
+        Ok(Self { engine: Engine::new(node, None, Vec::new())?, host })
     }
 
     /// The final state, which is the same at every peer that has reached this [position](Self::position).

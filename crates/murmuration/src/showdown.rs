@@ -14,7 +14,7 @@ use crate::publishing::{Batch, Publication, Request};
 use crate::stream::source::Source;
 use crate::{
     Bookmark, Delivery, Gap, Node, PeerId, Pending, Position, PublishError, Refused, Stopped,
-    Subscription, lock, random,
+    Subscription, Topic, lock, random,
 };
 
 /// How soon a refused commitment or key is published again.
@@ -61,6 +61,17 @@ impl Node {
         showdown: &Showdown,
         value: Option<&[u8]>,
     ) -> Pending<Result<Revealed, ShowdownError>> {
+        self.commit_reveal_in((None, showdown.after), showdown, value)
+    }
+
+    /// The same, with only the events of a topic, of which none lies between the showdown's opening and `after`.
+    #[doc(hidden)]
+    pub fn commit_reveal_in(
+        &self,
+        (topic, after): (Option<Topic>, Position),
+        showdown: &Showdown,
+        value: Option<&[u8]>,
+    ) -> Pending<Result<Revealed, ShowdownError>> {
         let (reply, answer) =
             Pending::new(Err(self.state.stopped().unwrap_or(Stopped::Shutdown).into()));
         if let Err(error) = showdown.check(value) {
@@ -70,11 +81,12 @@ impl Node {
             let tally = Tally::new(&self.state.world_file.world.id(), showdown.clone());
             let commitment = value.map(|value| tally.commitment(me, &secret, random(), value));
             // It is the game's own stream that tells it if `after` has been given up.
-            let history = lock(&self.state.judge).histories.history_at(showdown.after);
+            let history = lock(&self.state.judge).histories.history_at(after);
             let source = Source::new(&self.state).for_a_showdown();
-            let stream = Subscription::new(source, Bookmark::new(showdown.after, history));
+            let stream = Subscription::new(source, Bookmark::new(after, history));
             let (calls, called_at) = (self.calls.clone(), self.time());
-            let follower = Follower { tally, stream, me, secret, commitment, called_at, calls };
+            let follower =
+                Follower { topic, tally, stream, me, secret, commitment, called_at, calls };
             self.state.runtime.spawn(async move { reply.send(follower.run().await) });
         }
         answer
@@ -83,6 +95,7 @@ impl Node {
 
 /// One call. It holds no [`Node`], so that it does not keep the peer running.
 struct Follower {
+    topic: Option<Topic>,
     tally: Tally,
     stream: Subscription,
     me: PeerId,
@@ -97,7 +110,10 @@ impl Follower {
     async fn run(mut self) -> Result<Revealed, ShowdownError> {
         let Showdown { commit_by, reveal_by, .. } = self.tally.terms;
         [self.called_at, commit_by, reveal_by].into_iter().for_each(|it| self.stream.wake_at(it));
-        let (mut publishing, mut is_whole) = (pin!(publish(self.calls.clone(), None)), true);
+        let (after, calls, topic) =
+            (self.stream.position(), self.calls.clone(), self.topic.clone());
+        let publish = |payload| publish(calls.clone(), topic.clone(), payload);
+        let (mut publishing, mut is_whole) = (pin!(publish(None)), true);
         loop {
             let delivery = tokio::select! {
                 delivery = self.stream.next() => delivery,
@@ -105,7 +121,7 @@ impl Follower {
             };
             // At the call, a new log had not heard of the recoveries that came before the showdown.
             if matches!(delivery, Err(Stopped::GivenUp(_)))
-                && self.stream.position() == self.tally.terms.after
+                && self.stream.position() == after
                 && self.stream.rebase()
             {
                 continue;
@@ -113,12 +129,12 @@ impl Follower {
             let delivery = delivery?;
             let time = self.stream.time();
             match delivery {
-                Delivery::Event(event) => {
+                Delivery::Event(event) if topic.is_none() || event.topic == topic => {
                     self.tally.add(event.id.broadcaster, time, &event.payload)
                 }
                 Delivery::Gap(Gap::Lost { .. }) => is_whole = false,
                 Delivery::Time(_) if time >= self.called_at && time < reveal_by => {
-                    publishing.set(publish(self.calls.clone(), self.due(time)));
+                    publishing.set(publish(self.due(time)));
                 }
                 _ => {}
             }
@@ -142,12 +158,17 @@ impl Follower {
 }
 
 /// Publishes a payload until it is accepted, and never ends. Calls with the same payload make one event.
-async fn publish(calls: mpsc::Sender<Request>, payload: Option<Bytes>) -> std::convert::Infallible {
+async fn publish(
+    calls: mpsc::Sender<Request>,
+    topic: Option<Topic>,
+    payload: Option<Bytes>,
+) -> std::convert::Infallible {
     // A second copy changes no tally, so a peer that cannot vouch for keys must not hold this back.
     let mut key = payload.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
     while let Some(payload) = payload.clone() {
         let (reply, answer) = oneshot::channel();
-        let event = Publication { payload, topic: None, key: key.clone(), is_key_new: true };
+        let event =
+            Publication { payload, topic: topic.clone(), key: key.clone(), is_key_new: true };
         let _ = calls
             .send(Request::Publish(Batch { calls: vec![(event, reply)], follows: Vec::new() }))
             .await;

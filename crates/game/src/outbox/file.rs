@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-use murmuration::{PeerId, write_whole};
+use murmuration::{PeerId, Topic, write_whole};
 
 use super::{Outbox, PREFIX, Shelf};
 use crate::GameError;
@@ -33,15 +33,18 @@ fn failed(path: &Path) -> impl Fn(io::Error) -> GameError {
     move |error| GameError::Disk(format!("{}: {error}", path.display()))
 }
 
-/// The file is named after the player, since its numbers mean nothing under another key.
-fn path_of(folder: &Path, player: PeerId) -> PathBuf {
-    folder.join(format!("outbox-{}", &player.to_string()[..16]))
+/// The file is named after the player and the topic, since its numbers mean nothing under others.
+fn path_of(folder: &Path, player: PeerId, topic: Option<&Topic>) -> PathBuf {
+    let topic =
+        topic.map(|it| format!("-{:.16}", blake3::hash(it.to_string().as_bytes()).to_hex()));
+    folder.join(format!("outbox-{}{}", &player.to_string()[..16], topic.unwrap_or_default()))
 }
 
 impl Outbox {
-    pub fn open(folder: &Path, player: PeerId) -> Result<Self, GameError> {
-        let path = path_of(folder, player);
-        let lock = File::create(path.with_extension("lock")).map_err(failed(&path))?;
+    pub fn open(folder: &Path, player: PeerId, topic: Option<&Topic>) -> Result<Self, GameError> {
+        let path = path_of(folder, player, topic);
+        let lock = File::create(path_of(folder, player, None).with_extension("lock"))
+            .map_err(failed(&path))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => GameError::InUse,
             TryLockError::Error(error) => failed(&path)(error),
@@ -108,18 +111,20 @@ mod tests {
     #[test]
     fn a_move_keeps_its_number_wherever_the_file_is_cut() {
         let folder = tempfile::tempdir().unwrap();
-        let mut outbox = Outbox::open(folder.path(), ANN).unwrap();
-        assert!(matches!(Outbox::open(folder.path(), ANN), Err(GameError::InUse)));
+        let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
+        assert!(matches!(Outbox::open(folder.path(), ANN, None), Err(GameError::InUse)));
         outbox.push(Body::Move("1".into())).unwrap();
         outbox.number_from(10).unwrap();
-        let (path, synced) =
-            (path_of(folder.path(), ANN), fs::read(path_of(folder.path(), ANN)).unwrap().len());
+        let (path, synced) = (
+            path_of(folder.path(), ANN, None),
+            fs::read(path_of(folder.path(), ANN, None)).unwrap().len(),
+        );
         outbox.push(Body::Move("2".into())).unwrap();
         drop(outbox);
         let whole = fs::read(&path).unwrap();
         for end in synced..=whole.len() {
             fs::write(&path, &whole[..end]).unwrap();
-            let mut outbox = Outbox::open(folder.path(), ANN).unwrap();
+            let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
             outbox.push(Body::Move("3".into())).unwrap();
             outbox.number_from(20).unwrap();
             assert_eq!(
@@ -132,7 +137,8 @@ mod tests {
     #[test]
     fn the_file_stays_small_and_numbers_rise_even_if_the_worlds_time_falls() {
         let folder = tempfile::tempdir().unwrap();
-        let (mut outbox, mut turns) = (Outbox::open(folder.path(), ANN).unwrap(), Turns::default());
+        let (mut outbox, mut turns) =
+            (Outbox::open(folder.path(), ANN, None).unwrap(), Turns::default());
         outbox.number_from(1000).unwrap();
         for number in 1001..=1300 {
             outbox.push(Body::Move(vec![b'1'; 10_000].into())).unwrap();
@@ -140,9 +146,9 @@ mod tests {
             outbox.settle(&turns, &mut VecDeque::new());
             outbox.note_settled();
         }
-        assert!(fs::read(path_of(folder.path(), ANN)).unwrap().len() < SLACK_BYTES + 30_000);
+        assert!(fs::read(path_of(folder.path(), ANN, None)).unwrap().len() < SLACK_BYTES + 30_000);
         drop(outbox);
-        let mut outbox = Outbox::open(folder.path(), ANN).unwrap();
+        let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
         outbox.push(Body::Move("1".into())).unwrap();
         outbox.number_from(5).unwrap();
         assert_eq!(numbers(&outbox), [1301]);

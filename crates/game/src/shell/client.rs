@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::orders::{Remote, Second};
 use super::report::Update;
-use super::{Request, Shell, bytes, parse};
+use super::{Opening, Request, Shell, bytes, parse};
 use crate::GameError;
 use crate::client::Engine;
 use crate::context::millis;
@@ -23,18 +23,25 @@ pub struct ClientSession {
 }
 
 impl ClientSession {
-    /// Opens a game with these oldest and newest versions. The client must have been started with a snapshot of
+    /// Opens a game with the JSON of an `Opening`. The client must have been started with a snapshot of
     /// position 0 or later, and nobody else may read it. `outbox` is what [`Self::take_outbox`] last gave.
     pub fn open(
         client: &Client,
         identity: &Identity,
-        versions: [u32; 2],
+        opening: &str,
         outbox: Option<&[u8]>,
         seed: [u8; 32],
     ) -> Result<Self, GameError> {
         let outbox = outbox.map_or(Ok(Outbox::default()), |it| Outbox::read(it).map(|it| it.0));
-        let engine =
-            Engine::new(client, identity, outbox.map_err(|it| GameError::Disk(it.into()))?, seed)?;
+        let opening: Opening = parse(opening)?;
+        let (versions, (topic, _)) = ([opening.0, opening.1], opening.topics()?);
+        let engine = Engine::new(
+            client,
+            identity,
+            topic,
+            outbox.map_err(|it| GameError::Disk(it.into()))?,
+            seed,
+        )?;
         Ok(Self { engine, versions, second: None })
     }
 
@@ -62,7 +69,7 @@ impl ClientSession {
         shell: Shell<'_>,
     ) -> Result<String, GameError> {
         let Self { engine, versions, second } = self;
-        let host = &mut Remote { shell, versions: *versions, second };
+        let host = &mut Remote::new(shell, *versions, second);
         let answer = match parse(request)? {
             Request::Update => {
                 let seen = engine.update(client, now, host, STEPS)?.into();

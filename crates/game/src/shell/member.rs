@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::orders::{Remote, Second};
 use super::report::Update;
-use super::{Request, Shell, bytes, check_script, parse};
+use super::{Opening, Request, Shell, bytes, check_script, parse};
 use crate::GameError;
 use crate::context::millis;
 use crate::engine::Engine;
@@ -30,7 +30,7 @@ impl Slot {
     ///
     /// | Verb | Request | Answer |
     /// |---|---|---|
-    /// | `open` | The game's oldest and newest version | The player's account, and how many moves are in the outbox |
+    /// | `open` | An `Opening` of this module | The player's account, and how many moves are in the outbox |
     /// | `call` | A `Request` of this module | The `Update` of `report.rs`, a move's ID, or true or false |
     /// | `close` | | |
     /// | `check` | The versions and a script | The `outcomes` and the `digest` |
@@ -50,10 +50,13 @@ impl Slot {
         match verb {
             "check" => check_script(request, shell),
             "open" => {
-                let engine = Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?)?;
+                let opening: Opening = parse(request)?;
+                let (topic, topics) = opening.topics()?;
+                let engine =
+                    Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?, topic, topics)?;
                 let (signal, answer) =
                     (engine.signal.clone(), json!([engine.player.account, engine.unsettled()]));
-                *table = Some(Table { engine, versions: parse(request)?, second: None });
+                *table = Some(Table { engine, versions: [opening.0, opening.1], second: None });
                 *lock(&self.signal) = Some(signal);
                 Ok(answer.to_string())
             }
@@ -86,7 +89,7 @@ struct Table {
 impl Table {
     fn call(&mut self, request: &str, shell: Shell<'_>) -> Result<String, GameError> {
         let Self { engine, versions, second } = self;
-        let host = &mut Remote { shell, versions: *versions, second };
+        let host = &mut Remote::new(shell, *versions, second);
         let answer = match parse(request)? {
             Request::Update => {
                 let (seen, news) = (engine.signal.count(), engine.update(host)?);

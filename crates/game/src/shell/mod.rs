@@ -11,10 +11,11 @@ mod orders;
 mod report;
 mod vetting;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use murmuration_chain::types::PeerId;
+use murmuration_chain::types::{PeerId, Topic};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -27,6 +28,35 @@ pub use self::orders::Shell;
 use self::report::OutcomeReport;
 use crate::GameError;
 use crate::check::{Step, check};
+
+/// The activation of all a game's topics must fit in what a peer may publish at once.
+const MAX_TOPICS: usize = 1024;
+
+/// What a session is opened with: the game's oldest and newest version and, if it has topics, the player's and all.
+#[derive(Deserialize)]
+struct Opening(u32, u32, #[serde(default)] Option<String>, #[serde(default)] Vec<String>);
+
+impl Opening {
+    fn topics(&self) -> Result<(Option<Topic>, Vec<Topic>), GameError> {
+        let Self(.., own, names) = self;
+        let topic = |it: &String| {
+            it.parse::<Topic>().map_err(|why| GameError::BadRequest(format!("{it:?}: {why}")))
+        };
+        if names.len() > MAX_TOPICS || BTreeSet::from_iter(names).len() < names.len() {
+            return Err(GameError::BadRequest(format!(
+                "a game has at most {MAX_TOPICS} topics, and each once"
+            )));
+        } else if let Some(own) = own.as_ref().filter(|it| !names.contains(it)) {
+            return Err(GameError::BadRequest(format!(
+                "{own:?} is not among this game's `topics`"
+            )));
+        }
+        Ok((
+            own.as_ref().map(topic).transpose()?,
+            names.iter().map(topic).collect::<Result<_, _>>()?,
+        ))
+    }
+}
 
 /// One call: `"update"`, or `{"play": ["claim", 7]}`.
 #[derive(Deserialize)]
@@ -90,8 +120,7 @@ pub fn check_script(request: &str, shell: Shell<'_>) -> Result<String, GameError
         ScriptStep::Wait(ms) => Step::Wait(ms),
         ScriptStep::Activate => Step::Activate,
     });
-    let checked =
-        check(&mut Remote { shell, versions, second: &mut None }, &Vec::from_iter(steps))?;
+    let checked = check(&mut Remote::new(shell, versions, &mut None), &Vec::from_iter(steps))?;
     let outcomes = Vec::from_iter(checked.outcomes.iter().map(OutcomeReport::from));
     Ok(json!({"outcomes": outcomes, "digest": checked.digest}).to_string())
 }

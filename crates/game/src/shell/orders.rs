@@ -8,6 +8,9 @@
 //! | `["guess", 1, RULE, CALL, CONTEXT]` | The same, and remembers how to undo it | The same |
 //! | `["undo"]` | Undoes all guesses | Nothing |
 //!
+//! In a game with topics, a member's other topics have the copies from 2 on, by their places among the game's topics.
+//! `["save", COPY]` asks for one of those.
+//!
 //! `CALL` is the JSON of a move or a timer, or else null. `CONTEXT` is `[account, player, now, position, revealed]`.
 
 use std::collections::BTreeMap;
@@ -33,9 +36,11 @@ const MAX_LAG: usize = 65_536;
 pub(super) type Second = Option<Vec<String>>;
 
 pub(super) struct Remote<'a, 'b> {
-    pub shell: Shell<'b>,
-    pub versions: [u32; 2],
-    pub second: &'a mut Second,
+    shell: Shell<'b>,
+    versions: [u32; 2],
+    second: &'a mut Second,
+    /// The final state that it has turned to.
+    copy: usize,
 }
 
 /// How a rule ended, unless it succeeded and asked for nothing.
@@ -83,12 +88,21 @@ fn describe(at: &Occasion, call: &Call) -> Option<String> {
     )
 }
 
-impl Remote<'_, '_> {
+impl<'a, 'b> Remote<'a, 'b> {
+    pub fn new(shell: Shell<'b>, versions: [u32; 2], second: &'a mut Second) -> Self {
+        Self { shell, versions, second, copy: 0 }
+    }
+
     fn order(&mut self, doing: &str, order: &str) -> Result<String, GameError> {
         (self.shell)(order).map_err(|error| GameError::Broken(format!("cannot {doing}: {error}")))
     }
 
-    fn load_copy(&mut self, copy: u8, version: u32, saved: Option<&[u8]>) -> Result<(), GameError> {
+    fn load_copy(
+        &mut self,
+        copy: usize,
+        version: u32,
+        saved: Option<&[u8]>,
+    ) -> Result<(), GameError> {
         let other = |_| {
             GameError::Broken("cannot load a state that a game in another language saved".into())
         };
@@ -125,20 +139,26 @@ impl Host for Remote<'_, '_> {
         self.versions[0]..=self.versions[1]
     }
 
+    #[cfg(feature = "member")]
+    fn turn_to(&mut self, place: Option<usize>) {
+        self.copy = place.map_or(0, |it| it + 2);
+    }
+
     fn load(&mut self, version: u32, saved: Option<&[u8]>) -> Result<(), GameError> {
         *self.second = None;
-        self.load_copy(0, version, saved)
+        self.load_copy(self.copy, version, saved)
     }
 
     fn save(&mut self) -> Result<Vec<u8>, GameError> {
-        self.order("save its state", r#"["save"]"#).map(String::into_bytes)
+        let copy = if self.copy > 0 { format!(",{}", self.copy) } else { String::new() };
+        self.order("save its state", &format!(r#"["save"{copy}]"#)).map(String::into_bytes)
     }
 
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError> {
         let Some(end) = describe(at, call) else { return Ok(Some(Refusal::Malformed)) };
-        let refusal = self.run_rule(r#"["run",0,"#, &end, at)?;
+        let refusal = self.run_rule(&format!(r#"["run",{},"#, self.copy), &end, at)?;
         self.second.take_if(|lag| lag.len() >= MAX_LAG);
-        if let (Some(lag), None) = (&mut self.second, &refusal) {
+        if let (Some(lag), None, 0) = (&mut self.second, &refusal, self.copy) {
             lag.push(end);
         }
         Ok(refusal)
