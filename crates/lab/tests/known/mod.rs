@@ -80,7 +80,6 @@ const KNOWN: &[(&str, Case, &str)] = &[
         Sims("regressions/crowded-server", 100),
         FIXED,
     ),
-    (),
 ];
 
 /// Whether a seed of the fuzzer is listed as an open bug.
