@@ -478,3 +478,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1400](1400-split-rounds-in-small-councils.md) Split rounds in small councils
 - [1401](1401-hubs-that-resign.md) Hubs that resign
 - [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again
+- [1420](1420-the-burst-after-a-hold.md) The burst after a hold
+- [1421](1421-after-a-third-is-lost.md) Why calls hung after a third of a world was lost
