@@ -14,7 +14,7 @@ The threshold was [older than the slack](384-slow-hubs.md), which now allows for
 | Never | The same | 15; 41 |
 
 Those are seeds 1 and 6. One round was still contested. A publisher had gossiped a parcel early, the slow hubs got it too late to watch it, and the seats refused their draft as unfair.
-A hub now allows for its slack there, which took seed 1 to 3.0 s.
+Allowing for the hub's slack there took seed 1 to 3.0 s. That was removed again, since hubs now [draft every early parcel](1420-the-burst-after-a-hold.md).
 
 ## Resigning shed nothing
 

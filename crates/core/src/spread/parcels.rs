@@ -160,9 +160,7 @@ impl Spread {
             let attempt = open.seat.as_ref().map(|_| open.attempt());
             open.suggestions.on_parcel(&mut open.pool, name, attempt);
             // A publisher that the hubs have failed gossips its parcels, well ahead of their round.
-            // A slow hub gets them after the seats do, and they would refuse a draft without them.
-            let watched = (net.round * (params::EARLY_ROUNDS - 1)).saturating_sub(3 * net.slack());
-            if ahead > watched && !name.is_suggestion() {
+            if ahead >= net.round * (params::EARLY_ROUNDS - 1) && !name.is_suggestion() {
                 let council = &ledger.term(round).council;
                 if is_hub && draft::is_watched(parcel, cx.sample_seed, council) {
                     open.admissions.admit(parcel, None);
