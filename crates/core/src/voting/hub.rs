@@ -147,7 +147,6 @@ impl Voting {
                 open.admissions.missed_by(cx.net.now, &report).filter(|_| !is_doubted)
             {
                 hubs.on_late_report(&cx.net, late);
-                hubs.on_vital_report(from, round);
             }
             if !is_echo {
                 hubs.on_report(from, round);
@@ -164,7 +163,7 @@ impl Voting {
     pub fn report_and_draft(&mut self, cx: &mut Context, replica: &mut Replica) {
         let (ledger, clock, window) = replica.split();
         let net = &mut cx.net;
-        let hubs = &mut self.exchange.hubs;
+        let hubs = &self.exchange.hubs;
         let (current, stride) = (clock.read(net.now).0, net.stride.rounds());
         if current <= self.busy_round + BUSY_ROUNDS * stride
             && current.0.is_multiple_of(stride)
@@ -188,7 +187,7 @@ impl Voting {
             open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
             let waits = Waits::of(net, hubs, council);
             if let Some(waits) = waits {
-                let due = cutoff + open.admissions.due(hubs, (open.round, council), waits);
+                let due = cutoff + open.admissions.due(hubs, council, waits);
                 let echo = due.min(cutoff + waits.echo);
                 if net.now >= echo.min(cutoff + waits.near) {
                     open.admissions.make_up(net, (ledger, hubs), open.round);
@@ -210,7 +209,6 @@ impl Voting {
             if open.admissions.is_busy(council) {
                 self.busy_round = open.round;
             }
-            open.admissions.sole_reporters().for_each(|it| hubs.on_vital_report(it, open.round));
             let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
