@@ -33,9 +33,6 @@ impl Voting {
             && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
-        } else if replica.fell_behind().is_some() {
-            // One that is back from a cut answers pings, and can neither admit a parcel nor count a vote.
-            self.resigned_until = self.resigned_until.max(net.now + 2 * net.round);
         }
         let has_resigned = self.has_resigned(cx);
         self.exchange.hubs.set_resigned(&mut cx.net, ledger, has_resigned);
