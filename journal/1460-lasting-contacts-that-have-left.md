@@ -18,6 +18,9 @@ The signatures were in the handovers already, so nothing changes on the wire or 
 **What is given up.** 1263 turned a true leave down as evidence, because a lasting contact leaves at each restart. That holds: an owner who restarts most of them at once makes such a moment, and its trustees then need 7 s of silence where they needed 60.
 Restarts in turn, crashes and power cuts make none.
 
-**A wrong guess.** The first version looked only at handovers that proved the very thing in question. The holder skipped within 10 s, and then waited a minute to have the rounds after the checkpoint confirmed.
+**Wrong guesses.** That a trustee's name shows whose signature it is. Only the pin binds names to keys, so at `0cce495b` liars could seat the lasting contacts' names under their own keys, and sign their way out.
+A second model found that by reading. Only the pin's trustees now count, under their pinned keys, and `liars_cannot_show_a_departure…` in the chain's tests is that attack. Lasting contacts that did not vote at the ticket's time thus keep their minute.
+
+The first version also looked only at handovers that proved the very thing in question. The holder skipped within 10 s, and then waited a minute to have the rounds after the checkpoint confirmed.
 
 **Tests,** in `stories/old_tickets.rs`: `a_ticket_works_while_one_peer_that_it_names_runs…` with its first limit, and `lasting_contacts_have_their_minute_unless_most_have_signed_that_they_left`, in which they crash, only one leaves, or all leave, return and crash.

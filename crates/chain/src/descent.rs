@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::council::Notary;
-use crate::handover::{Attestation, Claim, ShortId, Signed, Trustees, hash_of};
+use crate::handover::{Attestation, Claim, ShortId, Signed, Trustee, Trustees, hash_of};
 use crate::ledger::{Ledger, MAX_CHECKPOINTS};
 use crate::params::check_us;
 use crate::recovery::Countersigned;
@@ -76,7 +76,9 @@ pub struct Descent {
     /// The fewest signers of any step, and each group of signers that was not [firm](FIRM_KEYS).
     fewest: usize,
     small_groups: BTreeSet<Vec<ShortId>>,
-    /// Those who have signed their own way out of a small set of trustees, and have not sat since.
+    /// The pin's trustees. Liars could seat any later name under a key of their own.
+    pinned: Vec<Trustee>,
+    /// Those of them who have signed their own way out of a small set of trustees, and have not sat since.
     departed: BTreeSet<ShortId>,
     /// The checkpoints before some round, once it has reached trustees that are said to sit.
     end: Option<(Round, Vec<CheckpointId>)>,
@@ -84,8 +86,8 @@ pub struct Descent {
 
 impl Descent {
     pub fn new(pin: Pin) -> Self {
-        let (path, history, small_groups, departed, end) = Default::default();
-        Self { pin, path, history, fewest: usize::MAX, small_groups, departed, end }
+        let (path, history, small_groups, pinned, departed, end) = Default::default();
+        Self { pin, path, history, fewest: usize::MAX, small_groups, pinned, departed, end }
     }
 
     /// The round of the trustees with which the next page must begin.
@@ -110,7 +112,9 @@ impl Descent {
         let (first, rest) = page.steps.split_first().ok_or(Malformed)?;
         holds(self.begins_with(first))?;
         let (mut next, mut last) = (self.clone(), &first.trustees);
-        next.path.extend(self.path.is_empty().then(|| last.mark()));
+        if self.path.is_empty() {
+            (next.path, next.pinned) = (vec![last.mark()], last.members.clone());
+        }
         for step @ Step { trustees, warrant } in rest {
             let mark = trustees.mark();
             match warrant {
@@ -174,7 +178,8 @@ impl Descent {
     fn note_departures(&mut self, trustees: &Trustees, signed: &Signed, successors: &Trustees) {
         if trustees.takes_resignations() {
             let places = signed.resigned.iter().flatten().chain(&signed.signers);
-            self.departed.extend(places.map(|&it| trustees.members[usize::from(it)].id));
+            let signers = places.map(|&it| &trustees.members[usize::from(it)]);
+            self.departed.extend(signers.filter(|it| self.pinned.contains(it)).map(|it| it.id));
         }
         successors.members.iter().for_each(|it| _ = self.departed.remove(&it.id));
     }
