@@ -308,7 +308,7 @@ fn print_what_a_handover_of_a_large_world_takes() {
 fn liars_cannot_show_a_departure_by_seating_a_name_under_their_own_key() {
     let (town, victim) = (Town::of(5, Scheme::Insecure), identity(4).id());
     let (world, scheme) = (&town.ledger.world, town.scheme);
-    let secrets = [0, 1, 2].map(|it| identity(it).vote_secret().unwrap().clone());
+    let secrets = [0, 1, 2].map(|it| *identity(it).vote_secret().unwrap());
     let hand_over = |last: &Trustees, id| {
         let members = vec![Trustee::new(id, &scheme.key(&secrets[0]))];
         let next = Trustees::first(last.since + 1, last.history, [0; 32], members);
