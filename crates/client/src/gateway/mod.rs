@@ -48,6 +48,8 @@ pub const MAX_CONNECTIONS: usize = 2048;
 pub const MAX_FROM_ONE_ADDRESS: usize = 64;
 /// A client says something every 5 s.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// How long it names the same other gateways, unless it hears of more. At 5% of churn a minute, under 1% go in that time.
+const REFERRALS_LIFE: Duration = Duration::from_secs(10);
 /// Their signatures take a fifth of a core.
 const HELLOS_PER_S: f64 = 2000.0;
 /// What a packet or a message counts as at least, against a client's rate.
@@ -82,6 +84,7 @@ pub struct Gateway {
     gate: Gate,
     /// And the same as it is sent.
     standing: (Standing, Bytes),
+    refer_anew_at: Time,
     heads: Heads,
     last_block: Option<Arc<Block>>,
     guests: BTreeMap<ConnectionId, Guest>,
@@ -115,6 +118,7 @@ impl Gateway {
             now,
             gate: Gate::new(world),
             standing: (Standing::default(), frame(&Reply::Standing(Box::default()))),
+            refer_anew_at: now,
             heads: Heads::default(),
             last_block: None,
             guests: BTreeMap::new(),
@@ -142,6 +146,13 @@ impl Gateway {
             (now, member.gate, self.heads.delivered.max(member.head));
         self.uplink.per_s = member.budget_bytes_per_s as f64;
         member.standing.others.truncate(MAX_REFERRALS);
+        // Links come and go, and each change would cost every client a packet.
+        let known = &self.standing.0.others;
+        if now < self.refer_anew_at && known.len() >= member.standing.others.len() {
+            member.standing.others.clone_from(known);
+        } else {
+            self.refer_anew_at = now + REFERRALS_LIFE;
+        }
         self.announce(member.standing);
         (self.has_news, self.send_at) = (true, Some(now));
     }
