@@ -95,6 +95,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1262](1262-a-login-wave-behind-home-routers.md) | A login wave behind home routers | Yes |
 | [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
 | [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
+| [1460](1460-lasting-contacts-that-have-left.md) | Lasting contacts that have signed that they left | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
@@ -472,3 +473,10 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out
 - [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink
 - [1207](1207-limits-that-no-longer-hold.md) Limits that no longer hold
+- [1440](1440-followers-may-cut-a-rate-once.md) Followers may cut a rate only once
+- [1441](1441-waits-that-outlast-a-round.md) Waits for the processor that outlast a round
+- [1400](1400-split-rounds-in-small-councils.md) Split rounds in small councils
+- [1401](1401-hubs-that-resign.md) Hubs that resign
+- [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again
+- [1420](1420-the-burst-after-a-hold.md) The burst after a hold
+- [1421](1421-after-a-third-is-lost.md) Why calls hung after a third of a world was lost

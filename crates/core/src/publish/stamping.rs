@@ -220,6 +220,9 @@ impl Publishing {
         let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
         let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
         let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
+        if replica.ledger().head < replica.held_through() && replica.fell_behind().is_none() {
+            self.admission.on_hold(&cx.net, replica.ledger());
+        }
         self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
         self.clients.review(replica.ledger().head, self.admission.ration());
     }
@@ -267,7 +270,8 @@ impl Publishing {
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
         // Its own slack shows a change first, but may be that of its machine alone.
-        let slack = net.slack().clamp(net.slack.usual, 4 * net.slack.usual);
+        let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
+        let slack = net.slack().clamp(net.slack.usual, most);
         let pace = Pace {
             slack_rounds: slack.div_duration_f64(net.round),
             is_overdue,
@@ -336,9 +340,13 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
+        // Nor does one with a backlog, which fills its parcels anyway.
+        let may_save = net.slack.is_general(net.round) && !self.publisher.has_backlog();
+        let pause = net.cpu_lag.turns(4) * may_save.into();
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
-            && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
+            && net.now.since(self.stamped) >= pause
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)

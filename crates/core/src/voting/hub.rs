@@ -20,10 +20,10 @@ use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 const BUSY_ROUNDS: u64 = 5;
 
 impl Voting {
-    /// Gives up a hub's work if this peer is too short of processor time for it. Others then take it for a
-    /// dead hub, which they can do without, where a slow one sets their pace. If most peers are short of
+    /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
+    /// where a slow one sets their pace. If most peers are short of
     /// time, doing without hubs would only cost them more. Call this once a round.
-    pub fn review_role(&mut self, cx: &Context, replica: &Replica) {
+    pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
         let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
@@ -34,6 +34,8 @@ impl Voting {
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
         }
+        let has_resigned = self.has_resigned(cx);
+        self.exchange.hubs.set_resigned(&mut cx.net, ledger, has_resigned);
     }
 
     /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of
@@ -101,7 +103,8 @@ impl Voting {
         {
             return;
         }
-        if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
+        let open = replica.window().open(round);
+        if open.is_some_and(|it| cx.net.now > it.cutoff(&cx.net, replica.clock())) {
             cx.net.counters.dropped_over_limit += 1;
             return Spread::turn_away(replica, from.0, header, bytes);
         }
@@ -172,7 +175,7 @@ impl Voting {
         let mut is_held = false;
         for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
             let council = &ledger.term(open.round).council;
-            let cutoff = clock.end_of(open.round) + params::cutoff(net.round);
+            let cutoff = open.cutoff(net, clock);
             // The round waits for its last parcel, so the earlier ones can wait for company.
             if net.now >= cutoff || open.admissions.sharing.is_full() {
                 open.admissions.sharing.pass(net, (ledger, hubs), open.round);
@@ -190,7 +193,7 @@ impl Voting {
                     open.admissions.make_up(net, (ledger, hubs), open.round);
                 }
                 if net.now >= echo {
-                    open.admissions.echo(net, (ledger, hubs), open.round);
+                    open.admissions.echo(net, (ledger, hubs), &open.pool);
                 }
                 if net.now < due {
                     cx.ticks.by(if net.now < echo { echo } else { due });
