@@ -21,8 +21,9 @@ use super::{Output, Receipt};
 use crate::wire::Request;
 use crate::{Bookmark, ConnectionId};
 
-/// Longer than nearly any event takes in a world of 10,000, so that few are carried twice.
-const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(1500);
+/// Longer than nearly any event takes to be proved in a large world of busy machines. Each second copy takes the world's
+/// room, so a shorter wait would slow a slow world further (journal 1483). A gateway that dies is left sooner.
+const TRY_ANOTHER_AFTER: Duration = Duration::from_secs(3);
 /// A gateway gives out its room anew at each beat.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 /// How often an event is signed for new rounds, and how long a call lasts if no rounds pass.
