@@ -1,6 +1,6 @@
 //! The owner patches the rules at one position.
 
-use murmuration::WorldFile;
+use murmuration::{Position, WorldFile};
 use murmuration_game::*;
 
 use crate::bank::*;
@@ -29,7 +29,14 @@ fn every_game_migrates_at_one_position_and_an_unpatched_one_stops_there() {
     let new = bob.game.state().newest().unwrap().clone();
     assert!(new.bank.paid[&bob.account()].iter().copied().eq(0..coins.start));
     assert_eq!((new.since.1, new.taken), (before, coins.start as usize - before));
-    assert!(bob.news.contains(&News::Patched(2)));
+    // With no snapshot of its own, a game takes the one of the activation if that is sealed by then.
+    let count = |news: &[News]| {
+        news.iter()
+            .filter(|it| matches!(it, News::Patched(2) | News::Loaded(Position(1..))))
+            .count()
+    };
+    assert!(ann.news.contains(&News::Patched(2)));
+    assert_eq!([count(&ann.news), count(&bob.news)], [1, 1]);
 
     // A newcomer needs the old rules no more, and a second activation does nothing.
     until!(ann => ann.game.activate(&world.owner).is_ok());
