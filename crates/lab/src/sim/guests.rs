@@ -106,7 +106,7 @@ impl Guests {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.news.is_none()
     }
 
     /// The gateway has stopped, and has no clients until it has a head to send again.

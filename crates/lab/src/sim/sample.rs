@@ -91,7 +91,9 @@ impl Sample {
     pub fn new(stage: &Stage) -> Option<Self> {
         let (clients, schedule) = (stage.clients.as_ref()?, stage.schedule);
         let count = clients.audience.settings.sample as usize;
-        let serves = |it: &PeerIx| *it < schedule.initial && clients.counts[*it as usize] > 0;
+        let all_serve = clients.audience.settings.per_member == 0.0;
+        let serves =
+            |it: &PeerIx| *it < schedule.initial && (all_serve || clients.counts[*it as usize] > 0);
         let stopping = schedule.steps.iter().filter_map(|it| match it.action {
             Action::Stop { peer, .. } => Some(peer),
             _ => None,
