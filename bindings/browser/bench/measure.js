@@ -42,15 +42,18 @@ try {
   await sleep(5000);
   const tools = await browser.newBrowserCDPSession();
   const sum = (numbers) => numbers.reduce((a, b) => a + b);
+  const busy = async (counts) => sum((await tools.send("SystemInfo.getProcessInfo")).processInfo.filter(counts).map((it) => it.cpuTime * 100));
   const totals = async () => [
-    sum((await tools.send("SystemInfo.getProcessInfo")).processInfo.map((it) => it.cpuTime * 100)),
+    await busy(() => true),
+    await busy((it) => it.type === "renderer"),
+    await busy((it) => it.type.startsWith("network")),
     sum(await Promise.all(members.map(async (it) => (await it.status()).totals.client_bytes / 125))),
     await page.evaluate(() => count),
   ];
   const before = await totals();
   await sleep(SECONDS * 1000);
-  const [corePercent, kbitPerS, eventsPerS] = (await totals()).map((it, at) => Number(((it - before[at]) / SECONDS).toFixed(1)));
-  console.log(JSON.stringify({ linkToFirstReceiptMs: joinsMs, corePercent, kbitPerS, eventsPerS }));
+  const [all, pages, network, kbitPerS, eventsPerS] = (await totals()).map((it, at) => Number(((it - before[at]) / SECONDS).toFixed(1)));
+  console.log(JSON.stringify({ linkToFirstReceiptMs: joinsMs, corePercent: { all, pages, network }, kbitPerS, eventsPerS }));
 } finally {
   clearInterval(load);
   await endAll();
