@@ -478,3 +478,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1400](1400-split-rounds-in-small-councils.md) Split rounds in small councils
 - [1401](1401-hubs-that-resign.md) Hubs that resign
 - [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again
+- [1500](1500-changed-tests-checked.md) A check of the tests that had been changed
