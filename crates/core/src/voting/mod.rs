@@ -25,6 +25,7 @@ use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
 use crate::vote::Attempt;
+use crate::wire::Message;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
 const ROUNDS_BEGUN_PER_TICK: usize = 2;
@@ -484,6 +485,8 @@ impl Voting {
                 Heard::News
             }
             (Verdict::Certificate, Some((_, own))) => {
+                // A peer that has stopped answers nobody, so the sender would never see the other proof.
+                net.send_message(from, None, Message::Proof(own.sum().clone()));
                 Heard::Fork(equivocators(&term.council, [own, sum]))
             }
             (Verdict::OtherHistory, _) => Heard::Fork(Vec::new()),

@@ -1,6 +1,5 @@
 //! Old and empty disks cost time, and never a right answer.
 
-use murmuration_core::wire::{Frame, Message};
 use murmuration_core::{Phase, Record, Round};
 
 use crate::village::Village;
@@ -116,8 +115,8 @@ fn two_friends_go_on_after_one_has_lost_its_log() {
     assert_eq!(village.story(1), ["accepted", "again"]);
 }
 
-/// Peers 1 and 2 have sealed anew what peer 0 has, and all three have just met again.
-fn forked_beyond_the_bound() -> Village {
+#[test]
+fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both() {
     let mut village = Village::with_settings(3, |it| it.world.council.rollbacks = Some(0));
     village.cut_power(2);
     let backup = village.houses[1].disk.clone();
@@ -133,27 +132,6 @@ fn forked_beyond_the_bound() -> Village {
         village.run(0.1);
     }
     village.cut.clear();
-    village
-}
-
-/// A peer that stops shows nobody its own proof, which could stop a true world too (journal 1500).
-#[test]
-fn beyond_the_bound_the_side_that_first_sees_both_proofs_stops_and_neither_goes_on() {
-    let mut village = forked_beyond_the_bound();
-    village.run(20.0);
-    let phases = [0, 1, 2].map(|index| village.phase(index));
-    assert_eq!(phases, [Phase::Holding, Phase::Diverged, Phase::Diverged]);
-    assert_eq!(village.story(0), ["one way"]);
-}
-
-#[test]
-fn beyond_the_bound_a_conflicting_proof_stops_a_peer_and_names_who_signed_both() {
-    let mut village = forked_beyond_the_bound();
-    // Peer 0 is then the first to see both.
-    village.censor = Some(Box::new(|_, to, datagram| {
-        let is_proof = |it| matches!(it, Frame::Message(Message::Proof(_) | Message::Rival(_)));
-        to != 0 && Frame::parse(datagram).flatten().any(is_proof)
-    }));
     village.run(20.0);
     assert_eq!(village.phase(0), Phase::Diverged);
 }

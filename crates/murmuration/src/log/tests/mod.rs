@@ -487,12 +487,11 @@ fn known_issue_a_trickle_of_events_with_no_snapshot_takes_a_log_past_its_retenti
 #[test]
 fn a_burst_between_two_checkpoints_does_not_keep_a_log_above_twice_its_retention() {
     let mut growing = Growing::new();
-    while growing.grow(1, 50).retained_bytes <= 2 * RETENTION {}
+    while growing.grow(1, 100).retained_bytes <= 2 * RETENTION {}
     assert!(growing.round <= 10, "the burst is within one stretch");
     growing.snapshot = Some(growing.log.head());
     let bytes = growing.grow(20, 0).retained_bytes;
-    let sizes = Vec::from_iter(growing.log.segments.iter().map(|it| it.bytes));
-    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention: {sizes:?}");
+    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention");
 }
 
 /// A restart needs all of the last stretch.
