@@ -165,7 +165,10 @@ impl Vetting {
         let has_witnesses = self.witnesses.iter().any(|it| it.is_counted);
         if may_go_on && (!has_witnesses || self.delay(now).is_some()) {
             self.is_over = true;
-            return self.witnesses.iter().any(|it| it.denies);
+            // A voter that has got no further than this peer's window may have sealed those rounds anew.
+            let is_ahead = |it: &Witness| it.answer.is_some_and(|it| it.round > own.head + WINDOW);
+            let mut deniers = self.witnesses.iter().filter(|it| it.denies);
+            return deniers.any(|it| rule.roots.names(it.id) || is_ahead(it));
         }
         if let Some(run) = &mut self.run {
             run.is_stuck |= is_refused || run.is_full();
