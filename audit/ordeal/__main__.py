@@ -19,6 +19,7 @@ sys.dont_write_bytecode = True
 import checks
 import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
+import gateways  # noqa: F401, for its trial and checks
 import machines  # noqa: F401, for its trials
 import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
