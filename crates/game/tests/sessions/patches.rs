@@ -1,6 +1,6 @@
 //! The owner patches the rules at one position.
 
-use murmuration::{Position, WorldFile};
+use murmuration::WorldFile;
 use murmuration_game::*;
 
 use crate::bank::*;
@@ -19,7 +19,7 @@ fn every_game_migrates_at_one_position_and_an_unpatched_one_stops_there() {
     until!(ann => ann.game.activate(&world.owner).is_ok());
     until!(ann, bob => bob.game.play(&Move::Pay(coins.start)).map(|_| coins.next()).is_err());
     until!(bob => matches!(bob.error, Some(GameError::NeedsUpdate { needs: 2, has: 1 })));
-    let before = bob.game.state().payments();
+    let (before, activation) = (bob.game.state().payments(), bob.game.position());
     bob.crash();
 
     let mut bob = world.start::<Both>("bob", None);
@@ -31,9 +31,10 @@ fn every_game_migrates_at_one_position_and_an_unpatched_one_stops_there() {
     assert_eq!((new.since.1, new.taken), (before, coins.start as usize - before));
     // With no snapshot of its own, a game takes the one of the activation if that is sealed by then.
     let count = |news: &[News]| {
-        news.iter()
-            .filter(|it| matches!(it, News::Patched(2) | News::Loaded(Position(1..))))
-            .count()
+        let is_patch = |it: &&News| {
+            matches!(it, News::Patched(2)) || matches!(it, News::Loaded(at) if *at >= activation)
+        };
+        news.iter().filter(is_patch).count()
     };
     assert!(ann.news.contains(&News::Patched(2)));
     assert_eq!([count(&ann.news), count(&bob.news)], [1, 1]);
