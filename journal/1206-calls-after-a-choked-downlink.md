@@ -22,6 +22,8 @@ These are seeds 1 to 200 of the file, simulated with 5 s of load.
 | Before | 1, with 74 calls | 227 ms | 466, 492, 535 and 558 ms |
 | After | 0 | 212 ms | 327, 335, 351 and 393 ms |
 
-The file's twelve seeds pass again, with lasting contacts and without.
+The file's twelve seeds pass again, with lasting contacts and without. At `6dbdb85d`, which has [1400](1400-split-rounds-in-small-councils.md) too, no call hung on the fresh seeds 201 to 600 with lasting contacts and 5 s of load.
+
+**What it broke.** The early repeat counted toward the doubling of later pauses, so a world whose hubs and standbys had all died was slower to vote at a new crew. That count now starts again when the hubs are given up.
 
 **Not tried.** The choked peer's round trip doubles the others' stable age, and they wait for its suggestions although its heartbeats show that it is far behind.
