@@ -27,8 +27,6 @@ const WAVERING: f64 = 1.07;
 /// packet headers and repairs add to a stream of parcels. Both are measured on `skyreach`.
 const FIXED_BYTES_PER_S: f64 = 80e3;
 const PACKET_GROWTH: f64 = 1.1;
-/// Names and answers to requests grow with the stream, so of a large one it keeps back this share.
-const ANSWERED_SHARE: f64 = 0.2;
 /// With fewer places than this for each peer, trees grow deep and some peers find no parent. To provide
 /// them, a peer gives up to this share of its line.
 const PLACES_PER_PEER: f64 = 2.2;
@@ -101,15 +99,8 @@ impl Children {
         let mean = if net.uplink.cap.is_some() { f64::MAX } else { mean_uplink(net) };
         let stream = self.peak_bytes_per_s.min(mean / LEAST_STREAMS).max(1.0) * PACKET_GROWTH;
         let needed = (PLACES_PER_PEER * stream + FIXED_BYTES_PER_S) / mean - BORNE_SHORTAGE;
-        let given = |share: f64| net.uplink.offered_bytes_per_s() * (share * net.uplink.duty().1);
-        let usual = given(GIVEN_SHARE) - FIXED_BYTES_PER_S.max(ANSWERED_SHARE * stream);
-        usual.max(given(needed.min(MOST_SHARE)) - FIXED_BYTES_PER_S) / stream
-    }
-
-    /// Whether the trees need more than the usual share of each line.
-    fn is_short(&self, net: &Net) -> bool {
-        let needed = PLACES_PER_PEER * self.peak_bytes_per_s * PACKET_GROWTH + FIXED_BYTES_PER_S;
-        needed / mean_uplink(net) - BORNE_SHORTAGE > GIVEN_SHARE
+        let share = needed.clamp(GIVEN_SHARE, MOST_SHARE) * net.uplink.duty().1;
+        (net.uplink.offered_bytes_per_s() * share - FIXED_BYTES_PER_S) / stream
     }
 
     /// Gives out the places for a stream of so many `bytes_per_s`, among the `level` links. Fast uplinks come first,
@@ -127,8 +118,7 @@ impl Children {
         let is_spared = is_behind || net.is_leaf || (is_hub && !self.is_feeder) || is_starved(net);
         let streams = if is_spared { 0.0 } else { self.streams(net) };
         let before = Vec::from_iter(level.iter().copied().filter(|&id| net[id].child));
-        let wavering = if net.uplink.is_overdrawn() && !self.is_short(net) { 1.0 } else { WAVERING };
-        let room = before.len().clamp(streams as usize, (streams * wavering) as usize);
+        let room = before.len().clamp(streams as usize, (streams * WAVERING) as usize);
         let room = room.min(MAX_CHILDREN);
 
         let may_ask = |link: &Link| !self.is_feeder || ledger.may_follow_feeders(link.peer);
