@@ -480,3 +480,5 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again
 - [1420](1420-the-burst-after-a-hold.md) The burst after a hold
 - [1421](1421-after-a-third-is-lost.md) Why calls hung after a third of a world was lost
+- [1442](1442-high-rates-what-is-missed.md) High rates: what is met, and what is missed
+- [1443](1443-repeats-to-dead-hubs.md) Repeats to dead hubs, and sources behind a full downlink
