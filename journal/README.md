@@ -96,6 +96,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
 | [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
 | [1460](1460-lasting-contacts-that-have-left.md) | Lasting contacts that have signed that they left | Yes |
+| [1461](1461-the-slowest-joins-of-a-wave.md) | The slowest joins of a login wave | Yes |
+| [1462](1462-a-search-under-the-new-rule-of-trust.md) | A search under the new rule of trust, and the rows that are still stuck | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
