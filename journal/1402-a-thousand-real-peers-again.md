@@ -53,3 +53,5 @@ We suppose that it spreads the drafts out in time, so that more reports fall bet
 **Not built.** Leaving out parcels with one reporter would move the trouble to those with two, which are five times as many.
 
 **What is left** are the peers of the one or two machines that lose over 2 of their 8 cores. They are 2 to 4% of all, and so set the p99. Which of their roles holds them back has not been traced.
+
+**The last question** is what the final build does on those machines, and whether twice as many carry 20,000 real clients besides.
