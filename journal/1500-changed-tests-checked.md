@@ -19,7 +19,7 @@ The limits of [1206](1206-calls-after-a-choked-downlink.md), [1207](1207-limits-
 | `an_outbox_that_is_restored…` | It took `Taken` as well as `Forgotten`, and blamed an early snapshot | That guess was wrong. The snapshot's file was there, the crash came before the log listed it, and the game replayed from 0. The test waits for the seal, and takes only `Forgotten` |
 | Skyreach's `churn` | Half of the moves had no receipt to check. Any loaded snapshot counted as proof of a lost gap | A move with a receipt goes at every tick again, and others go through the outbox. A second stream claims every event and sees the gaps |
 | `no_call_hangs_after_all_hubs_begin_to_lie` | An expected failure on ten seeds was called fixed on two | **It was not fixed.** Seed 6 had 654 hung calls. It runs all ten seeds again |
-| `known_issue_a_member_falls_behind…` | Removed, while its row stayed | CROWDED |
+| `known_issue_a_member_falls_behind…` | Removed, while its row stayed | None of its 900 seeds has a miss now, so the removal was right. The row is gone too |
 | The checker's hung calls | With clients, a later try of any accepted call was excused, even a member's | Each try is recorded with its peer, and is judged by that peer's health |
 | The checker's order of calls | Clients' events were excused | A client's event must follow its calls that had been accepted before it was made |
 | `the_mark_of_a_ticket…when_no_witness_answers` | It no longer lost any answers | Lost for good, they keep the newcomer out, though never misled: by [the rule](../docs/trust.md#the-rule) some peer must agree. The story is back with the same times. Every witness stays mute, and one other member answers in the second half |
@@ -40,6 +40,26 @@ The limits of [1206](1206-calls-after-a-choked-downlink.md), [1207](1207-limits-
 | The simulator's packet sizes, and `a_client_that_never_acknowledges…` | They follow the real transport, whose overhead a test now pins exactly |
 
 `a_hole_is_stepped_over_from_its_last_rounds` had its power cut moved, and passes in its old form, so that is back. The ordeal's P37 would have let a client "leave" once, and no longer does.
+
+## Later changes
+
+| Change | Verdict |
+|---|---|
+| `doors-open` limits `live_p99`, and the p999 of all calls | As strict on the world. The old p99 counted a game's retries at a peer that was not live. At the low rate of the checks its limit is 1,200 ms, not 1,000 |
+| `every_game_migrates…` lets the restarted game load the activation's snapshot | As strict. That is documented, and each game must still meet the patch exactly once |
+| `flapping-hubs` became a plain test of six seeds | All 39 of the old form passed once. Six would miss the old fault one time in three |
+| [A shorter wait for lasting contacts that have left](1460-lasting-contacts-that-have-left.md) | Liars could forge a departure, by seating a contact's name under a key of their own. That is cured |
+
+## A seat in a fork made others drop the true rounds
+
+`a_seat_that_is_left_alone_in_a_fork…` began to fail, unchanged: five more seats delivered the fork, and stopped. Since [1260](1260-trustees-and-handovers.md) a recheck also asks up to four voters whom nobody has named.
+One was the seat in the fork, and it denied the true rounds. At the recheck's timeout any denial dropped them, and the seats then took the rounds that they had helped to seal anew.
+
+| Cure | Timings of the story that pass |
+|---|---|
+| None. The first guess blamed the sending of both proofs, and took that out | 1 of 5 |
+| Fetch again, from peers that are past the window | 1 of 3. The seats had been getting the true rounds anyway |
+| **An unnamed voter's denial counts only if that voter is past this peer's window** | 4 of 4 |
 
 ## Open
 
