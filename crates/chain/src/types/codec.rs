@@ -95,7 +95,8 @@ pub(crate) fn to_text(prefix: &str, value: &impl serde::Serialize) -> String {
 }
 
 pub(crate) fn from_text<T: serde::de::DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
-    unpack(&hex::decode(text.trim().strip_prefix(prefix)?).ok()?).ok()
+    let line = text.trim_start_matches('\u{feff}').trim();
+    unpack(&hex::decode(line.strip_prefix(prefix)?).ok()?).ok()
 }
 
 /// Lets people copy and paste a value, as `murmuration-KIND-1:` and its postcard form in hex.
@@ -120,3 +121,9 @@ macro_rules! text_form {
     };
 }
 pub(crate) use text_form;
+
+#[cfg(test)]
+#[test]
+fn a_line_that_windows_has_saved_is_read() {
+    assert_eq!(from_text("a:", &format!("\u{feff}{}\r\n", to_text("a:", &7_u8))), Some(7_u8));
+}
