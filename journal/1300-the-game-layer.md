@@ -27,6 +27,6 @@ prediction in Rust clones the state each round, and went from 16 to 96 µs a mov
 
 [`years.rs`](../crates/game/tests/sessions/years.rs) takes 20 real peers through an update of the library, a patch, new settings and a ban, while each pays a numbered coin five times a second. It found no fault.
 Its first form measured only how long the furthest game stood still, which would hide one game that lags. It now measures each.
-It sets no limit on that time, since a busy machine would break any. The peers first shared a process, so a kill was only a stop without a leave. Its longest stall on an idle machine was then 305 ms. Each player is now a process, and 18 of those are killed. That found no fault either.
+It sets no limit on that time, since a busy machine would break any. The peers first shared a process, so a kill was only a stop without a leave. Its longest stall on an idle machine was then 305 ms. Each player is now a process, and there are 19 kills. That found no fault either.
 
 A run at `ec1ce052` stalled for 1.9 to 2.8 s in every stage, beside other work. A comparison with `fafbc721` settled nothing: the machine was by then so overloaded that gathering alone stalled for 5 s, and for 11 s with the older build. Both were stopped after 270 s.
