@@ -40,3 +40,25 @@ fn clients_miss_nothing_and_the_checker_would_see_it_if_they_did() {
     });
     assert_eq!(second_try_hung.figures.hung_calls, 1);
 }
+
+#[test]
+fn shipped_clients_run_where_none_are_modelled() {
+    let text = "peers = 8\nseconds = 6\nload.rate = 50\nclients = { per_member = 0, topics = 4, sample = 6 }";
+    let history = simulate(&Scenario::parse(text).unwrap(), &Options::default()).unwrap().history;
+    let report = judge(&history, &Scope::default());
+    assert!(report.passed && report.figures.clients.sample_pairs > 10, "{report}");
+}
+
+/// If members make the same calls, the p99 is about 1.4 s (journal 1483).
+#[test]
+#[should_panic(expected = "clients' events overload the members")]
+fn known_issue_clients_events_overload_members_whose_machines_are_busy() {
+    let text = "peers = 80\nseconds = 12\nclients = { per_member = 0.1, sample = 0 }";
+    let mut scenario = Scenario::parse(text).unwrap();
+    let busy = Scenario::parse(include_str!("../../../scenarios/busy-machines.toml")).unwrap();
+    scenario.machines.shared = busy.machines.shared;
+    let history = simulate(&scenario, &Options::default()).unwrap().history;
+    let report = judge(&history, &Scope::default());
+    assert!(report.breaches.counts.is_empty(), "{report}");
+    assert!(report.figures.latency_ms.p99 < 2000, "clients' events overload the members: {report}");
+}
