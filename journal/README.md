@@ -42,7 +42,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
 | [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
 | [1480](1480-a-full-gateway.md) | A full gateway, and two faults of clients that stay | Yes |
+| [1481](1481-what-clients-cost.md) | What clients cost the members, and what a page costs its player | Yes |
 | [1482](1482-a-game-in-topics.md) | One copy of a game in each topic | Yes |
+| [1483](1483-clients-on-busy-machines.md) | Clients' events overload members on busy machines | Yes |
 
 ## Gossip, load and cheaters
 

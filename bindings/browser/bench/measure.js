@@ -39,7 +39,8 @@ try {
       for await (const item of client) count += item.type === "event";
     })();
   });
-  await sleep(5000);
+  // A gateway serves a closed page until that has been silent for 20 s.
+  await sleep(21_000);
   const tools = await browser.newBrowserCDPSession();
   const sum = (numbers) => numbers.reduce((a, b) => a + b);
   const busy = async (counts) => sum((await tools.send("SystemInfo.getProcessInfo")).processInfo.filter(counts).map((it) => it.cpuTime * 100));
