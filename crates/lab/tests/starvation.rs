@@ -242,6 +242,16 @@ fn a_starved_fifth_does_not_hold_up_the_rest() {
 }
 
 #[test]
+#[should_panic(expected = "it falls behind")]
+fn known_issue_a_peer_that_alone_is_starved_falls_behind() {
+    let text = "peers = 70\nseconds = 14\ncalm_s = 4\nchurn.per_minute = 0";
+    let famine = Famine { share: 0.01, starved: vec![7] };
+    let figures = between(&run(&Scenario::parse(text).unwrap(), &famine, 2), 0.0, 14.0);
+    assert_eq!(figures.worlds, 1);
+    assert_eq!(figures.misses, 0, "it falls behind");
+}
+
+#[test]
 fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
     assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1), 0);
 }
