@@ -166,7 +166,10 @@ impl Vetting {
         if may_go_on && (!has_witnesses || self.delay(now).is_some()) {
             self.is_over = true;
             // A voter that has got no further than this peer's window may have sealed those rounds anew.
-            let is_ahead = |it: &Witness| it.answer.is_some_and(|it| it.round > own.head + WINDOW);
+            // An answer goes no further than the run, whose length a liar can choose, so its last word counts too.
+            let is_ahead = |it: &Witness| {
+                it.answer.iter().chain(&it.last_word).any(|it| it.round > own.head + WINDOW)
+            };
             let mut deniers = self.witnesses.iter().filter(|it| it.denies);
             return deniers.any(|it| rule.roots.names(it.id) || is_ahead(it));
         }
