@@ -18,3 +18,5 @@ The last three rows also halve the stride at half of those figures, and not at 0
 With a stride of two, most half seconds have a p99 of 900 to 1,000 ms. The run's p99 comes from one or two stops of about 0.6 s, which were not traced. They look like contested rounds.
 
 **240 peers at a p99 of 1 s were not reached.** That needs about 7% of a core for each, and [signatures and the kernel alone take more](1221-where-a-peers-time-goes.md).
+
+With 175 peers and real joins, run in turn on seeds 13201 to 13203, `80f93c14` had a p99 of 1,058, 1,200 and 1,022 ms, and `77618c8e` of 2,611, 1,805 and 3,983. Under a core was stolen.
