@@ -18,7 +18,7 @@ The limits of [1206](1206-calls-after-a-choked-downlink.md), [1207](1207-limits-
 |---|---|---|
 | `an_outbox_that_is_restored…` | It took `Taken` as well as `Forgotten`, and blamed an early snapshot | That guess was wrong. The snapshot's file was there, the crash came before the log listed it, and the game replayed from 0. The test waits for the seal, and takes only `Forgotten` |
 | Skyreach's `churn` | Half of the moves had no receipt to check. Any loaded snapshot counted as proof of a lost gap | A move with a receipt goes at every tick again, and others go through the outbox. A second stream claims every event and sees the gaps |
-| `no_call_hangs_after_all_hubs_begin_to_lie` | An expected failure on ten seeds was called fixed on two | **It was not fixed.** Seed 6 had 654 hung calls. It runs all ten seeds again. All passed at `fc16d116` by luck: a few commits later seed 11 had 153 |
+| `no_call_hangs_after_all_hubs_begin_to_lie` | An expected failure on ten seeds was called fixed on two | **It was not fixed.** Seed 6 had 654 hung calls. It runs all ten seeds again. They pass since `fc16d116`, and which change did that is not known. The margin is thin: `sim --seed 11 --seconds 14` on the same file has 153 |
 | `known_issue_a_member_falls_behind…` | Removed, while its row stayed | None of its 900 seeds has a miss now, so the removal was right. The row is gone too |
 | The checker's hung calls | With clients, a later try of any accepted call was excused, even a member's | Each try is recorded with its peer, and is judged by that peer's health |
 | The checker's order of calls | Clients' events were excused | A client's event must follow its calls that had been accepted before it was made |
