@@ -65,3 +65,8 @@ One was the seat in the fork, and it denied the true rounds. At the recheck's ti
 
 `part_within_a_burst` sets up three stories, and starts again if the log is not cut within 256 rounds. The stories are as strict, but the retry hides a fault: a log is cut only after a segment whose last round has an event,
 and a burst may have none. It then stays above twice its retention until later rounds fill seven eighths of that. `known_issue_a_burst_whose_segments_all_end_with_no_event_stays_whole` shows it.
+
+## Changed after that check
+
+`play::timers_fall_between…` had the race of the outbox's test, and failed once in three runs on a busy machine. It stopped the peer as soon as a snapshot was listed, which is before that is confirmed.
+It now waits for a second snapshot, which the game stores only once the first is confirmed. Its assertions are unchanged. The cause was found by reading, and the change has had no second check.

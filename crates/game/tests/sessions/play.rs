@@ -42,7 +42,8 @@ fn timers_fall_between_the_same_moves_everywhere_and_outlast_a_snapshot() {
     let world = World::hosted();
     let (mut ann, mut bob) = two(&world);
     ann.game.play(&Move::RingEvery(7, u32::MAX)).unwrap();
-    until!(ann, bob => (ann.pay(0..2), !bob.node().snapshots().is_empty()).1);
+    // A snapshot is listed before it is confirmed, and the game stores the next only after that.
+    until!(ann, bob => (ann.pay(0..2), bob.node().snapshots().len() > 1).1);
     bob.crash();
     let mut bob: Player = world.start("bob", None);
     until!(ann, bob => ann.game.unsettled() == 0 && bob.game.position() == ann.game.position());
