@@ -69,4 +69,4 @@ and a burst may have none. It then stays above twice its retention until later r
 ## Changed after that check
 
 `play::timers_fall_between…` had the race of the outbox's test, and failed once in three runs on a busy machine. It stopped the peer as soon as a snapshot was listed, which is before that is confirmed.
-It now waits for a second snapshot, which the game stores only once the first is confirmed. Its assertions are unchanged. The cause was found by reading, and the change has had no second check.
+It now waits for a second snapshot, which the game stores only once the first is confirmed. It must also load one that is no older than the confirmed one. The cause was found by reading, and a second reading agreed.

@@ -44,10 +44,13 @@ fn timers_fall_between_the_same_moves_everywhere_and_outlast_a_snapshot() {
     ann.game.play(&Move::RingEvery(7, u32::MAX)).unwrap();
     // A snapshot is listed before it is confirmed, and the game stores the next only after that.
     until!(ann, bob => (ann.pay(0..2), bob.node().snapshots().len() > 1).1);
+    let confirmed = bob.node().snapshots().iter().nth_back(1).unwrap().position;
     bob.crash();
     let mut bob: Player = world.start("bob", None);
     until!(ann, bob => ann.game.unsettled() == 0 && bob.game.position() == ann.game.position());
-    assert!(bob.news.iter().any(|it| matches!(it, News::Loaded(at) if at.0 > 0)));
+    assert!(
+        bob.news.iter().any(|it| matches!(it, News::Loaded(at) if at.0 > 0 && *at >= confirmed))
+    );
     let count = ann.game.state().rung.len() + 20;
     until!(ann, bob => [&ann, &bob].iter().all(|it| it.game.state().rung.len() >= count));
     let rung = &ann.game.state().rung[..count];
