@@ -98,7 +98,6 @@ namespace Murmuration
                 TimeMs = item->time_ms,
                 Timestamp = item->timestamp,
                 Broadcaster = Key(item->broadcaster),
-                Topic = Text(item->topic),
                 Data = data,
             };
         }

@@ -13,7 +13,6 @@ export interface Event {
   /** World time: the length of the rounds before it. */
   time_ms: number;
   broadcaster: string;
-  topic?: string;
   payload: Buffer;
 }
 
@@ -139,8 +138,6 @@ export type Cause =
   | "contacts_disagree"
   | "contacts_silent"
   | "lone_contact"
-  | "too_old"
-  | "resting"
   | "delayed"
   | "conflicting_proofs"
   | "given_up"

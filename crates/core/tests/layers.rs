@@ -24,24 +24,24 @@ const CORE: Levels = &[
     &["context"],
     &["replica"],
     &["sync", "members"],
-    &["spread", "restart", "recoveries", "snapshots", "heads"],
+    &["spread", "restart", "recoveries", "snapshots"],
     &["publish", "voting"],
     &["peer"],
 ];
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate", "hub_lot", "signed_last"],
-    &["change", "census", "client_event"],
-    &["parcel", "roster", "clients"],
-    &["sum", "recovery", "shares", "carried"],
-    &["council", "histories", "handover"],
-    &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
+    &["params", "numbering", "gate"],
+    &["change", "census"],
+    &["parcel", "roster"],
+    &["sum", "recovery", "shares"],
+    &["council", "histories"],
+    &["proof", "draw", "small_councils", "snapshots"],
     &["block"],
-    &["keys", "topics"],
+    &["keys"],
     &["ledger"],
-    &["marks", "memo", "lab", "descent"],
-    &["verifier", "archive"],
+    &["marks", "memo", "lab"],
+    &["verifier"],
 ];
 
 const LAB: Levels = &[

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::codec::ParseError;
 use crate::types::key::PeerId;
-use crate::types::post::{Topic, fingerprint};
 use crate::types::units::{Position, Timestamp};
 
 /// The largest payload of one event.
@@ -19,7 +18,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 * 1024;
 pub struct EventId {
     /// Its logical time.
     pub timestamp: Timestamp,
-    /// The member or client that published it.
+    /// The peer that published it.
     pub broadcaster: PeerId,
     /// Orders one broadcaster's events that share a timestamp.
     pub sequence: u64,
@@ -32,16 +31,8 @@ pub struct Event {
     pub position: Position,
     /// Its name and sort key.
     pub id: EventId,
-    /// The topic that its publisher named.
-    pub topic: Option<Topic>,
     /// The game's own bytes.
     pub payload: Bytes,
-}
-
-impl Event {
-    pub(crate) fn fingerprint(&self) -> [u8; 4] {
-        fingerprint(self.topic.as_ref(), &self.payload)
-    }
 }
 
 /// Something that a stream does not contain.

@@ -4,7 +4,6 @@
 
 #![cfg(unix)]
 
-mod amendments;
 mod api;
 mod batches;
 mod browser;
@@ -19,7 +18,6 @@ mod games;
 mod harness;
 mod keys;
 mod load;
-mod old_folders;
 mod openapi;
 mod operating;
 mod owner;
@@ -27,5 +25,4 @@ mod places;
 mod refusals;
 mod reopening;
 mod roots;
-mod sleeping;
 mod snapshots;

@@ -2,7 +2,6 @@
 
 mod command;
 mod rehearsal;
-mod screens;
 
 pub use command::SimArgs;
 pub use rehearsal::rehearse;

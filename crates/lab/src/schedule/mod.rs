@@ -3,7 +3,6 @@
 //! A schedule depends on nothing else, so the simulator, the swarm and each machine of a swarm all
 //! work from the same one.
 
-mod audience;
 mod calls;
 mod conditions;
 mod expand;
@@ -22,7 +21,6 @@ use bytes::Bytes;
 use murmuration_core::wire::Line;
 use serde::{Deserialize, Serialize};
 
-pub use audience::{Audience, is_clients};
 pub use calls::{Answer, Call};
 pub use conditions::{Condition, Effect, InForce};
 pub use health::Life;

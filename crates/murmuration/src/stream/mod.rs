@@ -1,5 +1,6 @@
 //! Reading the order: readers, their places, and what they are given.
 
+pub(crate) mod bookmark;
 pub(crate) mod clock;
 pub(crate) mod feed;
 pub(crate) mod judge;
@@ -8,5 +9,3 @@ pub(crate) mod presence;
 pub(crate) mod receipt;
 pub(crate) mod source;
 pub(crate) mod subscription;
-
-pub(crate) use murmuration_client::stream::bookmark;
