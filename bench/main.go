@@ -53,8 +53,8 @@ const drain = 10 * time.Second
 
 func main() {
 	var o options
-	flag.StringVar(&o.system, "system", "murmuration", "murmuration, baseline, jgroups or nats")
-	flag.StringVar(&o.program, "program", "", "the murmuration or nats-server program, or JGroups' class folder")
+	flag.StringVar(&o.system, "system", "murmuration", "murmuration, baseline, jgroups, nats or cometbft")
+	flag.StringVar(&o.program, "program", "", "the murmuration, nats-server or cometbft program, or JGroups' class folder")
 	flag.StringVar(&o.fault, "fault", "kill", "how the leader dies: kill (its sockets close) or freeze (it falls silent)")
 	flag.IntVar(&o.members, "members", 10, "how many members publish and deliver")
 	flag.IntVar(&o.rate, "rate", 500, "events a second")
@@ -79,6 +79,7 @@ func trial(o options) (*result, error) {
 		"baseline":    &murmuration{program: o.program},
 		"jgroups":     &jgroups{folder: o.program},
 		"nats":        &jetStream{program: o.program},
+		"cometbft":    &cometBFT{program: o.program},
 	}[o.system]
 	signal, knownFault := map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}[o.fault]
 	if !known || !knownFault || o.members < 3 {

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Runs Murmuration, JGroups SEQUENCER and NATS JetStream in turn on the same traffic, and prints a
+# Runs Murmuration, JGroups SEQUENCER, NATS JetStream and CometBFT in turn on the same traffic, and prints a
 # table. Needs Linux, root, cargo, go, mvn, a JDK 17, python3, nft and ip.
 #
-#   [MEMBERS="5 20 80"] [RUNS=3] [SYSTEMS="murmuration jgroups nats"] \
+#   [MEMBERS="5 20 80"] [RUNS=3] [SYSTEMS="murmuration jgroups nats cometbft"] \
 #     bench/run.sh RESULTS.jsonl [options of a trial, such as -rate 2000 -fault freeze -after 60s]
 #
 # The system "baseline" is Murmuration at the tag v0.1-epto.
@@ -11,7 +11,7 @@ results=$(realpath "${1:?name a file for the results}")
 shift
 cd "$(dirname "$0")"
 built=$(realpath -m ../out/bench)
-systems=${SYSTEMS:-murmuration jgroups nats}
+systems=${SYSTEMS:-murmuration jgroups nats cometbft}
 
 # Each of these leaves what a trial needs in $built, under the system's name.
 build_murmuration() {
@@ -30,6 +30,7 @@ build_jgroups() {
   cp jgroups/stack.xml "$built/jgroups"
 }
 build_nats() { go build -o "$built/nats" github.com/nats-io/nats-server/v2; }
+build_cometbft() { go build -o "$built/cometbft" github.com/cometbft/cometbft/cmd/cometbft; }
 
 go build -o "$built/" .
 for system in $systems; do "build_$system" >&2; done

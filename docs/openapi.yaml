@@ -7,7 +7,8 @@ info:
     How a game talks to the peer on its own machine. The peer serves this file at `/openapi.yaml`.
 
     Every request but `/healthz` carries `Authorization: Bearer TOKEN`, with the token from
-    `DIR/api-token`, or is signed with that token as `/healthz` describes.
+    `DIR/api-token`, or is signed with that token as `/healthz` describes. The bearer token in
+    `DIR/api-read-token` gets only the events, status, history, players, settings, snapshot and metrics.
     A browser's `EventSource` and `WebSocket` cannot set headers, so the two
     streams also take `?access_token=TOKEN`. `DIR/addresses.json` holds the address of a running
     peer, as `{"api": "IP:PORT", "contact": "...", "pid": 1}`. The token survives restarts.
@@ -66,6 +67,9 @@ paths:
         earlier calls, it answers 504 to a key that it does not know, and sends nothing, unless the
         call says that the key is new.
       parameters:
+        - name: topic
+          in: query
+          schema: { $ref: "#/components/schemas/Topic" }
         - name: Idempotency-Key
           in: header
           schema: { $ref: "#/components/schemas/IdempotencyKey" }
@@ -570,12 +574,35 @@ paths:
               properties:
                 trust: { type: [string, "null"], description: "A `checkpoint` from the status of a peer that you trust." }
                 mark: { type: [string, "null"], description: "The mark of the ticket that `trust` is from. `murmuration roots --ticket` sends it." }
+                expired: { type: boolean, description: "That ticket is over 30 days old, which is the period of trust." }
                 join: { type: [array, "null"], items: { type: string } }
                 lasting_contacts: { type: [array, "null"], items: { type: string } }
       responses:
         "204":
           description: The peer has taken them.
         "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
+  /v1/suspend:
+    post:
+      operationId: suspend
+      summary: Hand over this peer's seat, so that its machine can sleep
+      description: Whatever the answer, the peer refuses events as `holding` until it is resumed. Its streams stay open.
+      responses:
+        "204":
+          description: Nobody who plays on needs it any longer.
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { description: "`holding`: it has not handed over its seat in 100 rounds and 10 s, or was resumed.", content: *error }
+
+  /v1/resume:
+    post:
+      operationId: resume
+      summary: Have a suspended peer catch up and join again
+      responses:
+        "204":
+          description: It has begun to, or was not suspended.
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
 
@@ -637,10 +664,78 @@ paths:
           description: "`unknown`: the peer stopped meanwhile."
           content: *error
 
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: The settings that the owner can change, as far as this peer has followed its world
+      responses:
+        "200":
+          description: The settings.
+          content: &settings
+            application/json:
+              schema:
+                type: object
+                properties:
+                  revision: { type: integer, description: How many times the owner has changed them. }
+                allOf: [{ $ref: "#/components/schemas/Settings" }]
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+    post:
+      operationId: changeSettings
+      summary: Change some of the world's settings
+      description: |
+        Those that are left out stay as they are. The peer uses the key once, and does not keep it.
+        `murmuration world set` signs by itself instead.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [settings, owner_key]
+              properties:
+                settings: { $ref: "#/components/schemas/Settings" }
+                owner_key: { type: string, description: The contents of the owner's key file. }
+      responses:
+        "200":
+          description: The change is sealed, and these are the settings now.
+          content: *settings
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { description: "`too_large`.", content: *error }
+        "503": { description: "`not_live`. Nothing changed.", content: *error }
+        "504": { description: "`unknown`. It may yet be sealed, so read the settings.", content: *error }
+
+  /v1/bans:
+    post:
+      operationId: ban
+      summary: Ban a key, and void its certificates
+      description: A certificate that is signed later lifts the ban. `murmuration world ban` keeps the key from the peer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [player, owner_key]
+              properties:
+                player: { type: string, description: "Its public key, which is the `broadcaster` of its events." }
+                owner_key: { type: string, description: The contents of the owner's key file. }
+      responses:
+        "204":
+          description: The ban is sealed.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { description: "`too_large`.", content: *error }
+        "503": { description: "`not_live`. Nothing changed.", content: *error }
+        "504": { description: "`unknown`. Try again.", content: *error }
+
   /v1/commands:
     post:
       operationId: enactCommand
-      summary: Put a signed revocation or recovery into effect
+      summary: Put a signed revocation, change of the settings or recovery into effect
       description: It must be signed by the world's owner. Sending one twice does no harm.
       requestBody:
         required: true
@@ -657,7 +752,7 @@ paths:
           description: A recovery is refused, as in `/v1/recovery`.
           content: *error
         "503":
-          description: "`not_live`: a revocation, at a peer that cannot publish."
+          description: "`not_live`: a revocation or a change of the settings, at a peer that cannot publish."
           content: *error
         "504":
           description: "`unknown`: it has not taken effect within 30 s, and still may."
@@ -798,6 +893,22 @@ components:
       content: *error
 
   schemas:
+    Settings:
+      type: object
+      description: docs/settings.md explains each.
+      properties:
+        publisher_bytes_per_s: { type: integer }
+        capacity_bytes_per_s: { type: integer }
+        certified: { type: boolean, description: It can only be turned on. }
+        clients_read_only: { type: boolean, description: Whether only members may publish. }
+        seats: { type: integer }
+        liars_percent: { type: integer }
+        rollbacks: { type: [integer, "null"], description: Null is the default. }
+        epoch_rounds: { type: integer }
+        lasting_contacts:
+          type: [array, "null"]
+          items: { type: string }
+          description: The whole list. Until the owner sets it, it is null, and each peer goes by its world file.
     Position: { type: integer, minimum: 0 }
     Count: { type: integer, minimum: 0 }
     PeerId: { type: string, pattern: "^[0-9a-f]{64}$" }
@@ -808,6 +919,12 @@ components:
       description: The length of the world's rounds so far. It stands still while the world holds.
     EventId: { type: string, pattern: "^[0-9]+-[0-9a-f]{64}-[0-9]+$" }
     Payload: { type: string, contentEncoding: base64, description: "Standard base64, padded." }
+    Topic:
+      type: string
+      minLength: 1
+      maxLength: 64
+      description: Up to 64 bytes of UTF-8, with no control character. A client can take only some topics.
+
     IdempotencyKey:
       type: string
       minLength: 1
@@ -860,6 +977,7 @@ components:
       type: object
       required: [payload]
       properties:
+        topic: { $ref: "#/components/schemas/Topic" }
         payload: { $ref: "#/components/schemas/Payload" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
 
@@ -929,6 +1047,7 @@ components:
         timestamp: { type: integer, minimum: 0, description: "Logical time, not the time of day." }
         time_ms: { $ref: "#/components/schemas/WorldTime" }
         broadcaster: { $ref: "#/components/schemas/PeerId" }
+        topic: { $ref: "#/components/schemas/Topic" }
         payload: { $ref: "#/components/schemas/Payload" }
 
     Gap:
@@ -1060,7 +1179,7 @@ components:
         publishing, awaiting_seat, suspended, keys_unknown, throttled, outnumbered, stalled, resuming,
         folder_is_copy, folder_is_behind, recoveries_unknown, given_checkpoint_gone,
         checkpoint_not_served, no_root, lasting_contacts_disagree, lasting_contacts_silent,
-        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact,
+        contacts_disagree, contacts_silent, conflicting_proofs, given_up, stopped, disk_stalled, lone_contact, too_old, resting,
         delayed]
 
     Status:
@@ -1092,6 +1211,7 @@ components:
         position: { type: integer, description: The last one delivered. }
         place: { $ref: "#/components/schemas/Place" }
         history: { $ref: "#/components/schemas/History" }
+        ledger_version: { type: integer, description: "The version of the world's rules. It rises once enough members run a release with a later one." }
         stands_through:
           type: [integer, "null"]
           description: If a recovery has given up the end of its log, the last position that stands.

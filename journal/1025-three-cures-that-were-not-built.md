@@ -27,3 +27,5 @@ Every look-up of an unused key would also take a round's vote. That is a cost in
 A migration would write into each segment the link that its neighbour shows *then*. The folder in the failing test is mixed before it is first opened, so the migration would seal the mixture, and the reader would get the same event.
 It would help only a folder that is mixed after its upgrade, while retention has yet to drop the old segments. For that it would rewrite up to 1 GiB of confirmed data, on a disk that may have no room.
 Nor could the reader of format 7 go, since every later release must open such a folder.
+
+[1264](1264-what-is-still-stuck.md) has since built the first.

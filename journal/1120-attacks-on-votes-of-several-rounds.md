@@ -23,7 +23,7 @@ Each figure is one run of 25 s, and only the later build charges peers for their
 
 Two cures were not tried: repeats that leave before the timeouts, and a name without its parcel that does not end a run of empty rounds.
 
-**A world is slower to go on after most seats reboot.** This is open too, and its cause was not traced. In [`most-of-a-large-council-reboot`](../scenarios/known/most-of-a-large-council-reboot.toml), on seeds 1 to 7:
+**A world is slower to go on after most seats reboot.** This is open too, and [1422](1422-restarted-seats-wait-twice.md) has one cause. In [`most-of-a-large-council-reboot`](../scenarios/known/most-of-a-large-council-reboot.toml), on seeds 1 to 7:
 
 | Build | Longest stop, s | Mean, s | Seeds with a stop over 4 s or a call that hung |
 |---|---|---|---|

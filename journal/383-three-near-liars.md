@@ -13,4 +13,4 @@ One lost parcel voids all that follow, so it stamped everything again, and the b
 Most had waited for room, and were then stamped far ahead. Since that lead counts against a call's expiry ([392](392-calls-that-hang.md)), seed 4 has none in 14 s where it had 1,919, and seed 5 has 2 where it had 5.
 `hubs-lie` allowed 300 hung calls, and allows none again. At 500 peers and 100 calls a second, as the checks run it, seeds 1, 2, 3 and 7 had none.
 
-**Tests.** `the_busiest_publisher_gets_past_three_near_links_that_relay_nothing` and `known_issue_calls_hang_in_the_first_seconds_after_all_hubs_begin_to_lie`, in the lab's `deadline.rs`.
+**Tests.** `the_busiest_publisher_gets_past_three_near_links_that_relay_nothing` and `no_call_hangs_after_all_hubs_begin_to_lie`, in the lab's `deadline.rs`.

@@ -9,8 +9,10 @@ Where those reported losses and delays, or only acknowledged no probe, two resta
 
 Stamping up to three rounds further ahead did not help the guest. Nor was its timer misled, as we first guessed.
 
-**Tests.** `followers_cannot_make_restarted_voters_take_their_lines…` and `followers_that_report_losses…` in [`crowds.rs`](../crates/core/tests/stories/crowds.rs).
+**Tests.** `followers_cannot_make_restarted_voters…` and `followers_that_report_losses…` in [`crowds.rs`](../crates/core/tests/stories/crowds.rs).
 
 **The cost.** For 30 s after it starts or has trouble, a peer among followers notices congestion on fewer links, and so later. A voter may then take another's downlink for its own uplink.
 
 **Not tried.** False answers to probes. A lone host has only its guests to measure against.
+
+That left one stall each time that the voters trusted their followers again, which [1440](1440-followers-may-cut-a-rate-once.md) cures.

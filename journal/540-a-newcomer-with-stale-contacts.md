@@ -18,3 +18,5 @@ The founder's word cannot stand in, as it does for [a lone contact](213-a-made-u
 
 **Tests.** `known_issue_a_newcomer_joins_although_one_of_its_two_contacts_is_gone` in [`stories/returning.rs`](../crates/core/tests/stories/returning.rs), and
 `known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help` in the lab's `fuzz.rs`.
+
+Since [1260](1260-trustees-and-handovers.md) those newcomers get in, and the test is `newcomers_to_homes_with_no_lasting_contacts_need_no_help`.

@@ -26,7 +26,9 @@ processor time, and that line is as narrow. So lying neighbours cannot push it b
 Seats behind NAT that vote through a few hubs are charged as if they did not. Some worlds now refuse a load that they could carry ([748](748-a-load-that-is-refused-needlessly.md)).
 
 **Still open.** Where the votes leave almost nothing, the first moments of a burst are too much ([680](680-votes-that-fill-the-lines.md)).
-On 2 seeds of 400 `crowded-server` still has late deliveries, 42 and 75 of them. Those were not traced. `known_issue_a_member_falls_behind_where_votes_fill_the_lines` shows them.
+On 2 seeds of 400 `crowded-server` still has late deliveries, 42 and 75 of them. Those were not traced. They [later went](1500-changed-tests-checked.md): none of 900 seeds has any.
 A call that hung on another seed is [771](771-a-second-try-with-no-time-left.md).
 
 **Test.** `a_load_of_several_times_what_the_uplinks_carry_is_refused_and_nothing_is_late`, in the lab's `deadline.rs`.
+
+With [1241](1241-a-crowded-world.md)'s rations, none of that test's 900 seeds had a late delivery at `c90e3bf9`, so it was removed. The lab's list still runs 100 seeds of the file, and all must pass.

@@ -11,3 +11,5 @@ Those rounds took world time, so its game may have had wake-ups and showdown res
 
 **A recovery that left out most lasting contacts** leaves nobody whose word a skip can take: `known_issue_nobody_joins_after_a_recovery…`.
 The recovery names one peer, but to believe that peer's checkpoints would make it a root of trust for good, where the owner chose a majority of a list. So the owner hands out the checkpoint.
+
+[1263](1263-a-minute-for-lasting-contacts.md) has since cured the third.

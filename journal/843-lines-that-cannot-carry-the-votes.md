@@ -11,3 +11,6 @@ This is [333](333-a-relay-on-a-home-line.md) with more friends: `known/slow-rela
 **Not tried.** What a seat must send depends on the number of seats and the length of a round, and not on its line. A cure would have to unseat a voter for its line, or lengthen the rounds, and both change what peers must agree on.
 
 **Tests.** `known_issue_a_seat_whose_line_cannot_carry_its_votes_never_publishes_steadily` and `known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish` in the lab's `fuzz` tests.
+
+**Since then** `known/weak-seat` recovers on all of seeds 1 to 56, with late calls, and its test is `a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily`. Which change cured it was not traced.
+Seed 2332015 did not finish in the 200 s that it was given, so the known issue stays listed, with no failing test.

@@ -38,7 +38,9 @@ The hubs and standbys are 34 of the 80 seats, and are cut off from each even sec
 | 11.9 | They prevote, after the suggesters' pause. The certificate reaches only the small side, at 12.1 |
 | 13.5 | The last cut is over. The large side precommits, and 31 rounds are sealed at once |
 
-The pause and the timeouts grow with each attempt, so that they outlast any delay. Why the second set was chosen over the locked one in attempt 2 was not traced. No cure was tried, since shorter waits would cost attempts on slow lines.
+The pause and the timeouts grow with each attempt, so that they outlast any delay. Why the second set was chosen over the locked one in attempt 2 was not traced. Shorter waits would cost attempts on slow lines.
+
+**That stop is gone.** At `2d3fcfe5`, seeds 1 to 39 all pass. The two rival sets look like the refused draft of [1421](1421-after-a-third-is-lost.md), but we did not find out which change did it.
 
 **Test.** `known_issue_a_call_that_is_stamped_again_just_before_a_short_stall…` in [`stories/calls.rs`](../crates/core/tests/stories/calls.rs). It stages the lost parcels and the stall among four peers, and has no flapping cut.
-`known_issue_a_world_stops_for_over_40_rounds…` in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs) shows the stop.
+`a_world_goes_on_while_its_hubs_are_cut_off…` in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs) guards against the stop.

@@ -26,6 +26,6 @@ If the world's last sealed snapshot lies within the burst, and the peer's newer 
 **Rerun,** with real peers and seed 9303: `latecomers` ended with 3.8 to 4.1 MiB, and `retention` with 5.8 to 6.8. In mid-run both still reached over 11 MiB.
 
 **Open.** A restart needs the whole last stretch, and seats need the one before it for 64 rounds. During a burst those two alone can pass the bound. A smaller stretch needs checkpoints at other rounds, on which all peers must agree.
-A stretch that no snapshot covers also stays whole, as does a single round that is larger than the retention.
+A stretch that no snapshot covers also stays whole, as does one with no segment that ends with an event ([1500](1500-changed-tests-checked.md)).
 
 **Tests.** `a_burst_between_two_checkpoints_does_not_keep…`, `what_is_left_of_a_burst…`, `a_burst_stays_whole…` and `known_issue_a_burst_takes_a_log_above_twice_its_retention…` in [the log's tests](../crates/murmuration/src/log/tests/mod.rs).

@@ -33,6 +33,18 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [105](105-seating-restarting-and-quitting.md) | Seating only members that can vote; the waits after a restart and to quit | **In part.** 123 extends the jump to eight seats, and keeps it out of world time |
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 | [1120](1120-attacks-on-votes-of-several-rounds.md) | Attacks on votes of several rounds | Yes |
+| [1200](1200-checking-a-certificate.md) | Checking a certificate | Yes |
+| [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
+| [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
+| [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
+| [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
+| [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
+| [1360](1360-events-of-clients.md) | Clients' events, in their gateways' parcels | Yes |
+| [1361](1361-signed-heads.md) | Proving a topic by a head that trustees sign after the vote | Yes |
+| [1480](1480-a-full-gateway.md) | A full gateway, and two faults of clients that stay | Yes |
+| [1481](1481-what-clients-cost.md) | What clients cost the members, and what a page costs its player | Yes |
+| [1482](1482-a-game-in-topics.md) | One copy of a game in each topic | Yes |
+| [1483](1483-clients-on-busy-machines.md) | Clients' events overload members on busy machines | Yes |
 
 ## Gossip, load and cheaters
 
@@ -55,6 +67,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [70](70-pressing.md) | Hedged requests, for one miss in a billion | Yes. 71 adds the proof's share of the deadline |
 | [1002](1002-lateness-is-not-failure.md) | Lateness is not failure | Yes |
 | [1003](1003-a-slower-world-does-less-work.md) | A slower world does less work | Yes |
+| [1240](1240-reliable-trees.md) | Losses mended within the trees, and how much a parent gives | Yes |
+| [1241](1241-a-crowded-world.md) | A crowded world: the hubs' uplinks, and rations | Yes |
+| [1242](1242-mute-hubs-and-idle-sources.md) | Mute hubs, idle sources and forgers | Yes |
 
 ## Joining, disks and the owner
 
@@ -77,6 +92,19 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [98](98-quitting-and-moving.md) | Quitting together, and coming back somewhere else | Yes |
 | [103](103-sealed-snapshots.md) | Sealing snapshot hashes in the order | Yes |
 | [1061](1061-hosts-in-ordinary-homes.md) | Hosts in ordinary homes | Yes |
+| [1260](1260-trustees-and-handovers.md) | One peer and a ticket: trustees and their handovers | Yes |
+| [1261](1261-a-replay-that-idled.md) | A replay that idled, and advice that nobody retained | Yes |
+| [1262](1262-a-login-wave-behind-home-routers.md) | A login wave behind home routers | Yes |
+| [1263](1263-a-minute-for-lasting-contacts.md) | A minute for silent lasting contacts, and their word afterwards | Yes |
+| [1264](1264-what-is-still-stuck.md) | What is still stuck until a person acts | Yes |
+| [1460](1460-lasting-contacts-that-have-left.md) | Lasting contacts that have signed that they left | Yes |
+| [1461](1461-the-slowest-joins-of-a-wave.md) | The slowest joins of a login wave | Yes |
+| [1462](1462-a-search-under-the-new-rule-of-trust.md) | A search under the new rule of trust, and the rows that are still stuck | Yes |
+| [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
+| [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
+| [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
+| [1283](1283-migrating-old-folders.md) | Migrating folders of log formats 3, 5 and 6 | Yes |
+| [1284](1284-a-week-among-friends.md) | Suspending a peer, and how many evenings need the owner | Yes |
 
 ## Transport, API and code
 
@@ -107,6 +135,12 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1121](1121-guests-that-overrule-a-running-game.md) | Guests that overrule a running game | Yes |
 | [1081](1081-the-chains-crate.md) | The chain's crate, and one definition of sealed | Yes |
 | [1082](1082-owners-for-the-peers-state.md) | Owners for the peer's state | Yes |
+| [1220](1220-datagrams-beside-quic.md) | Datagrams beside QUIC | Yes |
+| [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | Yes |
+| [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
+| [1300](1300-the-game-layer.md) | The game layer | Yes |
+| [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
+| [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
 
 ## Testing and measuring
 
@@ -136,6 +170,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1080](1080-a-digest-of-every-output.md) | A digest of every output, and pinned bytes | Yes |
 | [1101](1101-benchmarks-of-the-council.md) | Benchmarks of the council, before and after hubs | As history |
 | [1102](1102-the-audits-runs.md) | The audit's runs, up to commit 97098353 | As history |
+| [1302](1302-a-check-of-trustees-channels-and-settings.md) | A check of the trustees, the channel and the owner's settings | Yes |
+| [1303](1303-a-check-of-clients.md) | A check of clients, gateways and prediction | Yes |
 
 ## Bugs
 
@@ -438,3 +474,19 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [993](993-two-more-ways-around-a-held-round.md) A pause, or one round that was fetched again, ended the wait for held rounds
 - [994](994-attacks-on-990-991-and-862.md) A search after 990, 991 and 862, and attacks on them
 - [995](995-a-pause-uses-up-the-wait-for-held-rounds.md) A pause uses up the wait for held rounds
+- [1285](1285-one-acknowledgement.md) One acknowledgement kept a publisher's events out
+- [1206](1206-calls-after-a-choked-downlink.md) A few calls hang after a choked downlink
+- [1207](1207-limits-that-no-longer-hold.md) Limits that no longer hold
+- [1440](1440-followers-may-cut-a-rate-once.md) Followers may cut a rate only once
+- [1441](1441-waits-that-outlast-a-round.md) Waits for the processor that outlast a round
+- [1400](1400-split-rounds-in-small-councils.md) Split rounds in small councils
+- [1401](1401-hubs-that-resign.md) Hubs that resign
+- [1402](1402-a-thousand-real-peers-again.md) A thousand real peers again
+- [1500](1500-changed-tests-checked.md) A check of the tests that had been changed
+- [1420](1420-the-burst-after-a-hold.md) The burst after a hold
+- [1421](1421-after-a-third-is-lost.md) Why calls hung after a third of a world was lost
+- [1422](1422-restarted-seats-wait-twice.md) Restarted seats wait twice
+- [1442](1442-high-rates-what-is-missed.md) High rates: what is met, and what is missed
+- [1443](1443-repeats-to-dead-hubs.md) Repeats to dead hubs, and sources behind a full downlink
+- [1403](1403-contested-rounds-in-a-famine.md) Contested rounds in a famine
+- [1404](1404-ten-thousand-again.md) Ten thousand again

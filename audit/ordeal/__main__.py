@@ -19,6 +19,7 @@ sys.dont_write_bytecode = True
 import checks
 import contacts  # noqa: F401, for its trials
 import councils  # noqa: F401, for its trials
+import gateways  # noqa: F401, for its trial and checks
 import machines  # noqa: F401, for its trials
 import moves  # noqa: F401, for its trials
 import outsiders  # noqa: F401, for its trials
@@ -30,6 +31,7 @@ import record
 import showdowns  # noqa: F401, for its trials
 import skyreach  # noqa: F401, for its trials
 import small_print  # noqa: F401, for its trials
+import visitors  # noqa: F401, for its trials and checks
 from trials import TRIALS
 from world import Stuck, World
 

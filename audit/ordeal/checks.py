@@ -613,9 +613,11 @@ def walls(f):
 
 @promise(37, "presence")
 def presence(f):
+    # Clients are on no roster, so they neither join nor leave.
+    clients = {f.ids[it["peer"], 1] for it in f["visitor"]}
     here, position = set(), 1
     while f.world["presence"] and (item := f.at(f.latest, position)):
-        if item["type"] == "event" and item["broadcaster"] not in here:
+        if item["type"] == "event" and item["broadcaster"] not in here | clients:
             yield f"position {position} is an event of {item['broadcaster'][:8]}, who is not there"
         elif item["type"] == "presence":
             if item["joined"] == (item["peer"] in here):

@@ -246,7 +246,7 @@ def cursor_goes_back(f, rows):
 
 @plant("P23")
 def false_snapshot(f, rows):
-    is_apt = lambda it: it["snapshot"] and it["snapshot"]["state"] in f.states.values()
+    is_apt = lambda it: it["snapshot"] and all((one, it["position"]) in f.states for one in f.histories_of(it))
     got = next(filter(is_apt, f["get_snapshot"]))
     got["snapshot"] = {**got["snapshot"], "state": "0"}
 

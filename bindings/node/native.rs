@@ -1,6 +1,6 @@
 //! The bridge, for Node.js. `src/peer.ts` loads it.
 
-use napi::bindgen_prelude::{Buffer, Env, Object, Result};
+use napi::bindgen_prelude::{Buffer, Env, Function, Object, Result};
 use napi_derive::napi;
 
 /// A place for one peer.
@@ -23,5 +23,18 @@ impl Bridge {
             deferred.resolve(move |_| Ok((answer.json, Buffer::from(Vec::from(answer.data)))));
         });
         Ok(promise)
+    }
+
+    /// A call of the game layer, which gives the `shell` its orders meanwhile.
+    #[napi(catch_unwind)]
+    pub fn game(
+        &self,
+        verb: String,
+        request: String,
+        shell: Function<'_, String, String>,
+    ) -> String {
+        self.0.game(&verb, &request, &mut |order| {
+            shell.call(order.into()).map_err(|it| it.reason.clone())
+        })
     }
 }

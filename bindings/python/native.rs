@@ -30,6 +30,11 @@ impl Bridge {
         let reply = self.reply.clone();
         self.bridge.call(request, data, move |answer| drop(reply.send((tag, answer))));
     }
+
+    fn game(&self, verb: &str, request: &str, shell: &Bound<'_, PyAny>) -> String {
+        let obey = |order: &str| shell.call1((order,))?.extract::<String>();
+        self.bridge.game(verb, request, &mut |order| obey(order).map_err(|it| it.to_string()))
+    }
 }
 
 #[pymethods]

@@ -3,10 +3,10 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use murmuration::{Contact, Event, EventId, PeerId, Timestamp, World, WorldFile};
+use murmuration::{Contact, EventId, PeerId, World, WorldFile};
 use murmuration_core::wire::{Frame, Parcel};
 use murmuration_core::{Certificate, Date, Identity, OwnerCommand, Record, Revocation};
-use skyreach::{Action, Bot, Economy};
+use skyreach::{Bot, Economy};
 
 use crate::edit::{Blob, Edit, steps};
 
@@ -68,31 +68,33 @@ enum Turn<'a> {
 /// The example game's moves and snapshots. Whatever it takes in, it must stay sound.
 pub fn skyreach(input: &[u8]) {
     let player = |number: u8| PeerId([number % 4; 32]);
-    let bot_move = |economy: &Economy, who: u8| -> Action {
-        Bot::new(player(who), economy.position().0).choose(economy)
+    let bot_move = |economy: &Economy, who: u8| {
+        let action = Bot::new(player(who), economy.tally().moves + u64::from(who)).choose(economy);
+        serde_json::to_vec(&action).expect("a move has JSON")
     };
     let play = |economy: &mut Economy, who: u8, payload: Vec<u8>| {
-        let id = EventId { timestamp: Timestamp(0), broadcaster: player(who), sequence: 0 };
-        let _ =
-            economy.apply(&Event { position: economy.position() + 1, id, payload: payload.into() });
+        _ = serde_json::from_slice(&payload).map(|action| economy.play(player(who), action));
     };
     let mut economy = Economy::default();
     for turn in steps(input, 32) {
         match turn {
             Turn::Payload(who, Blob(payload)) => play(&mut economy, who, payload.to_vec()),
             Turn::Bots(turns) => (0..turns).for_each(|who| {
-                let payload = bot_move(&economy, who).encode();
+                let payload = bot_move(&economy, who);
                 play(&mut economy, who, payload);
             }),
             Turn::EditedMove(who, edit) => {
-                let mut payload = bot_move(&economy, who).encode();
+                let mut payload = bot_move(&economy, who);
                 edit.apply(&mut payload);
                 play(&mut economy, who, payload);
             }
             Turn::EditedSnapshot(edit) => {
-                let mut snapshot = economy.snapshot();
+                let mut snapshot = postcard::to_stdvec(&economy).expect("plain data encodes");
                 edit.apply(&mut snapshot);
-                economy = Economy::restore(&snapshot).unwrap_or(economy);
+                economy = postcard::from_bytes(&snapshot)
+                    .ok()
+                    .filter(Economy::is_sound)
+                    .unwrap_or(economy);
             }
         }
         assert!(economy.is_sound());

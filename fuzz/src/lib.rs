@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 mod api;
+mod clients;
 mod edit;
 mod files;
 mod formats;
@@ -20,6 +21,7 @@ mod transport;
 pub fn run(target: &str, input: &[u8]) {
     match target {
         "api" => api::requests(input),
+        "clients" => clients::messages(input),
         "files" => files::data_directory(input),
         "frames" => formats::frames(input),
         "log" => log::segments(input),

@@ -12,7 +12,7 @@ use murmuration_lab::schedule::{InForce, Micros, PeerIx};
 
 use crate::world::{Letter, Message, Stage, TICK_US};
 
-/// What the simulator charges Murmuration: IPv4, UDP, QUIC's header and tag, and an ACK frame.
+/// IPv4, UDP, QUIC's header and tag, and an ACK frame.
 const PACKET_BYTES: usize = 57;
 /// A STREAM frame's type, stream and offset. The last frame of a packet needs no length.
 const FRAME_BYTES: usize = 6;

@@ -98,6 +98,7 @@ namespace Murmuration
                 TimeMs = item->time_ms,
                 Timestamp = item->timestamp,
                 Broadcaster = Key(item->broadcaster),
+                Topic = Text(item->topic),
                 Data = data,
             };
         }

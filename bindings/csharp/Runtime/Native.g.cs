@@ -16,6 +16,9 @@ namespace Murmuration
 
 
 
+        [UnmanagedFunctionPointer(CallingConvention.Cdecl)]
+        internal delegate byte* murmuration_game_shell_delegate(byte* order);
+
 
 
         /// <summary>
@@ -70,6 +73,12 @@ namespace Murmuration
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_publish_with_new_key", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Code murmuration_publish_with_new_key(void* peer, byte* payload, System.UIntPtr length, byte* idempotency_key, ulong tag);
+
+        /// <summary>
+        ///  Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_publish_in", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_publish_in(void* peer, byte* topic, byte* payload, System.UIntPtr length, byte* idempotency_key, [MarshalAs(UnmanagedType.U1)] bool is_key_new, ulong tag);
 
         /// <summary>
         ///  Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
@@ -146,6 +155,19 @@ namespace Murmuration
         internal static extern Code murmuration_poll(void* peer, NativeItem* item);
 
         /// <summary>
+        ///  Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+        ///  later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_suspend", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_suspend(void* peer, ulong tag);
+
+        /// <summary>
+        ///  Has a suspended peer catch up and join again.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_resume", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_resume(void* peer);
+
+        /// <summary>
         ///  Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
         ///  until this thread asks for another. The status says from where it can be used, in `reach`.
         /// </summary>
@@ -179,11 +201,53 @@ namespace Murmuration
         internal static extern Code murmuration_stop(void* peer);
 
         /// <summary>
+        ///  A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
+        ///  Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
+        ///  until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
+        ///  verb `check` needs no `peer`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_game", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_game(void* peer, byte* verb, byte* request, murmuration_game_shell_delegate shell, byte** answer);
+
+        /// <summary>
         ///  Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
         ///  `peer` may be NULL.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "murmuration_free", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern void murmuration_free(void* peer);
+
+        /// <summary>
+        ///  Sets `*id` to the public key of the peer in `data_dir`, in hex, and makes one if there is none. The owner
+        ///  needs it to certify that peer. It is valid until this thread asks for another string.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_peer_id", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_peer_id(byte* data_dir, byte** id);
+
+        /// <summary>
+        ///  Sets `*certificate` to one that lets the key `player` in for 1 to 400 `days`, and lifts any ban. It names the
+        ///  player's `account`, unless that is NULL. The string is valid until this thread asks for another.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_certify", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_certify(byte* world_file, byte* owner_key_file, byte* player, uint days, byte* account, byte** certificate);
+
+        /// <summary>
+        ///  Bans the key `player`, which is in hex, and voids its certificates. The outcome comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_ban", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_ban(void* peer, byte* owner_key_file, byte* player, ulong tag);
+
+        /// <summary>
+        ///  Sets `*json` to an object with the settings that the owner can change. It is valid until this thread asks for
+        ///  another string.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_settings", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_settings(void* peer, byte** json);
+
+        /// <summary>
+        ///  Changes the settings that `json` names, as in `{"seats": 1024}`. The outcome comes later, as an item with your `tag`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "murmuration_change_settings", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Code murmuration_change_settings(void* peer, byte* owner_key_file, byte* json, ulong tag);
 
 
     }
@@ -460,6 +524,10 @@ namespace Murmuration
         ///  How many bytes `data` has.
         /// </summary>
         public System.UIntPtr length;
+        /// <summary>
+        ///  An event's topic, which is empty if it has none.
+        /// </summary>
+        public fixed byte topic[72];
     }
 
     /// <summary>
@@ -656,6 +724,14 @@ namespace Murmuration
         ///  publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
         /// </summary>
         Delayed,
+        /// <summary>
+        ///  the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
+        /// </summary>
+        TooOld,
+        /// <summary>
+        ///  its game has suspended it, so that its machine can sleep; resume it to play again
+        /// </summary>
+        Resting,
     }
 
     /// <summary>
@@ -752,7 +828,7 @@ namespace Murmuration
         /// </summary>
         WrongWorld,
         /// <summary>
-        ///  The world does not honour this peer's certificate.
+        ///  This peer is banned, or the world does not honour its certificate.
         /// </summary>
         Barred,
         /// <summary>
@@ -835,6 +911,18 @@ namespace Murmuration
         ///  A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
         /// </summary>
         ChecksumNeeded,
+        /// <summary>
+        ///  The world has moved to a later version. Update the program.
+        /// </summary>
+        TooOld,
+        /// <summary>
+        ///  This world takes no events from clients.
+        /// </summary>
+        ReadOnly,
+        /// <summary>
+        ///  A client's event was not delivered in the rounds that it was signed for. Publish it again.
+        /// </summary>
+        Expired,
     }
 
     /// <summary>
@@ -1044,6 +1132,10 @@ namespace Murmuration
         ///  start and after each change. It is no part of the order, so keep it out of the game's rules.
         /// </summary>
         State,
+        /// <summary>
+        ///  The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
+        /// </summary>
+        Enacted,
     }
 
     /// <summary>

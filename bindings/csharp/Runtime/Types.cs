@@ -156,6 +156,8 @@ namespace Murmuration
         public ulong Timestamp { get; internal set; }
         /// <summary>The <see cref="Status.Id"/> of the peer that published the event, joined or left.</summary>
         public string Broadcaster { get; internal set; }
+        /// <summary>An event's topic, which is empty if it has none.</summary>
+        public string Topic { get; internal set; }
         /// <summary>An event's payload, or a snapshot's state.</summary>
         public byte[] Data { get; internal set; }
         /// <summary><see cref="Data"/>, read as UTF-8.</summary>

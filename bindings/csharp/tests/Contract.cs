@@ -35,12 +35,13 @@ static class Contract
     static void AllSeeOneOrderAndEachKeepsItsOwn(params Peer[] peers)
     {
         var calls = peers.ToDictionary(peer => peer, peer => Enumerable.Range(0, 50)
-            .Select(n => peer.PublishAsync(new byte[] { 255, 0, (byte)n })).ToList());
+            .Select(n => peer.PublishInAsync(n % 2 == 0 ? "île" : null, new byte[] { 255, 0, (byte)n })).ToList());
         Until(() => peers.All(peer => Events(peer).Count == 150 && calls[peer].All(call => call.IsCompleted)));
         foreach (Peer peer in peers)
         {
             Check(Events(peer).Select(Line).SequenceEqual(Events(peers[0]).Select(Line)), "one order");
             var own = Events(peers[0]).Where(item => item.Broadcaster == peer.Status.Id).ToList();
+            Check(own.All(item => item.Topic == (item.Data[2] % 2 == 0 ? "île" : "")), "topics");
             Check(own.Select(item => (int)item.Data[2]).SequenceEqual(Enumerable.Range(0, 50)), "the order of calls");
             Check(own.Select(item => item.Position).SequenceEqual(calls[peer].Select(call => call.Result)), "receipts");
             Check(peer.Status.Contact.StartsWith(peer.Status.Id) && peer.Status.Members == 3, "the status");

@@ -8,7 +8,10 @@ import { fileURLToPath } from "node:url";
 import { MurmurationError } from "./types.js";
 
 interface Native {
-  Bridge: new () => { call(request: string, data: Uint8Array): Promise<[string, Buffer]> };
+  Bridge: new () => {
+    call(request: string, data: Uint8Array): Promise<[string, Buffer]>;
+    game(verb: string, request: string, shell: (order: string) => string): string;
+  };
 }
 
 let native: Native | undefined;

@@ -16,6 +16,7 @@ import { type Receipt, Refused, Unknown } from "./types.js";
 const MAX_EVENTS = 1000;
 const MAX_BYTES = 1 << 20;
 const MAX_KEY_BYTES = 128;
+const MAX_TOPIC_BYTES = 64;
 /** Together these keep a steady flow going while an answer takes up to 1.3 s. */
 const MAX_FLIGHTS = 64;
 const PACE_MS = 20;
@@ -28,6 +29,7 @@ type Post = (body: string, deadline: number, sent: () => void) => Promise<Incomi
 
 interface Call {
   payload: string;
+  topic: string | undefined;
   key: string;
   isKeyGiven: boolean;
   deadline: number;
@@ -63,14 +65,17 @@ export class Outbox {
   ) {}
 
   /** Queues an event, and returns its key and its outcome. */
-  add(data: Uint8Array | string, given?: string): { key: string; outcome: Promise<Receipt> } {
+  add(data: Uint8Array | string, given?: string, topic?: string): { key: string; outcome: Promise<Receipt> } {
     // The peer would turn down the whole batch.
     if (given !== undefined && (/^$|^[ \t]|[ \t]$/.test(given) || Buffer.byteLength(given) > MAX_KEY_BYTES)) {
       throw new Refused("bad_request", `a key takes 1 to ${MAX_KEY_BYTES} bytes of UTF-8, with no space at either end`);
     }
+    if (topic !== undefined && (/^$|[\p{Cc}\p{Cs}]/u.test(topic) || Buffer.byteLength(topic) > MAX_TOPIC_BYTES)) {
+      throw new Refused("bad_request", `a topic takes 1 to ${MAX_TOPIC_BYTES} bytes of UTF-8, with no control character`);
+    }
     const payload = Buffer.from(data).toString("base64");
     const key = given === undefined ? this.#nextKey() : Buffer.from(given).toString();
-    const call = { payload, key, isKeyGiven: given !== undefined, inDoubt: false };
+    const call = { payload, topic, key, isKeyGiven: given !== undefined, inDoubt: false };
     const outcome = new Promise<Receipt>((resolve, reject) => {
       this.#queue.push({ ...call, deadline: performance.now() + this.timeoutMs, resolve, reject });
     });
@@ -126,8 +131,9 @@ export class Outbox {
   }
 
   async #exchange(calls: Call[], follows: string[], launched: () => void): Promise<Result[]> {
-    const events = calls.map(({ payload, key, isKeyGiven, inDoubt }) => ({
+    const events = calls.map(({ payload, topic, key, isKeyGiven, inDoubt }) => ({
       payload,
+      topic,
       idempotency_key: key,
       idempotency_key_is_new: !(isKeyGiven || inDoubt),
     }));

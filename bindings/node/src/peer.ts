@@ -6,7 +6,22 @@ import { loadNative } from "./native.js";
 import type { Fate, Item, Place, Receipt, Roll, Snapshot, State, Status } from "./types.js";
 import { GivenUp, Lost, parseItem, parsePlace, Refused, Stopped, Unknown } from "./types.js";
 
-/** A new world's settings, which never change. */
+/** The settings that can change later. `murmuration world set --help` explains each. */
+export interface Settings {
+  /** How many times the owner has changed them. */
+  revision: number;
+  certified: boolean;
+  clientsReadOnly: boolean;
+  publisherBytesPerS: number;
+  capacityBytesPerS: number;
+  liarsPercent: number;
+  seats: number;
+  rollbacks: number | null;
+  epochRounds: number;
+  lastingContacts: string[] | null;
+}
+
+/** A new world's settings. */
 export interface WorldSettings {
   /** The game and the version of its rules, in at most 128 bytes. */
   rules?: string;
@@ -75,6 +90,10 @@ export interface PeerOptions extends Abortable {
   noPortMapping?: boolean;
   /** Look for the world's peers on the local network. By default a peer does, unless it has a `world`. */
   searchLan?: boolean;
+  /** Serve browsers and other clients on this UDP and TCP address, such as "0.0.0.0:0". */
+  gateway?: string;
+  /** What clients should dial, if a forwarded port or a proxy stands in front of `gateway`. */
+  gatewayAddress?: string;
   /** The owner's certificate for this peer's key, if the world asks for one. */
   certificate?: string;
   /** How much log to keep. 1 GiB by default. */
@@ -88,6 +107,25 @@ export async function createWorld(path: string, settings: WorldSettings = {}): P
   await openBridge()({ call: "create_world", path, settings: snakeCase(settings) });
 }
 
+/** The public key of the peer in `dataDir`, for the owner to certify. It need not have run. */
+export async function peerId(dataDir: string): Promise<string> {
+  return (await openBridge()({ call: "owner", order: { peer_id: dataDir } })).ok;
+}
+
+/**
+ * A certificate for the key `player`, given the paths of the world's file and its owner's key. It lifts
+ * any earlier ban. One `account` may have several keys.
+ */
+export async function certify(
+  world: string,
+  ownerKey: string,
+  player: string,
+  { days = 90, account }: { days?: number; account?: string } = {},
+): Promise<string> {
+  const order = { certify: { world, owner_key: ownerKey, player, days, account } };
+  return (await openBridge()({ call: "owner", order })).ok;
+}
+
 /**
  * Drops from a stopped peer all that the owner's recovery gave up, so that it can join again. It
  * resolves to the last position that stands, unless there was nothing to drop.
@@ -96,13 +134,16 @@ export async function repair(dataDir: string): Promise<number | undefined> {
   return (await openBridge()({ call: "repair", data_dir: dataDir })).ok?.stands;
 }
 
+/** What a `Session` needs of its peer. */
+export let internals: (peer: Peer) => { call: Call; isEnding: boolean; watch(): void };
+
 /**
  * A peer on threads of its own. Like a server, it keeps the program alive until it is stopped. With
  * `await using`, it leaves the world at the end of the block.
  */
 export class Peer implements AsyncDisposable {
   /** Resolves when the peer has stopped, with a sentence that says why. */
-  readonly stopped: Promise<string>;
+  stopped!: Promise<string>;
   readonly #call: Call;
   readonly #nextKey = numberedKeys();
   #streams = 0;
@@ -114,7 +155,17 @@ export class Peer implements AsyncDisposable {
     readonly id: string,
   ) {
     this.#call = call;
-    this.stopped = call({ call: "stopped" }).then(({ ok }) => {
+    this.#watch();
+  }
+
+  static {
+    internals = (peer) => ({ call: peer.#call, isEnding: peer.#ending, watch: () => peer.#watch() });
+  }
+
+  /** A session that has repaired the peer has started it again, and calls this too. */
+  #watch(): void {
+    if (running.has(this)) return;
+    this.stopped = this.#call({ call: "stopped" }).then(({ ok }) => {
       running.delete(this);
       return ok;
     });
@@ -136,11 +187,16 @@ export class Peer implements AsyncDisposable {
     return (await this.#call({ call: "ticket" })).ok;
   }
 
+  /** A string with which a client can join, unless this peer knows of no gateway. */
+  async link(): Promise<string | null> {
+    return (await this.#call({ call: "link" })).ok;
+  }
+
   /** The present state, and then each change, until `signal` or the peer's stop. A slow reader skips some. */
   async *states(signal?: AbortSignal): AsyncGenerator<State, void> {
     try {
       for (let last; ; ) {
-        const { ok } = await this.#call({ call: "next_state", last }, { signal });
+        const { ok }: { ok?: State } = await this.#call({ call: "next_state", last }, { signal });
         if (!ok) return;
         last = [ok.state, ok.cause];
         yield ok;
@@ -166,13 +222,13 @@ export class Peer implements AsyncDisposable {
    * Give a `key` of your own if the call might be repeated after this program restarts. If `signal` ends
    * the wait, the event is still on its way, so the call throws `Unknown` with its key.
    */
-  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string }) = {}): Promise<Receipt> {
-    const { key, signal } = typeof how === "string" ? { key: how, signal: undefined } : how;
+  async publish(payload: Uint8Array | string, how: string | (Abortable & { key?: string; topic?: string }) = {}): Promise<Receipt> {
+    const { key, topic, signal } = typeof how === "string" ? { key: how, topic: undefined, signal: undefined } : how;
     signal?.throwIfAborted();
     const data = typeof payload === "string" ? Buffer.from(payload) : payload;
     const keyed = { key: key ?? this.#nextKey(), is_key_new: key === undefined };
     try {
-      return (await this.#call({ call: "publish", ...keyed }, { data, signal })).ok;
+      return (await this.#call({ call: "publish", topic, ...keyed }, { data, signal })).ok;
     } catch (error) {
       if (error !== signal?.reason) throw error;
       const unknown = new Unknown("unknown", "the wait was aborted, and the event is still on its way");
@@ -249,6 +305,35 @@ export class Peer implements AsyncDisposable {
   }
 
   /**
+   * Hands over its seat in about 2 s, so that the others play on while this machine sleeps. It rejects if it
+   * could not. Either way it takes no event until `resume`.
+   */
+  async suspend(): Promise<void> {
+    await this.#call({ call: "suspend" });
+  }
+
+  /** Has a suspended peer catch up and join again. */
+  async resume(): Promise<void> {
+    await this.#call({ call: "resume" });
+  }
+
+  /** Bans the key `player` and voids its certificates, given the path of the owner's key. */
+  async ban(player: string, ownerKey: string): Promise<void> {
+    await this.#call({ call: "owner", order: { ban: { player, owner_key: ownerKey } } });
+  }
+
+  /** The settings that the owner can change, as far as this peer has followed its world. */
+  async settings(): Promise<Settings> {
+    return parseSettings((await this.#call({ call: "owner", order: "settings" })).ok);
+  }
+
+  /** Changes some settings, given the path of the owner's key. It resolves once that is sealed. */
+  async changeSettings(ownerKey: string, settings: Partial<Omit<Settings, "revision">>): Promise<Settings> {
+    const order = { change_settings: { settings: snakeCase(settings), owner_key: ownerKey } };
+    return parseSettings((await this.#call({ call: "owner", order })).ok);
+  }
+
+  /**
    * Goes on without those missing from `roll`, given the path of the owner's key. It can lose
    * accepted events, so first show the owner `roll.summary`.
    */
@@ -287,24 +372,31 @@ export class Peer implements AsyncDisposable {
 /** A peer whose bridge is garbage-collected stops, so running ones are kept here. */
 const running = new Set<Peer>();
 
-type Call = (
-  request: Record<string, unknown>,
-  extra?: Abortable & { data?: Uint8Array },
-) => Promise<{ ok: any; data: Buffer }>;
+export interface Call {
+  (request: Record<string, unknown>, extra?: Abortable & { data?: Uint8Array }): Promise<{ ok: any; data: Buffer }>;
+  /** A call of the game layer, which gives the shell its orders meanwhile. */
+  game(verb: string, request: unknown, shell: (order: string) => string): any;
+}
 
-function openBridge(): Call {
+export function openBridge(): Call {
   const bridge = new (loadNative().Bridge)();
-  return async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
+  const call: Call = async (request, { data: bytes = new Uint8Array(), signal } = {}) => {
     signal?.throwIfAborted();
     const [json, data] = await untilAborted(bridge.call(JSON.stringify(request), bytes), signal);
-    const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
-    if (error === "given_up") throw new GivenUp(message, stands);
-    if (error === "lost") throw new Lost(message, through);
-    if (error === "unknown") throw Object.assign(new Unknown(error, message), { key: request.key });
-    if (error === "stopped") throw new Stopped(message, cause ?? "left");
-    if (error) throw new Refused(error, message, retry_after_ms);
-    return { ok, data };
+    return { ok: unpack(json, request.key), data };
   };
+  call.game = (verb, request, shell) => unpack(bridge.game(verb, JSON.stringify(request), shell));
+  return call;
+}
+
+function unpack(json: string, key?: unknown): any {
+  const { ok, error, message, stands, through, cause, retry_after_ms } = JSON.parse(json);
+  if (error === "given_up") throw new GivenUp(message, stands);
+  if (error === "lost") throw new Lost(message, through);
+  if (error === "unknown") throw Object.assign(new Unknown(error, message), { key });
+  if (error === "stopped") throw new Stopped(message, cause ?? "left");
+  if (error) throw new Refused(error, message, retry_after_ms);
+  return ok;
 }
 
 function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {
@@ -314,6 +406,11 @@ function untilAborted<T>(answer: Promise<T>, signal?: AbortSignal): Promise<T> {
     signal.addEventListener("abort", abort);
     answer.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
   });
+}
+
+function parseSettings(fields: object): Settings {
+  const rename = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(fields).map(([name, value]) => [rename(name), value])) as Settings;
 }
 
 function snakeCase(fields: object): object {

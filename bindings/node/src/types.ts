@@ -13,6 +13,7 @@ export interface Event {
   /** World time: the length of the rounds before it. */
   time_ms: number;
   broadcaster: string;
+  topic?: string;
   payload: Buffer;
 }
 
@@ -138,6 +139,8 @@ export type Cause =
   | "contacts_disagree"
   | "contacts_silent"
   | "lone_contact"
+  | "too_old"
+  | "resting"
   | "delayed"
   | "conflicting_proofs"
   | "given_up"

@@ -69,3 +69,12 @@ test("two bundles play the example, one beside the native half and one under nod
   assert.equal((await run("out/game.mjs", "data", (await lines.next()).value)).stdout, "total 10\n");
   assert.deepEqual([(await lines.next()).value, (await exit)[0]], ["total 10", 0]);
 });
+
+test("a suspended peer rests until it is resumed", async (t) => {
+  const ann = await Peer.start({ dataDir: newFolder(), listen, host: { roundMs: 25 } });
+  t.after(() => ann.stop());
+  await ann.suspend();
+  assert.equal((await ann.status()).cause, "resting");
+  await ann.resume();
+  await reach(ann, "publishing");
+});

@@ -1,13 +1,18 @@
 """Every event, at every peer, in one order.
 
+A `Session` plays a `Game` on a peer.
 `Peer` runs a peer inside this program. `Client` talks to one started with `murmuration run`.
 """
 
+from ._check import Checked, Script, check_determinism, player
 from ._client import Client, ClientStream
 from ._game import SHOWDOWN_PREFIX, Players, Revealed, Showdown
-from ._options import Options, Settings
-from ._peer import Peer, States, Stream, create_world, repair
+from ._options import CurrentSettings, Options, Settings, SettingsChange
+from ._peer import Peer, States, Stream, certify, create_world, peer_id, repair
 from ._publication import Publication
+from ._rules import Context, Game, Illegal, Reveal, move
+from ._session import Move, News, Outcome, Session
+from ._state import Record
 from ._types import (
     Cause,
     Cursor,
@@ -38,29 +43,42 @@ from ._types import (
 __all__ = [
     "SHOWDOWN_PREFIX",
     "Cause",
+    "Checked",
     "Client",
     "ClientStream",
+    "Context",
+    "CurrentSettings",
     "Cursor",
     "Desync",
     "Event",
     "Fate",
+    "Game",
     "GivenUp",
+    "Illegal",
     "Item",
     "LateGap",
     "Lost",
     "LostGap",
+    "Move",
     "MurmurationError",
+    "News",
     "Options",
+    "Outcome",
     "Peer",
     "Players",
     "Presence",
     "Publication",
     "Reach",
     "Receipt",
+    "Record",
     "Refused",
+    "Reveal",
     "Revealed",
     "Roll",
+    "Script",
+    "Session",
     "Settings",
+    "SettingsChange",
     "Showdown",
     "Snapshot",
     "State",
@@ -72,6 +90,11 @@ __all__ = [
     "Stream",
     "Time",
     "Unknown",
+    "certify",
+    "check_determinism",
     "create_world",
+    "move",
+    "peer_id",
+    "player",
     "repair",
 ]

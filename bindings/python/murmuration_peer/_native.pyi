@@ -1,4 +1,7 @@
+from collections.abc import Callable
+
 class Bridge:
+    def game(self, verb: str, request: str, shell: Callable[[str], str]) -> str: ...
     def call(self, tag: int, request: str, data: bytes) -> None: ...
 
 class Answers:

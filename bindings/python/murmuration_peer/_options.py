@@ -8,7 +8,7 @@ Path = str | os.PathLike[str]
 
 
 class Settings(TypedDict, total=False):
-    """A new world's settings, which never change. `murmuration world new --help` explains each."""
+    """A new world's settings. `murmuration world new --help` explains each."""
 
     rules: str
     presence: bool
@@ -21,6 +21,27 @@ class Settings(TypedDict, total=False):
     seats: int
     rollbacks: int
     epoch_rounds: int
+
+
+class SettingsChange(TypedDict, total=False):
+    """The settings that can change later. `murmuration world set --help` explains each."""
+
+    certified: bool
+    clients_read_only: bool
+    publisher_bytes_per_s: int
+    capacity_bytes_per_s: int
+    liars_percent: int
+    seats: int
+    rollbacks: int | None
+    epoch_rounds: int
+    lasting_contacts: list[str] | None
+
+
+class CurrentSettings(SettingsChange):
+    """All of those, as they stand."""
+
+    revision: int
+    """How many times the owner has changed them."""
 
 
 class Options(TypedDict, total=False):
@@ -50,6 +71,10 @@ class Options(TypedDict, total=False):
     """Never ask the home router to forward a port."""
     search_lan: bool | None
     """Look for the world's peers on the local network. By default hosts and their guests do."""
+    gateway: str | None
+    """Serve browsers and other clients on this UDP and TCP address, such as `0.0.0.0:0`."""
+    gateway_address: str | None
+    """What clients should dial, if a forwarded port or a proxy stands in front of `gateway`."""
     certificate: str | None
     """The owner's certificate for this peer's key, if the world asks for one."""
     retention_bytes: int | None

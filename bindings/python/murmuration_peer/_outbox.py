@@ -7,6 +7,7 @@ goes again from its start.
 
 import base64
 import json
+import re
 import socket
 import threading
 import time
@@ -24,6 +25,7 @@ from ._types import Receipt, Refused, Unknown, parse
 _MAX_EVENTS = 1000
 _MAX_BYTES = 1 << 20
 _MAX_KEY_BYTES = 128
+_MAX_TOPIC_BYTES = 64
 # Together these keep a steady flow going while an answer takes up to 1.3 s.
 _MAX_FLIGHTS = 64
 _PACE_S = 0.02
@@ -45,6 +47,7 @@ class _Call:
     key: str
     is_key_given: bool
     deadline: float
+    topic: str | None
     outcome: "Future[Receipt]" = field(default_factory=Future)
     in_doubt: bool = False
     """Once one attempt may have landed, no later refusal can vouch for the whole call."""
@@ -74,17 +77,24 @@ class Outbox:
         self._queue: deque[_Call] = deque()
         self._is_sending = False
 
-    def add(self, payload: bytes, key: str | None) -> tuple[str, "Future[Receipt]"]:
+    def add(
+        self, payload: bytes, key: str | None, topic: str | None
+    ) -> tuple[str, "Future[Receipt]"]:
         """Queues an event, and returns its key and its outcome."""
         text = base64.b64encode(payload).decode()
         with self._lock:
             deadline = time.monotonic() + self._timeout
-            call = _Call(text, self._keys.next() if key is None else key, key is not None, deadline)
+            own_key = self._keys.next() if key is None else key
+            call = _Call(text, own_key, key is not None, deadline, topic)
             if key is not None and not _is_portable(key):
                 # The peer would turn down the whole batch.
                 advice = f"1 to {_MAX_KEY_BYTES} bytes of UTF-8, with no space at either end"
                 call.outcome.set_exception(Refused("bad_request", f"a key takes {advice}"))
                 return key, call.outcome
+            if topic is not None and not _is_topic(topic):
+                advice = f"1 to {_MAX_TOPIC_BYTES} bytes of UTF-8, with no control character"
+                call.outcome.set_exception(Refused("bad_request", f"a topic takes {advice}"))
+                return own_key, call.outcome
             self._queue.append(call)
             if not self._is_sending:
                 threading.Thread(target=self._send_all, daemon=False).start()
@@ -131,6 +141,7 @@ class Outbox:
         events = [
             {
                 "payload": it.payload,
+                "topic": it.topic,
                 "idempotency_key": it.key,
                 "idempotency_key_is_new": not (it.is_key_given or it.in_doubt),
             }
@@ -227,6 +238,11 @@ def _is_result(it: _Result) -> bool:
 def _is_portable(key: str) -> bool:
     data = key.encode(errors="replace")
     return 0 < len(data) <= _MAX_KEY_BYTES and data.decode() == key == key.strip(" \t")
+
+
+def _is_topic(name: str) -> bool:
+    is_text = re.fullmatch(r"[^\x00-\x1f\x7f-\x9f\ud800-\udfff]+", name) is not None
+    return is_text and len(name.encode()) <= _MAX_TOPIC_BYTES
 
 
 def _unreachable(error: Exception, *, may_have_landed: bool) -> _Result:

@@ -20,6 +20,7 @@ class Event:
     time_ms: int = 0
     checksum: int = 0
     place: str = ""
+    topic: str | None = None
 
 
 @dataclass(frozen=True)
@@ -90,6 +91,7 @@ def parse_item(it: dict[str, Any]) -> Item | None:
     kind = _ITEMS.get((it["type"], it.get("reason")))
     if "payload" in it:
         it["payload"] = base64.b64decode(it["payload"])
+        it.setdefault("topic", None)
     return parse(kind, it) if kind else None
 
 
@@ -172,6 +174,8 @@ Cause = Literal[
     "contacts_disagree",
     "contacts_silent",
     "lone_contact",
+    "too_old",
+    "resting",
     "delayed",
     "conflicting_proofs",
     "given_up",

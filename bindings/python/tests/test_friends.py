@@ -1,6 +1,7 @@
 """Tickets, codes and changes of state."""
 
 import asyncio
+import re
 import signal
 import socket
 import subprocess
@@ -70,7 +71,7 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
     page = (Path(__file__).parents[3] / "docs/tutorial.md").read_text()
     source = page.split("```python\n")[1].split("```")[0]
     assert len(source.splitlines()) < 50
-    source = source.replace('rules="market 1"', f'rules="market 1", listen="{HERE}"')
+    source = re.sub(r"(folder|True})\)", rf'\1, listen="{HERE}")', source)
     games: list[subprocess.Popen[str]] = []
 
     def start(*arguments: str) -> "subprocess.Popen[str]":
@@ -99,7 +100,7 @@ def test_two_friends_trade_as_the_tutorial_says(tmp_path: Path) -> None:
             game.communicate()
             assert game.returncode == 0
         ann = start("ann")
-        assert shown(ann, "buys") == trade
+        assert "You have 23 coins" in shown(ann, "Type")
 
         # Bob's terminal closes, and Ann plays on. Then she crashes, and he is told why he waits.
         bob = start("bob", ticket)
@@ -127,3 +128,14 @@ def test_a_host_is_refused_a_setting_that_its_world_lacks(tmp_path: Path) -> Non
     with pytest.raises(MurmurationError, match="`certified` is false, not true"):
         Peer.host(tmp_path, {"certified": True}, listen=HERE)
     Peer.host(tmp_path, listen=HERE).stop()
+
+
+def test_a_host_suspends_and_its_guest_plays_on(tmp_path: Path) -> None:
+    ann = Peer.host(tmp_path / "ann", {"round_ms": 25}, listen=HERE)
+    with ann, Peer.join(ann.ticket(), tmp_path / "bob", listen=HERE) as bob:
+        wait_until(lambda: bob.status().cause == "publishing")
+        ann.suspend()
+        assert ann.status().cause == "resting"
+        wait_until(lambda: bob.status().members == 1)
+        ann.resume()
+        wait_until(lambda: ann.status().cause == "publishing")

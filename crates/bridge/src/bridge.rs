@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_executor::ThreadPool;
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use murmuration::{Bytes, Node, OwnerKey, Position};
+use murmuration::{Bytes, Node, OwnerKey, Position, Post};
+use murmuration_game::shell::{Shell, Slot};
 use serde::Serialize;
 use serde_json::json;
 
@@ -27,7 +28,8 @@ pub struct Answer {
 
 /// A place for one peer, and a thread that waits for its answers. Dropping it stops the peer.
 pub struct Bridge {
-    node: Arc<OnceLock<Node>>,
+    node: Arc<Mutex<Option<Node>>>,
+    session: Slot,
     streams: Mutex<HashMap<u64, Stream>>,
     waiter: ThreadPool,
 }
@@ -37,7 +39,12 @@ impl Bridge {
     pub fn new() -> std::io::Result<Self> {
         let waiter =
             ThreadPool::builder().pool_size(1).name_prefix("murmuration-bridge").create()?;
-        Ok(Self { node: Arc::default(), streams: Mutex::default(), waiter })
+        Ok(Self {
+            node: Arc::default(),
+            session: Slot::default(),
+            streams: Mutex::default(),
+            waiter,
+        })
     }
 
     /// Makes a call, such as `{"call": "publish", "key": "k"}` with the payload as `data`.
@@ -55,10 +62,19 @@ impl Bridge {
         });
     }
 
+    /// Makes a call of the game layer: `open`, `call`, `close` or `check`. The `shell` is given its orders
+    /// meanwhile, on this thread. The answer is `{"ok": ...}`, or a [`Problem`].
+    pub fn game(&self, verb: &str, request: &str, shell: Shell<'_>) -> String {
+        match self.session.call(&self.node, verb, request, shell) {
+            Ok(json) => format!(r#"{{"ok":{json}}}"#),
+            Err(error) => answer(&Problem::from(error)).json,
+        }
+    }
+
     /// Hands a request to the peer at once, and returns the wait for its outcome.
     fn begin(&self, request: Request, data: Bytes) -> Result<BoxFuture<'static, Outcome>, Problem> {
         let not_started = || Problem::new("not_started", "start the peer first");
-        let node = self.node.get().cloned().ok_or_else(not_started);
+        let node = lock(&self.node).clone().ok_or_else(not_started);
         Ok(match request {
             Request::CreateWorld { path, settings } => {
                 async move { ok(create_world(&path, settings)?) }.boxed()
@@ -71,7 +87,10 @@ impl Bridge {
                 async move {
                     let node = Node::start(options.options()?).map_err(Problem::of)?;
                     let id = node.id().to_string();
-                    place.set(node).map_err(|_| bad_request("this peer was started before"))?;
+                    match &mut *lock(&place) {
+                        Some(_) => Err(bad_request("this peer was started before"))?,
+                        free => *free = Some(node),
+                    }
                     ok(id)
                 }
                 .boxed()
@@ -90,12 +109,13 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::Link => ready(ok(node?.link().map(|it| it.to_string()))).boxed(),
             Request::Ticket => ready(ok(node?.ticket().to_string())).boxed(),
-            Request::Publish { key, is_key_new } => {
-                let node = node?;
+            Request::Publish { key, is_key_new, topic } => {
+                let (node, post) = (node?, Post { topic, payload: data });
                 let call = match is_key_new {
-                    true => node.publish_with_new_key(data, key.as_bytes()),
-                    false => node.publish_with_key(data, key.as_bytes()),
+                    true => node.publish_with_new_key(post, key.as_bytes()),
+                    false => node.publish_with_key(post, key.as_bytes()),
                 };
                 let explained = move |error| Problem::of_call(&node, error, Some(key.as_bytes()));
                 call.map(|it| ok(Accepted::from(it.map_err(explained)?))).boxed()
@@ -134,6 +154,7 @@ impl Bridge {
                 node?.set_roots(roots);
                 ready(ok(())).boxed()
             }
+            Request::Owner { order } => order.begin(node).map(|it| ok(it?)).boxed(),
             Request::CallRoll => node?.call_roll().map(|it| ok(RollReport::from(&it?))).boxed(),
             Request::Recover { roll, owner_key } => {
                 let node = node?;
@@ -144,6 +165,12 @@ impl Bridge {
                 }
                 .boxed()
             }
+            Request::GameChanged { seen } => self.session.changed(seen).map(ok).boxed(),
+            Request::Suspend => node?.suspend().map(|it| ok(it.map_err(Problem::of)?)).boxed(),
+            Request::Resume => {
+                node?.resume();
+                ready(ok(())).boxed()
+            }
             Request::Leave => node?.leave().map(|left| ok(left?)).boxed(),
             Request::Stop => node?.stop().map(ok).boxed(),
             Request::Stopped => node?.stopped().map(|why| ok(why.to_string())).boxed(),
@@ -151,15 +178,19 @@ impl Bridge {
     }
 
     fn streams(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {
-        self.streams.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.streams)
     }
 }
 
 impl Drop for Bridge {
     fn drop(&mut self) {
         // Calls that are still open hold handles, which would keep the peer running.
-        drop(self.node.get().map(Node::stop));
+        drop(lock(&self.node).as_ref().map(Node::stop));
     }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn status(node: &Node) -> Outcome {

@@ -2,7 +2,7 @@
 //!
 //! The daemon's HTTP API and the packages for Python and Node.js share the JSON defined here, so a
 //! new kind of [`Item`] reaches all three at once. The packages embed a peer through
-//! [`Bridge::call`], their only native function, so a new call needs no native code in either.
+//! [`Bridge::call`] and [`Bridge::game`], their only native functions, so a new call needs no native code in either.
 //!
 //! ```
 //! use murmuration_bridge::Bridge;
@@ -17,6 +17,7 @@
 
 mod bridge;
 mod game;
+mod owner;
 mod place;
 mod problem;
 mod reader;
@@ -26,6 +27,7 @@ mod stream;
 
 pub use bridge::{Answer, Bridge};
 pub use game::{PlayersReport, RevealedReport, ShowdownCall};
+pub use owner::{certify, settings_change};
 pub use place::Place;
 pub use problem::Problem;
 pub use reader::Reader;

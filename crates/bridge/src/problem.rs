@@ -5,6 +5,7 @@ use std::time::Duration;
 use murmuration::{
     Coded, CommandError, ErrorCode, GivenUp, Node, PublishError, SnapshotError, Stopped,
 };
+use murmuration_game::GameError;
 use serde::{Deserialize, Serialize};
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -115,5 +116,11 @@ impl From<CommandError> for Problem {
 impl From<SnapshotError> for Problem {
     fn from(error: SnapshotError) -> Self {
         if let SnapshotError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
+    }
+}
+
+impl From<GameError> for Problem {
+    fn from(error: GameError) -> Self {
+        if let GameError::Stopped(stopped) = error { stopped.into() } else { Self::of(error) }
     }
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use murmuration::{
-    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, WorldFile, WorldSettings,
+    Cause, ErrorCode, HistoryId, NewRoots, Options, PeerId, Phase, Topic, WorldFile, WorldSettings,
     parse_voters,
 };
 use serde::Deserialize;
@@ -35,11 +35,13 @@ pub(crate) enum Request {
         last: Option<(Phase, Cause)>,
     },
     Ticket,
+    Link,
     Publish {
         key: String,
         /// The package has just made the key up.
         #[serde(default)]
         is_key_new: bool,
+        topic: Option<Topic>,
     },
     LookUp {
         key: String,
@@ -70,11 +72,20 @@ pub(crate) enum Request {
     SetRoots {
         roots: NewRoots,
     },
+    Owner {
+        order: crate::owner::OwnerCall,
+    },
     CallRoll,
     Recover {
         roll: RollReport,
         owner_key: PathBuf,
     },
+    /// Answers once the session should be updated again.
+    GameChanged {
+        seen: u64,
+    },
+    Suspend,
+    Resume,
     Leave,
     Stop,
     Stopped,
@@ -106,6 +117,8 @@ pub(crate) struct Start {
     #[serde(default)]
     no_port_mapping: bool,
     search_lan: Option<bool>,
+    gateway: Option<String>,
+    gateway_address: Option<String>,
     certificate: Option<String>,
     retention_bytes: Option<u64>,
     relay_bytes_per_s: Option<u64>,
@@ -138,6 +151,9 @@ impl Start {
         options.trust = self.trust.map(|it| parse("trust", &it)).transpose()?.or(options.trust);
         options.listen = self.listen.map_or(Ok(options.listen), |it| parse("listen", &it))?;
         options.advertise = self.advertise.map(|it| parse("advertise", &it)).transpose()?;
+        options.gateway = self.gateway.map(|it| parse("gateway", &it)).transpose()?;
+        options.gateway_address =
+            self.gateway_address.map(|it| parse("gateway_address", &it)).transpose()?;
         options.public_name = self.public_name;
         options.no_port_mapping = self.no_port_mapping;
         options.search_lan = self.search_lan.unwrap_or(options.search_lan);

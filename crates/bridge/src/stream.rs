@@ -4,6 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
     Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, KeyFate, Phase, Receipt, Subscription,
+    Topic,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -48,8 +49,11 @@ pub enum Item {
         timestamp: u64,
         /// The same as world time.
         time_ms: u64,
-        /// The peer that published it.
+        /// The member or client that published it.
         broadcaster: String,
+        /// Its topic, if it has one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        topic: Option<Topic>,
         /// The game's own bytes.
         payload: Payload,
     },
@@ -161,6 +165,7 @@ impl Item {
                 timestamp: event.id.timestamp.0,
                 time_ms,
                 broadcaster: event.id.broadcaster.to_string(),
+                topic: event.topic,
                 payload: Payload(event.payload),
             },
             Delivery::Presence(presence) => Self::Presence {

@@ -1,15 +1,20 @@
 //! One sealed round, as events in their final order.
 
+#[cfg(feature = "lab")]
+mod lab;
+
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::carried::{Carried, Unpacked, carried_in, unpack_carried};
 use crate::params::MAX_SEATS;
 use crate::parcel::{Item, Parcel, ParcelSet};
 use crate::proof::Proof;
-use crate::types::{Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Round, Timestamp};
+use crate::types::{
+    Event, EventId, Hash, MAX_PAYLOAD_BYTES, PeerId, Position, Post, Round, Timestamp, Topic,
+};
 use crate::vote::Memory;
 
 /// The events that one round delivered. There may be none.
@@ -26,7 +31,7 @@ pub struct Block {
     pub chain: Hash,
     #[doc(hidden)]
     pub set: Arc<ParcelSet>,
-    /// For each parcel of `set`, whether it counted or was void.
+    /// For each parcel of `set`, whether it counted or was void. Then the same for each client's event in those that did.
     #[doc(hidden)]
     pub counted: Arc<[bool]>,
     /// The certificate that sealed it. A round that the owner dictated has none.
@@ -60,28 +65,6 @@ impl From<Stored> for Block {
 }
 
 impl Block {
-    /// The same block with all its parcels void, for testing logs.
-    #[cfg(feature = "lab")]
-    pub fn voided(self) -> Self {
-        Self::assemble(
-            self.round,
-            self.after,
-            self.presence,
-            self.set,
-            vec![false; self.counted.len()],
-        )
-    }
-
-    /// A block of any events at all, for other protocols and for planted bugs. It has no parcels
-    /// behind it, so its events do not survive encoding.
-    #[cfg(feature = "lab")]
-    pub fn new(round: Round, after: Position, events: Vec<Event>) -> Self {
-        Self {
-            events: events.into(),
-            ..Self::assemble(round, after, Vec::new(), Arc::default(), Vec::new())
-        }
-    }
-
     /// Unpacks the parcels that counted and sorts their events by key, as EpTO does.
     #[doc(hidden)]
     pub fn assemble(
@@ -91,15 +74,29 @@ impl Block {
         set: Arc<ParcelSet>,
         counted: Vec<bool>,
     ) -> Self {
-        let parcels = set.parcels().iter().zip(&counted).filter(|(_, counted)| **counted);
-        let parcels: Vec<&Parcel> = parcels.map(|(parcel, _)| &**parcel).collect();
-        let mut unpacked = Vec::new();
+        let mut carried = carried_in(&counting(&set, &counted));
+        let mut verdicts = counted.iter().skip(set.parcels().len());
+        carried.retain(|_| verdicts.next() == Some(&true));
+        Self::assemble_with(round, after, presence, (set, counted), &carried)
+    }
+
+    /// The same, given the clients' events that counted.
+    pub(crate) fn assemble_with(
+        round: Round,
+        after: Position,
+        presence: Vec<(PeerId, bool)>,
+        (set, counted): (Arc<ParcelSet>, Vec<bool>),
+        carried: &[Carried],
+    ) -> Self {
+        let (parcels, mut unpacked) = (counting(&set, &counted), Vec::new());
+        unpack_carried(round, carried, &mut unpacked);
         for own in parcels.chunk_by(|a, b| a.header.name.slot == b.header.name.slot) {
             unpack(round, own, &mut unpacked);
         }
         unpacked.sort_unstable_by_key(|&(id, ..)| id);
-        let number =
-            |((id, payload, key), count)| (Event { position: after + count, id, payload }, key);
+        let number = |((id, Post { topic, payload }, key), count)| {
+            (Event { position: after + count, id, topic, payload }, key)
+        };
         let (events, keys): (Vec<_>, Vec<_>) =
             unpacked.into_iter().zip(1 + presence.len() as u64..).map(number).unzip();
         let (counted, events, keys) = (counted.into(), events.into(), keys.into());
@@ -162,6 +159,11 @@ impl Block {
         self.set.parcels().iter().map(|parcel| parcel.bytes.len()).sum()
     }
 
+    /// How many events of clients its parcels held, void ones included.
+    pub fn carried(&self) -> usize {
+        self.counted.len().saturating_sub(self.set.parcels().len())
+    }
+
     /// Its events, at consecutive positions.
     pub fn events(&self) -> &[Event] {
         &self.events
@@ -173,15 +175,25 @@ pub fn chained(base: &Hash, set: &ParcelSet) -> Hash {
     blake3::keyed_hash(base, set.hash()).into()
 }
 
+pub(crate) fn counting<'a>(set: &'a ParcelSet, counted: &[bool]) -> Vec<&'a Parcel> {
+    let parcels = set.parcels().iter().zip(counted).filter(|(_, counted)| **counted);
+    parcels.map(|(parcel, _)| &**parcel).collect()
+}
+
 /// Unpacks one publisher's parcels. Whatever ticks it claims, its keys rise in its own order.
 /// Pieces that no event ends are dropped.
-fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, Option<u64>)>) {
+pub fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<Unpacked>) {
+    let mut topic = None;
     let (mut pieces, mut fraction, mut sequence) = (Vec::new(), 0, 0);
     for parcel in parcels {
         fraction = parcel.header.fraction.max(fraction);
         for item in parcel.events() {
             let (payload, key) = match item {
-                Item::Change(()) => continue,
+                Item::Change(()) | Item::Carried(_) | Item::CarriedPiece(_) => continue,
+                Item::Topic(name) => {
+                    topic = Some(name);
+                    continue;
+                }
                 Item::Piece(piece) => {
                     pieces.push(piece);
                     continue;
@@ -194,10 +206,11 @@ fn unpack(round: Round, parcels: &[&Parcel], events: &mut Vec<(EventId, Bytes, O
                     (std::mem::take(&mut pieces).concat().into(), key)
                 }
             };
+            let topic = topic.take().and_then(|name| Topic::try_from(name).ok());
             if payload.len() <= MAX_PAYLOAD_BYTES {
                 let timestamp = Timestamp(round.0 << 8 | u64::from(fraction));
                 let id = EventId { timestamp, broadcaster: parcel.author, sequence };
-                events.push((id, payload, key));
+                events.push((id, Post { topic, payload }, key));
                 sequence += 1;
             }
         }

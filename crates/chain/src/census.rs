@@ -23,7 +23,7 @@ const SPARE_DEPARTURES: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Census {
-    liars_percent: u8,
+    pub liars_percent: u8,
     period_terms: u64,
     /// How many members had vote keys at the end of the last term.
     members: u32,

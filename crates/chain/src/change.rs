@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::params::WINDOW;
 use crate::types::codec::{pack, prefix};
 use crate::types::{
-    Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, Offer, PeerId, Position,
-    Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature, World,
+    Amendment, Certificate, ChainHash, Contact, Date, Hash, HistoryId, Identity, LedgerVersion,
+    Offer, PeerId, Position, Revocation, Roll, Round, Scheme, Signature, VoteKey, VoteSignature,
+    World,
 };
 
 /// How long a signed application can be used. Joining and leaving each take a window, so it has
@@ -48,7 +49,7 @@ impl Line {
     }
 }
 
-/// What a member can do to the roster.
+/// What a member can do to the roster. Logs hold these, so a new kind goes last, and no old one changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Let this newcomer in.
@@ -80,6 +81,29 @@ pub enum Change {
     Abdicate(Box<Abdication>),
     /// My player vouched for a log, which may have been a backup. It goes with a hello.
     Trusted,
+    /// My program knows every version of the ledger up to this one.
+    Speaks(LedgerVersion),
+    /// The owner has changed the settings.
+    Amend(Box<Amendment>),
+    /// I am a trustee, and sign what this round has proposed.
+    Endorse(Box<(Round, VoteSignature)>),
+    /// I am leaving, so the trustees of this name and the next need not wait for me.
+    Resign(Box<(Hash, VoteSignature)>),
+    /// I have clients of topics, so let the trustees [sign heads](crate::topics) for a while.
+    SignHeads,
+}
+
+impl Change {
+    /// The first version in which it does anything.
+    pub fn since(&self) -> LedgerVersion {
+        use Change::*;
+        match self {
+            Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
+            | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
+            | Speaks(_) => LedgerVersion::V0,
+            Amend(_) | Endorse(_) | Resign(_) | SignHeads => LedgerVersion::V1,
+        }
+    }
 }
 
 /// Names a council by the hash of the history that fixed it.
@@ -119,17 +143,21 @@ pub(crate) struct Work {
     publisher: Option<Slot>,
     joins: u32,
     others: u32,
+    /// The bytes of the round's parcels that hold only a trustee's signature, of all publishers.
+    pub trustees_bytes: u64,
 }
 
 impl Work {
     /// Charges for a change, and says whether it is within the budget. Publishers come one after another.
     pub fn allows(&mut self, publisher: Slot, change: &Change) -> bool {
         if self.publisher != Some(publisher) {
-            *self = Self { publisher: Some(publisher), ..Self::default() };
+            (self.publisher, self.joins, self.others) = (Some(publisher), 0, 0);
         }
         let (spent, cost) = match change {
             Change::Join(_) => (&mut self.joins, SIGNED_CHANGE_WORK),
-            Change::Renew(_) | Change::Revoke(_) => (&mut self.others, SIGNED_CHANGE_WORK),
+            Change::Renew(_) | Change::Revoke(_) | Change::Amend(_) => {
+                (&mut self.others, SIGNED_CHANGE_WORK)
+            }
             _ => (&mut self.others, 1),
         };
         *spent += cost;

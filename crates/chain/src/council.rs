@@ -6,8 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::change::Slot;
+use crate::hub_lot::HubLot;
 use crate::params::{self, MAX_SEATS};
 use crate::roster::{Member, Roster};
+use crate::signed_last::SignedLast;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
@@ -43,9 +45,14 @@ pub fn rank(seed: &Hash, member: PeerId) -> u128 {
 
 impl Council {
     /// A council of these members, who must all have vote keys.
-    pub fn new(
+    pub fn new(roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize, rollbacks: u8) -> Self {
+        Self::ordered(roster, (seed, &HubLot::default()), slots, liars, rollbacks)
+    }
+
+    /// The same, with a lot of its own for the hubs.
+    pub(crate) fn ordered(
         roster: &Roster,
-        seed: Hash,
+        (seed, hub_lot): (Hash, &HubLot),
         mut slots: Vec<Slot>,
         liars: usize,
         rollbacks: u8,
@@ -57,12 +64,17 @@ impl Council {
         let mut hubs = Vec::from_iter(0..slots.len() as u16);
         hubs.sort_by_cached_key(|&seat| {
             let Member { contact, line, .. } = *member(seat);
-            (Reverse(contact.can_be_dialled().then_some(line)), rank(&seed, contact.id))
+            let seed = hub_lot.seed_for(contact.id).unwrap_or(&seed);
+            (Reverse(contact.can_be_dialled().then_some(line)), rank(seed, contact.id))
         });
         let dialled = hubs.partition_point(|&seat| member(seat).contact.can_be_dialled());
         let relays = hubs[..dialled].iter().map(|&it| member(it));
         let relays = relays.filter(|it| it.contact.relay.is_some()).map(Member::is_strong);
-        let crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+        let mut crew_size = params::crew(slots.len(), dialled, relays.min() == Some(true));
+        if hub_lot.has_begun() && slots.len() > params::ALL_COLLECT {
+            let strong = hubs.partition_point(|&seat| member(seat).is_strong());
+            crew_size = params::hubs_beside_feeders(crew_size, strong, roster.listed());
+        }
 
         let (members, hub_ids, feeders) = Default::default();
         let mut council =
@@ -238,11 +250,12 @@ pub struct Notary {
     pub scheme: Scheme,
     /// An estimate, from the measurements in [`params`].
     pub spent_us: u64,
+    signed_last: SignedLast,
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0 }
+        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default() }
     }
 
     /// One seat's vote.
@@ -272,14 +285,22 @@ impl Notary {
     }
 
     fn verify(&mut self, council: &Council, sum: &Sum, signers: &[Signer]) -> bool {
-        self.spent_us += params::check_us(signers.len());
         let messages = Memory::ALL.map(|memory| sum.statement.message(&self.world, memory));
-        let groups = signers.chunk_by(Signer::is_like).map(|group| Cosigners {
+        let is_most = |group: &&[Signer]| 2 * group.len() > council.len().max(signers.len());
+        let most = signers.chunk_by(Signer::is_like).find(is_most);
+        let keys = most.unwrap_or_default().iter().map(|it| (it.seat, council.key(it.seat)));
+        let summed = self.signed_last.sum(self.scheme, &Vec::from_iter(keys));
+        let groups = Vec::from_iter(signers.chunk_by(Signer::is_like).map(|group| Cosigners {
             message: &messages[group[0].memory as usize],
-            keys: group.iter().map(|signer| council.key(signer.seat)).collect(),
+            keys: match &summed {
+                Some((key, _)) if is_most(&group) => vec![key],
+                _ => group.iter().map(|signer| council.key(signer.seat)).collect(),
+            },
             times: group[0].times,
-        });
-        self.scheme.verify(&sum.signature, &Vec::from_iter(groups))
+        }));
+        let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
+        self.spent_us += params::check_us(additions.sum());
+        self.scheme.verify(&sum.signature, &groups)
     }
 
     /// Whether a sum is a certificate of a term's council.

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::Census;
 use crate::change::Slot;
 use crate::council::{Council, rank};
+use crate::hub_lot::HubLot;
 use crate::params::{self, WINDOW};
 use crate::roster::Roster;
 use crate::types::{CouncilSettings, Hash, Malformed, Round, World};
@@ -37,12 +38,37 @@ pub struct Succession {
     drawn: Round,
     /// The next council, from its draw to its handover.
     pub successors: Option<Arc<Council>>,
+    #[serde(skip)]
+    pub(crate) hub_lot: HubLot,
+    /// The settings have changed since the last new seed.
+    #[serde(skip)]
+    pub(crate) is_amended: bool,
 }
 
 impl Succession {
     pub fn new(world: &World, founders: usize) -> Self {
         let (settings, census) = (world.council, Census::new(world, founders));
-        Self { settings, census, ceiling: None, drawn: Round(0), successors: None }
+        Self {
+            settings,
+            census,
+            ceiling: None,
+            drawn: Round(0),
+            successors: None,
+            hub_lot: HubLot::default(),
+            is_amended: false,
+        }
+    }
+
+    pub fn settings(&self) -> CouncilSettings {
+        self.settings
+    }
+
+    /// Has the end of this term draw a council by other settings.
+    pub(crate) fn amend(&mut self, settings: CouncilSettings) {
+        if std::mem::replace(&mut self.settings, settings) != settings {
+            self.census.liars_percent = settings.liars_percent;
+            (self.ceiling, self.successors, self.is_amended) = (None, None, true);
+        }
     }
 
     /// Takes the census of the term that `round` ends, in which so many members were `evicted`.
@@ -100,7 +126,12 @@ impl Succession {
         let slots = ranked[..seats].iter().map(|&(slot, _)| slot).collect();
         let liars = self.liars_borne(candidates, roster.voters().count());
         self.ceiling = Some(liars);
-        Arc::new(Council::new(roster, seed, slots, liars, self.settings.rollbacks_borne()))
+        self.seat(roster, seed, slots, liars)
+    }
+
+    fn seat(&self, roster: &Roster, seed: Hash, slots: Vec<Slot>, liars: usize) -> Arc<Council> {
+        let rollbacks = self.settings.rollbacks_borne();
+        Arc::new(Council::ordered(roster, (seed, &self.hub_lot), slots, liars, rollbacks))
     }
 
     /// The council of the term after `last`'s. Call this when `round` ends a term, with its `chain`.
@@ -112,7 +143,8 @@ impl Succession {
         chain: &Hash,
     ) -> Arc<Council> {
         let seats = usize::from(self.settings.seats);
-        let is_due = round.since(self.drawn) >= self.settings.epoch_rounds.into();
+        let is_due =
+            self.is_amended || round.since(self.drawn) >= self.settings.epoch_rounds.into();
         if !self.has_enough_candidates(roster) {
             // Most voters have only just joined. Whoever is left of the council sits until they are ready.
             self.successors = None;
@@ -121,19 +153,29 @@ impl Succession {
         if !self.is_by_lot(roster) {
             // Everyone sits, and the lot only picks the hubs.
             self.successors = None;
-            self.drawn = if is_due { round } else { self.drawn };
-            return self.draw(roster, if is_due { *chain } else { last.seed });
+            return if is_due {
+                self.draw_anew(roster, round, chain)
+            } else {
+                self.draw(roster, last.seed)
+            };
         }
         let sitting = self.remainder(roster, last, seats / 2);
         self.successors =
             self.successors.take().and_then(|it| self.remainder(roster, &it, seats / 2));
         let is_worn = |council: &Council| council.len() < seats - seats / WORN_AT_ONE_IN;
         if self.successors.is_none() && (is_due || sitting.as_deref().is_none_or(is_worn)) {
-            (self.successors, self.drawn) = (Some(self.draw(roster, *chain)), round);
+            self.successors = Some(self.draw_anew(roster, round, chain));
         }
         let is_warm = round.since(self.drawn) >= WARM_UP_ROUNDS;
         let successors = self.successors.take_if(|_| is_warm || sitting.is_none());
         successors.or(sitting).expect("successors are drawn when no council remains")
+    }
+
+    /// Draws with a new seed, which is the `chain` of `round`.
+    fn draw_anew(&mut self, roster: &Roster, round: Round, chain: &Hash) -> Arc<Council> {
+        (self.drawn, self.is_amended) = (round, false);
+        self.hub_lot.turn(chain);
+        self.draw(roster, *chain)
     }
 
     /// A council without those who have gone, unless only `too_few` seats are left. It bears as
@@ -146,8 +188,8 @@ impl Succession {
     ) -> Option<Arc<Council>> {
         let stays = |slot: &Slot| roster.member(*slot).is_some_and(|member| member.until.is_none());
         let slots = Vec::from_iter(council.slots().iter().copied().filter(stays));
-        let (liars, rollbacks) = (council.thresholds().liars, self.settings.rollbacks_borne());
+        let liars = council.thresholds().liars;
         let is_fit = slots.len() > too_few && slots.len() > liars;
-        is_fit.then(|| Arc::new(Council::new(roster, council.seed, slots, liars, rollbacks)))
+        is_fit.then(|| self.seat(roster, council.seed, slots, liars))
     }
 }

@@ -9,39 +9,27 @@
 //! A barred member must go on voting until it is off the roster, like any leaver: if many expired
 //! at once and lost their links at once, the rest would hold for want of them. So links go by the
 //! date of the milestone before last, which is at least two windows ago.
+//!
+//! A world that needs no certificates still honours revocations, which ban a key, and a later certificate, which
+//! lifts the ban.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::types::Barred;
 use crate::types::{
-    Certificate, Date, Hash, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity, World,
+    Certificate, Date, Hash, LedgerVersion, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity,
+    World,
 };
 
 /// How wrong a clock may be and still pass for right. A wrong time zone is within this.
 const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 
-/// Why a player is not let in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Barred {
-    /// It has no certificate.
-    #[error("this world admits only players with a certificate; ask its owner for one")]
-    Uncertified,
-    /// The certificate is for another key.
-    #[error("the certificate is another player's; ask the world's owner for one for this peer")]
-    OtherPlayer,
-    /// The owner did not sign it for this world.
-    #[error("the certificate is not from this world's owner; ask the owner for a new one")]
-    Forged,
-    /// Its time is up.
-    #[error("the certificate has expired; ask the world's owner for a new one")]
-    Expired,
-    /// The owner has revoked it.
-    #[error("the world's owner has revoked the certificate")]
-    Revoked,
-}
+/// How long members have to get certificates, once their world has come to need them.
+pub const CERTIFICATE_GRACE: Duration = Duration::from_secs(24 * 3600);
 
 /// Whom a world lets in, as of some round. Clones are cheap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,12 +39,25 @@ pub struct Gate {
     pub owner: PeerId,
     /// Without this the invite is enough, and the gate stands open.
     certified: bool,
-    round_ms: u32,
+    pub(crate) round_ms: u32,
     date: Date,
     /// The date at the milestone before last, and at the last.
     milestones: [Date; 2],
     /// Only the owner can add to this.
     revoked: Arc<BTreeMap<PeerId, Revoked>>,
+    /// Set if the world has come to need certificates since its founding.
+    #[serde(skip)]
+    pub(crate) grace: Option<Grace>,
+    /// That of the round that is being applied.
+    #[serde(skip)]
+    version: LedgerVersion,
+}
+
+/// Those who were members when certificates came to be needed, and until when they may do without.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grace {
+    players: Arc<BTreeSet<PeerId>>,
+    until: Date,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,6 +80,8 @@ impl Gate {
             date: Date(0),
             milestones: [Date(0); 2],
             revoked: Arc::default(),
+            grace: None,
+            version: LedgerVersion::V0,
         }
     }
 
@@ -87,26 +90,37 @@ impl Gate {
         self.standing(player, self.verify(player, certificate)?)
     }
 
-    /// Checks that the owner certified `player`, and says for when. `None` if no certificate is needed.
+    /// Checks that the owner certified `player`, and says for when. `None` if it did not, and need not have.
     pub fn verify(
         &self,
         player: PeerId,
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
-        match certificate {
-            _ if !self.certified => Ok(None),
-            None => Err(Barred::Uncertified),
-            Some(certificate) if certificate.player != player => Err(Barred::OtherPlayer),
-            Some(certificate) if !certificate.is_authentic(&self.world, self.owner) => {
-                Err(Barred::Forged)
-            }
-            Some(certificate) => Ok(Some(certificate.validity)),
+        let verified = certificate.map_or(Err(Barred::Uncertified), |it| self.check(player, it));
+        let is_spared = self.grace.as_ref().is_some_and(|it| it.players.contains(&player));
+        if self.certified && !is_spared { verified.map(Some) } else { Ok(verified.ok()) }
+    }
+
+    /// Checks that a certificate is the owner's, for this `player` and this world, whether or not one is needed.
+    pub fn check(&self, player: PeerId, certificate: &Certificate) -> Result<Validity, Barred> {
+        if certificate.player != player {
+            return Err(Barred::OtherPlayer);
         }
+        certificate
+            .is_authentic(&self.world, self.owner)
+            .then_some(certificate.validity)
+            .ok_or(Barred::Forged)
     }
 
     /// Whether a verified player is still welcome.
     pub fn standing(&self, player: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
         self.standing_on(self.date, player, validity)
+    }
+
+    /// Whether a client may publish, with a verified certificate or none.
+    pub fn admits_client(&self, client: PeerId, validity: Option<Validity>) -> Result<(), Barred> {
+        self.standing(client, validity)?;
+        (validity.is_some() || !self.certified).then_some(()).ok_or(Barred::Uncertified)
     }
 
     /// Whether a verified player may have a link. This lags [`Gate::standing`] by 64 to 128 rounds.
@@ -120,14 +134,13 @@ impl Gate {
         player: PeerId,
         when: Option<Validity>,
     ) -> Result<(), Barred> {
-        let Some(Validity { issued, expires }) = when.filter(|_| self.certified) else {
-            return Ok(());
-        };
-        match self.revoked.get(&player) {
-            Some(revoked) if issued <= revoked.through && revoked.since <= date => {
-                Err(Barred::Revoked)
-            }
-            _ if expires <= date => Err(Barred::Expired),
+        let voids =
+            |it: &Revoked| it.since <= date && when.is_none_or(|own| own.issued <= it.through);
+        let is_over = |it: &Grace| it.until <= date || !it.players.contains(&player);
+        match when {
+            _ if self.revoked.get(&player).is_some_and(voids) => Err(Barred::Revoked),
+            Some(own) if self.certified && own.expires <= date => Err(Barred::Expired),
+            None if self.grace.as_ref().is_some_and(is_over) => Err(Barred::Uncertified),
             _ => Ok(()),
         }
     }
@@ -136,18 +149,33 @@ impl Gate {
     /// so a clock that is far behind it is wrong, and has no say.
     #[doc(hidden)]
     pub fn is_dated_ahead(&self, issued: Date, clock: Option<Date>) -> bool {
-        let clock = clock.filter(|&it| self.certified && it + CLOCK_SLACK >= self.date);
+        let clock = clock.filter(|&it| it + CLOCK_SLACK >= self.date);
         clock.is_some_and(|it| issued > it.max(self.date) + CLOCK_SLACK)
     }
 
     /// Whether a member whose clock is as far behind as the world's date would find `issued` dated ahead.
     #[doc(hidden)]
     pub fn may_seem_ahead(&self, issued: Date) -> bool {
-        self.is_dated_ahead(issued, Some(self.date))
+        self.certified && self.is_dated_ahead(issued, Some(self.date))
     }
 
-    pub(crate) fn is_certified(&self) -> bool {
+    /// Whether players need certificates.
+    pub fn is_certified(&self) -> bool {
         self.certified
+    }
+
+    /// In version 0, a world that needs no certificates takes no notice of them, or of revocations.
+    pub(crate) fn heeds_the_owner(&self) -> bool {
+        self.certified || self.version >= LedgerVersion::V1
+    }
+
+    /// Needs certificates from `now` on, but for a while not of these `members`.
+    pub(crate) fn close(&mut self, now: Date, members: impl Iterator<Item = PeerId>) {
+        (self.certified, self.date) = (true, self.date.max(now));
+        self.grace = Some(Grace {
+            players: Arc::new(members.collect()),
+            until: self.date + CERTIFICATE_GRACE,
+        });
     }
 
     /// Checks a certificate as [`Gate::admits`] does, and takes the news of its date.
@@ -156,7 +184,7 @@ impl Gate {
         player: PeerId,
         certificate: Option<&Certificate>,
     ) -> Result<Option<Validity>, Barred> {
-        let validity = self.verify(player, certificate)?;
+        let validity = self.verify(player, certificate.filter(|_| self.heeds_the_owner()))?;
         self.standing(player, validity)?;
         self.date = validity.map_or(self.date, |validity| validity.issued.max(self.date));
         Ok(validity)
@@ -170,7 +198,7 @@ impl Gate {
     /// Returns whether the revocation is authentic and new. Only a player that `is_listed` keeps its
     /// links for a while.
     pub(crate) fn revoke(&mut self, revocation: &Revocation, is_listed: bool) -> bool {
-        let counts = self.certified
+        let counts = self.heeds_the_owner()
             && !self.has_revoked(revocation)
             && revocation.is_authentic(&self.world, self.owner);
         if counts {
@@ -182,6 +210,11 @@ impl Gate {
         counts
     }
 
+    /// Takes the version of the round that is to be applied.
+    pub(crate) fn follow(&mut self, version: LedgerVersion) {
+        self.version = version;
+    }
+
     /// Call this before a round's changes.
     pub(crate) fn pass_round(&mut self) {
         self.date = self.date + Duration::from_millis(self.round_ms.into());
@@ -191,7 +224,10 @@ impl Gate {
         self.milestones = [self.milestones[1], self.date];
         let needed =
             |revoked: &Revoked| revoked.through + MAX_CERTIFICATE_LIFE > self.milestones[0];
-        if !self.revoked.values().all(needed) {
+        if let Some(grace) = self.grace.as_mut().filter(|it| it.until <= self.milestones[0]) {
+            grace.players = Arc::default();
+        }
+        if self.certified && !self.revoked.values().all(needed) {
             Arc::make_mut(&mut self.revoked).retain(|_, revoked| needed(revoked));
         }
     }

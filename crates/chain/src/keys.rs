@@ -39,8 +39,8 @@ pub struct KeyedEvent {
 
 impl KeyedEvent {
     pub fn new(key: u64, event: &Event, block: &Block) -> Self {
-        let Event { id, position, ref payload } = *event;
-        let (payload, sequence) = (fingerprint(payload), id.sequence as u32);
+        let Event { id, position, .. } = *event;
+        let (payload, sequence) = (event.fingerprint(), id.sequence as u32);
         Self { key, payload, timestamp: id.timestamp, sequence, position, time: block.time().end }
     }
 
@@ -53,8 +53,19 @@ impl KeyedEvent {
     }
 }
 
-pub fn fingerprint(payload: &[u8]) -> [u8; 4] {
-    prefix(blake3::hash(payload).as_bytes())
+/// What an event carries of its publisher's idempotency key. Those of a run of numbered keys lie side by side.
+pub fn hash(publisher: PeerId, key: &[u8]) -> u64 {
+    let (name, number) = numbered(key).unwrap_or((key, 0));
+    let hash = u64::from_le_bytes(prefix(blake3::keyed_hash(&publisher.0, name).as_bytes()));
+    hash.wrapping_add(number)
+}
+
+/// The run and the number of a numbered key. Each number has one spelling.
+pub fn numbered(key: &[u8]) -> Option<(&[u8], u64)> {
+    let (run, digits) = str::from_utf8(key).ok()?.strip_prefix("seq.")?.split_once('.')?;
+    let number = digits.parse().ok().filter(|it: &u64| it.to_string() == digits)?;
+    let is_run = run.len() == 32 && run.bytes().all(|it| it.is_ascii_hexdigit());
+    is_run.then_some((&key[..key.len() - digits.len()], number))
 }
 
 /// For how many rounds a key is honoured.
@@ -107,9 +118,9 @@ impl RecentKeys {
         trail.map_or((&[], self.horizon), |it| (&it.events, it.horizon.max(self.horizon)))
     }
 
-    pub fn add(&mut self, block: &Block) {
+    pub fn add(&mut self, block: &Block, is_member: impl Fn(&PeerId) -> bool) {
         for (event, key) in block.events().iter().zip(block.keys.iter()) {
-            if let Some(key) = *key {
+            if let Some(key) = key.filter(|_| is_member(&event.id.broadcaster)) {
                 let trail = self.trails.entry(prefix(&event.id.broadcaster.0)).or_default();
                 Arc::make_mut(trail).events.push(KeyedEvent::new(key, event, block));
             }

@@ -4,33 +4,50 @@
 //! a set leaves open: first-in-first-out order, two versions of one parcel, rate limits and changes
 //! to the roster. Sealed rounds form a hash chain, so equal chains mean equal histories.
 
+mod accounts;
+mod amendments;
+mod clients;
+mod encoding;
+mod founding;
+mod handovers;
+mod sequel;
+#[cfg(test)]
+mod tests;
+mod topics;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::block::{Block, chained};
+pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
+pub use self::sequel::Ending;
+use crate::block::{Block, chained, counting};
+use crate::carried::carried_in;
 use crate::change::{Change, Line, Recovery, Slot, Work};
+use crate::clients::Clients;
 use crate::council::{Council, Term};
 use crate::draw::Succession;
 use crate::gate::Gate;
 use crate::keys::RecentKeys;
 use crate::numbering::Numbering;
 use crate::params::{FEEDER_FOLLOWERS, FEEDERS, QUIET_BATCH, WINDOW};
-use crate::parcel::{HELLO_INDEX, Header, Item, MAX_PARCEL_BYTES, Parcel, ParcelSet, Scope};
+use crate::parcel::{HELLO_INDEX, Header, Item, Parcel, ParcelSet, Scope};
 use crate::recovery::{Countersigned, Enacted, OWNER};
 use crate::roster::{FalseKey, Member, Roster};
 use crate::shares::Shares;
 use crate::small_councils::SmallCouncils;
 use crate::snapshots::Snapshots;
 use crate::sum::Anchor;
+use crate::topics::{SIGNING_ROUNDS, TopicChain};
+use crate::trusteeship::Trusteeship;
 use crate::types::codec::{pack, prefix};
 use crate::types::snapshot::outline;
 use crate::types::{
-    Certificate, CheckpointId, Contact, Date, Founding, Hash, HistoryId, MAX_PAYLOAD_BYTES,
-    Malformed, PeerId, Position, Round, Scheme, VoteKey, World,
+    Amendment, CheckpointId, Date, Founding, Hash, HistoryId, LedgerVersion, Malformed, PeerId,
+    Position, Round, Scheme,
 };
+use crate::version::Versions;
 
 /// Certificates expire and checkpoints are written only at multiples of this.
 const MILESTONE_ROUNDS: u64 = 2 * WINDOW;
@@ -40,13 +57,9 @@ const MAX_DISMISSED: usize = 32;
 pub(super) const MAX_CHECKPOINTS: usize = 1024;
 /// A member may say hello once in this many rounds. No rate limit or suspension stops it otherwise.
 const HELLO_ROUNDS: u64 = WINDOW / 2;
-/// A publisher's usage is its bytes of about this many recent rounds.
-pub const USAGE_ROUNDS: u64 = 32;
-/// What sponsoring a false vote key adds to a publisher's usage. By default that voids its parcels for
+/// What sponsoring a false vote key, or carrying a forged event, adds to a publisher's usage. By default that voids its parcels for
 /// 200 rounds, so a thousand liars cost each peer 6% of a core.
 const FALSE_KEY_BYTES: usize = 1 << 30;
-/// Parcels enough for the largest event, wherever in a parcel it starts.
-const MIN_PARCELS_PER_ROUND: u64 = (MAX_PAYLOAD_BYTES / 1000 + 2) as u64;
 /// A checkpoint is due after this many rounds, or this many bytes for each member. A member takes
 /// about 160 bytes of a checkpoint, so they add at most a third to the log.
 pub(crate) const CHECKPOINT_ROUNDS: u64 = 4096;
@@ -56,80 +69,16 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 /// Up to this many seats, a leaver is spared the wait for its last rounds. More would leave too often.
 const FRIENDS: usize = 8;
 
-/// The limits that a world puts on each publisher, and on all together.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Limits {
-    pub bytes_per_round: u32,
-    pub parcels_per_round: u8,
-    pub capacity_per_round: u64,
-}
-
-impl Limits {
-    pub fn of(world: &World) -> Self {
-        let bytes = u64::from(world.publisher_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        let parcels =
-            (2 * bytes / MAX_PARCEL_BYTES as u64).clamp(MIN_PARCELS_PER_ROUND, HELLO_INDEX.into());
-        let capacity = u64::from(world.capacity_bytes_per_s) * u64::from(world.round_ms) / 1000;
-        Self {
-            bytes_per_round: bytes.min(1 << 20) as u32,
-            parcels_per_round: parcels as u8,
-            capacity_per_round: capacity,
-        }
-    }
-
-    /// The usage above which a publisher's parcels are void. It leaves room for one full round.
-    pub fn usage(&self) -> u64 {
-        u64::from(self.bytes_per_round) * USAGE_ROUNDS
-            + u64::from(self.parcels_per_round) * MAX_PARCEL_BYTES as u64
-    }
-}
-
-/// Bytes published, fading by a 32nd each round.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    bytes: u32,
-    /// The low bits of the round in which `bytes` was right.
-    round: u32,
-}
-
-impl Usage {
-    /// In whole numbers, so that every machine gets the same answer.
-    pub fn at(self, round: Round) -> u64 {
-        let mut rounds = (round.0 as u32).wrapping_sub(self.round);
-        let (mut bytes, mut factor) =
-            (u64::from(self.bytes), (1u64 << 32) - (1u64 << 32) / USAGE_ROUNDS);
-        while rounds > 0 && bytes > 0 {
-            if rounds & 1 == 1 {
-                bytes = (bytes * factor) >> 32;
-            }
-            (rounds, factor) = (rounds >> 1, (factor * factor) >> 32);
-        }
-        bytes
-    }
-
-    pub fn add(&mut self, round: Round, bytes: usize) {
-        let bytes = u32::try_from(self.at(round) + bytes as u64).unwrap_or(u32::MAX);
-        *self = Self { bytes, round: round.0 as u32 };
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Account {
-    /// The sequence number that the publisher's next parcel must have.
-    pub sequence: u16,
-    pub usage: Usage,
-    /// The first round for which peers pass on a hello of its own.
-    pub next_hello: Round,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// `ledger/encoding.rs` says which fields each version stores.
+#[derive(Clone, Debug)]
 pub struct Ledger {
+    pub versions: Versions,
     pub world: Hash,
     /// Drawn at the founding.
     nonce: [u8; 16],
     pub limits: Limits,
     numbering: Numbering,
-    /// [`World::voters`].
+    /// [`World::voters`](crate::types::World::voters).
     voters: Arc<Vec<PeerId>>,
     /// The last round applied.
     pub head: Round,
@@ -140,7 +89,7 @@ pub struct Ledger {
     pub hurry_to: Round,
     /// The last round that had parcels, and room for more.
     pub heard: Round,
-    /// The bytes of all parcels ever sealed.
+    /// The bytes of all parcels ever sealed, but for those that hold only a trustee's signature.
     pub bytes: u64,
     /// `head`, `position` and `bytes` at the last checkpoint.
     pub checkpoint: (Round, Position, u64),
@@ -148,10 +97,15 @@ pub struct Ledger {
     pub gate: Gate,
     pub shares: Shares,
     pub keys: RecentKeys,
+    pub clients: Clients,
+    pub topics: TopicChain,
     pub snapshots: Snapshots,
     /// Every recovery in this history, oldest first.
     pub recoveries: Arc<Vec<Enacted>>,
     pub small_councils: Arc<SmallCouncils>,
+    pub trusteeship: Arc<Trusteeship>,
+    /// The start of the chain after the last round with an event, which is that position's checksum. From version 1.
+    pub last_event: Option<[u8; 4]>,
     accounts: Vec<Account>,
     /// The hash of all history up to `head`.
     pub chain: Hash,
@@ -162,82 +116,22 @@ pub struct Ledger {
     pub council_since: Round,
     /// The checkpoints before `head`, oldest first. The founding's stays for good.
     checkpoints: Arc<VecDeque<CheckpointId>>,
+    /// The owner's last change of the settings.
+    pub amendment: Option<Arc<Amendment>>,
     /// What the next round's chain builds on: the chain, or at a checkpoint a hash of this whole
     /// ledger. Peers whose ledgers differed would thus soon vote on different chains, and stop.
-    #[serde(skip)]
     pub base: Hash,
 }
 
 impl Ledger {
-    pub fn founded(world: &World, founders: &[(Contact, VoteKey)], seed: &Hash) -> Self {
-        let (roster, mut succession) =
-            (Roster::founded(founders, seed), Succession::new(world, founders.len()));
-        let anchor = Anchor { chain: prefix(seed), recovered: None };
-        let term = Term { anchor, council: succession.draw(&roster, *seed) };
-        let mut small_councils = SmallCouncils::default();
-        small_councils.on_council((Round(0), seed), (&term.council, true), &roster);
-        let mut ledger = Self {
-            world: world.id(),
-            nonce: prefix(seed),
-            limits: Limits::of(world),
-            numbering: if world.presence {
-                Numbering::EventsAndPresence
-            } else {
-                Numbering::Events
-            },
-            voters: Arc::new(world.voters.clone()),
-            time: 1,
-            hurry_to: Round(0),
-            heard: Round(0),
-            head: Round(0),
-            position: Position(0),
-            bytes: 0,
-            checkpoint: Default::default(),
-            roster: Arc::new(roster),
-            gate: Gate::new(world),
-            shares: Shares::default(),
-            keys: RecentKeys::new(world),
-            snapshots: Snapshots::default(),
-            recoveries: Arc::default(),
-            small_councils: Arc::new(small_councils),
-            accounts: vec![Account::default(); founders.len()],
-            chain: *seed,
-            terms: [term.clone(), term],
-            succession,
-            council_since: Round(0),
-            checkpoints: Arc::default(),
-            base: Hash::default(),
-        };
-        ledger.base = ledger.fingerprint();
-        ledger
-    }
-
-    /// A new world whose one founder has this certificate, which gives the world its first date.
-    pub fn certified(mut self, founder: Option<&Certificate>) -> Self {
-        if let Some(certificate) = founder {
-            Arc::make_mut(&mut self.roster).certify(&mut self.gate, Slot(0), certificate);
-            self.base = self.fingerprint();
-        }
-        self
-    }
-
-    /// A new world whose founders have already declared these lines, as in one that has long run.
-    #[cfg(feature = "lab")]
-    pub fn with_lines(mut self, lines: impl Iterator<Item = Line>) -> Self {
-        let roster = Arc::make_mut(&mut self.roster);
-        (0..).zip(lines).for_each(|(slot, line)| roster.set_line(Slot(slot), line));
-        let council = self.succession.draw(roster, self.chain);
-        self.terms.iter_mut().for_each(|term| term.council = council.clone());
-        self.base = self.fingerprint();
-        self
-    }
-
     /// Checks a decoded ledger far enough that using it cannot panic, and indexes it.
     pub fn validated(mut self) -> Result<Self, Malformed> {
         Arc::make_mut(&mut self.roster).index()?;
         self.index_councils()?;
         let sound = self.head.0.max(self.position.0 >> 16).max(self.bytes >> 20) < 1 << 40
+            && self.amendment.iter().all(|it| it.is_authentic(&self.world, self.gate.owner))
             && self.checkpoints.len() <= MAX_CHECKPOINTS
+            && self.trusteeship.is_sound()
             && self.is_checkpoint();
         self.base = self.fingerprint();
         sound.then_some(self).ok_or(Malformed)
@@ -257,6 +151,11 @@ impl Ledger {
     /// When the owner last recovered the world.
     fn recovered(&self) -> Option<Date> {
         self.last_recovery().map(|last| Date(last.terms.history.0))
+    }
+
+    /// The version whose rules made this ledger, or are applying a round to it. [`Versions::of`] gives an open round's.
+    pub fn version(&self) -> LedgerVersion {
+        self.versions.current()
     }
 
     /// The history that it is in.
@@ -302,6 +201,13 @@ impl Ledger {
         self.checkpoint.0 == self.head
     }
 
+    /// Whether it shows that a past round was no checkpoint. A full list may have been thinned out.
+    pub fn had_no_checkpoint_at(&self, round: Round) -> bool {
+        round <= self.head
+            && self.checkpoints.len() < MAX_CHECKPOINTS
+            && self.checkpoints().all(|it| it.round != round)
+    }
+
     /// The checkpoints that it remembers, oldest first. There is always one.
     pub fn checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> + Clone {
         self.checkpoints.iter().copied().chain(self.own_id())
@@ -340,8 +246,11 @@ impl Ledger {
     /// a new council leaves the rest of the trees as they are.
     pub fn may_follow_feeders(&self, member: PeerId) -> bool {
         let places = (FEEDER_FOLLOWERS * FEEDERS) as u64;
+        // In so small a world all the strong lines may be hubs and feeders.
+        let has_room_for_all = self.roster.listed() as u64 <= places / 2;
         self.roster.find(member).is_some_and(|(_, it)| {
-            it.line == Line::Strong && it.lot() / (u64::MAX / self.roster.listed() as u64) < places
+            (it.line == Line::Strong || has_room_for_all)
+                && it.lot() / (u64::MAX / self.roster.listed() as u64) < places
         })
     }
 
@@ -430,6 +339,12 @@ impl Ledger {
             }
             checkpoints.push_back(id);
         }
+        self.versions.begin(round);
+        self.gate.follow(self.version());
+        #[cfg(feature = "lab")]
+        if self.version() == LedgerVersion::NEXT {
+            self.numbering = Numbering::EventsAndPresence;
+        }
         if round >= self.hurry_to {
             self.gate.pass_round();
         }
@@ -443,20 +358,32 @@ impl Ledger {
         let presence =
             if self.numbering.has_presence() { self.roster.announce(round) } else { Vec::new() };
         let mut work = Work::default();
-        let counted =
+        let mut counted: Vec<bool> =
             set.parcels().iter().map(|it| self.count(round, it, scheme, &mut work)).collect();
+        let mut carried = carried_in(&counting(&set, &counted));
+        counted.extend(self.judge(&carried));
+        let mut verdicts = counted[set.parcels().len()..].iter();
+        carried.retain(|_| verdicts.next() == Some(&true));
         self.shares.settle(round, &set, self.limits.capacity_per_round);
-        let mut block = Block::assemble(round, after, presence, set.clone(), counted);
-        block.skips = skips;
+        let mut block =
+            Block::assemble_with(round, after, presence, (set.clone(), counted), &carried);
+        (block.skips, block.chain) = (skips, self.chain);
+        self.index_topics(&block);
         (self.head, self.time) = (round, block.time().end);
         self.heard = if set.is_empty_or_full() { self.heard } else { round };
-        self.keys.add(&block);
+        self.remember_keys(&block, &carried);
         self.position = block.through();
+        if self.position > after && self.version() >= LedgerVersion::V1 {
+            self.last_event = self.chain.first_chunk().copied();
+        }
         self.bytes += set.parcels().iter().map(|parcel| parcel.bytes.len() as u64).sum::<u64>();
+        self.bytes -= work.trustees_bytes;
         self.snapshots.count(&self.terms[0].council, round, self.position);
 
-        if is_milestone(round) && self.gate.is_certified() {
+        if is_milestone(round) && self.gate.heeds_the_owner() {
             self.gate.pass_milestone();
+        }
+        if is_milestone(round) && self.gate.is_certified() {
             Arc::make_mut(&mut self.roster).dismiss_barred(&self.gate, round);
         }
         if self.roster.is_untidy(round) {
@@ -469,7 +396,6 @@ impl Ledger {
             self.pass_milestone();
         }
         self.base = if self.is_checkpoint() { self.fingerprint() } else { self.chain };
-        block.chain = self.chain;
         block
     }
 
@@ -500,12 +426,16 @@ impl Ledger {
         roster.dismiss_all(round, goes);
         self.succession.forget_evictions(roster);
         Arc::make_mut(&mut self.small_councils).on_recovery();
+        self.seat_trustee_of(&recovery);
         self.index_councils().expect("every seat still has a vote key");
         Arc::make_mut(&mut self.recoveries).push(Enacted { recovery, dismissed });
     }
 
     /// Evicts the silent, and fixes the council of the term after next.
     fn end_term(&mut self) {
+        if self.version() >= LedgerVersion::V1 {
+            self.succession.hub_lot.begin(self.terms[1].council.seed);
+        }
         // Nobody could answer an accusation in the rounds that a recovery declared empty.
         let could_answer = self.last_recovery().is_none_or(|it| it.through() < self.head);
         // Nor in those that clocks jumped over.
@@ -526,6 +456,9 @@ impl Ledger {
         self.terms.rotate_left(1);
         let anchor = Anchor { chain: prefix(&self.chain), recovered: self.recovered() };
         self.terms[1] = Term { anchor, council };
+        self.propose_to_trustees();
+        let councils = self.terms.iter().map(|it| &it.council).chain(&self.succession.successors);
+        self.versions.end_term(self.head, &self.roster, councils);
     }
 
     /// Whether a sealed parcel's events count. One that follows a missing parcel, repeats a sequence
@@ -542,7 +475,10 @@ impl Ledger {
             self.account_mut(slot).next_hello = round + HELLO_ROUNDS;
             self.note_trust(parcel);
         }
-        if !name.is_ordinary() || self.shares.is_suspended(slot, round) {
+        if !name.is_ordinary()
+            || self.shares.is_suspended(slot, round)
+            || self.names_topic_too_soon(parcel)
+        {
             return false;
         }
         let limit = self.limits.usage();
@@ -554,6 +490,13 @@ impl Ledger {
         account.sequence = account.sequence.wrapping_add(1);
         for item in parcel.items() {
             match item {
+                // A peer that has yet to be updated cannot read it.
+                Item::Change(change) if change.since() > self.version() => {}
+                Item::Change(Change::Speaks(newest)) => self.versions.note(slot, newest),
+                Item::Change(Change::SignHeads) => {
+                    self.topics.signed_until = round + SIGNING_ROUNDS
+                }
+                Item::Change(Change::Endorse(it)) => self.endorse(parcel, *it, scheme, work),
                 Item::Change(Change::Snapshot(report)) => {
                     self.snapshots.report(parcel.author, report)
                 }
@@ -566,7 +509,8 @@ impl Ledger {
                         return false;
                     }
                 }
-                Item::Event(..) | Item::Piece(_) => {}
+                Item::Event(..) | Item::Piece(_) | Item::Topic(_) => {}
+                Item::Carried(_) | Item::CarriedPiece(_) => {}
             }
         }
         true
@@ -614,13 +558,24 @@ impl Ledger {
         {
             return Ok(());
         }
+        if let Change::Amend(amendment) = change {
+            self.amend(amendment);
+        }
         let (rules, when) = ((&self.world, &mut self.gate, scheme), (round, &self.chain));
         if let Some(new) = Arc::make_mut(&mut self.roster).apply(rules, when, author, change)? {
             *self.account_mut(new) = Account::default();
             self.shares.forget(new);
+            self.versions.note(new, LedgerVersion::V0);
         }
         if let (Change::Abdicate(abdication), Some(member)) = (change, self.roster.member(author)) {
             Arc::make_mut(&mut self.small_councils).on_abdication(member.contact.id, **abdication);
+        }
+        if let (Change::Resign(word), Some(member)) = (change, self.roster.member(author)) {
+            Arc::make_mut(&mut self.trusteeship).on_resignation(
+                (&self.world, scheme),
+                member,
+                **word,
+            )?;
         }
         // Members with no vote are outside the bound on liars, so they must not move the clock.
         if matches!(change, Change::LeaveSoon) && self.roster.has_vote_key(author) {
@@ -631,7 +586,8 @@ impl Ledger {
 
     fn pass_milestone(&mut self) {
         self.keys.trim(self.time, self.roster.staying());
-        let due = CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64;
+        let due =
+            CHECKPOINT_BYTES_PER_MEMBER * self.roster.staying() as u64 + 3 * self.clients.bytes();
         if self.head.since(self.checkpoint.0) >= CHECKPOINT_ROUNDS
             || self.bytes.saturating_sub(self.checkpoint.2) >= due.max(MIN_CHECKPOINT_BYTES)
         {

@@ -8,10 +8,14 @@
 //! |---|---|
 //! | [`verifier`], [`proof`] | The check of a round from anyone, and what *sealed* means |
 //! | [`ledger`], [`block`] | The one function that applies a sealed set, and the order of its events |
+//! | [`version`] | Which release's rules a round follows, and when a world moves on to the next |
 //! | [`council`], [`draw`], [`sum`] | Who votes, and the check of what they have signed |
+//! | [`descent`], [`handover`], [`trusteeship`], [`archive`] | The proof of the way from an old ticket to the present checkpoints |
 //! | [`roster`], [`change`], [`gate`] | Who is a member |
 //! | [`recovery`], [`histories`] | What the owner can overrule |
 //! | [`parcel`] | Signed events |
+//! | [`client_event`], [`clients`] | The events of those who are not members, and how each counts once |
+//! | [`topics`] | The proof that a client has every event of some topics |
 //! | [`params`] | The numbers that follow from a world's size |
 //! | [`types`], [`vote`] | Plain values; the rules of the vote |
 
@@ -21,13 +25,20 @@
     reason = "much is public only for the core, and is named by its type's comment"
 )]
 
+pub mod archive;
 pub mod block;
+mod carried;
 mod census;
 pub mod change;
+pub mod client_event;
+pub mod clients;
 pub mod council;
+pub mod descent;
 pub mod draw;
 pub mod gate;
+pub mod handover;
 pub mod histories;
+mod hub_lot;
 pub mod keys;
 #[cfg(feature = "lab")]
 mod lab;
@@ -41,9 +52,13 @@ pub mod proof;
 pub mod recovery;
 pub mod roster;
 pub mod shares;
+mod signed_last;
 pub mod small_councils;
 pub mod snapshots;
 pub mod sum;
+pub mod topics;
+pub mod trusteeship;
 pub mod types;
 pub mod verifier;
+pub mod version;
 pub mod vote;

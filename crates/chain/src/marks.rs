@@ -2,27 +2,13 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-
 use crate::ledger::{CHECKPOINT_ROUNDS, Ledger, MAX_CHECKPOINTS};
 use crate::params::WINDOW;
-use crate::types::codec::text_form;
-use crate::types::{Hash, Round};
+pub use crate::types::Mark;
+use crate::types::Round;
 
 /// Enough to reach back past the last checkpoint.
 const REMEMBERED: usize = (CHECKPOINT_ROUNDS / WINDOW) as usize + 8;
-
-/// The hash of a history up to the end of a term. At a checkpoint it is the checkpoint's own. One that is
-/// read from a log, or is in a ticket, can be of any round, and is always that round's chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// The last round that it covers.
-    pub round: Round,
-    /// What the next round's chain builds on.
-    pub hash: Hash,
-}
-
-text_form!(Mark, "mark");
 
 impl Mark {
     /// The mark of a ledger's head, if that ends a term.

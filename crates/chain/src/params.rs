@@ -17,7 +17,7 @@ pub const PROOFS_ASKED: u64 = u16::BITS as u64;
 /// While it is also replaying, it fetches the sets of this many rounds at a time.
 pub const FOLLOW_ROUNDS: u64 = 12;
 
-/// IP, UDP and QUIC headers, the tag, and a share of the acknowledgements (journal 41).
+/// What the transport adds to a datagram is reckoned as this. It is 55 bytes over IPv4, and 75 over IPv6.
 pub const PACKET_OVERHEAD_BYTES: usize = 66;
 
 /// How many members a peer keeps links to, drawn from the whole world.
@@ -173,6 +173,9 @@ pub fn cutoff(round: Duration) -> Duration {
     round * 3 / 25
 }
 
+/// Under half of what a hub serves among 10,000 members, since one of a few strong lines is likely to relay too.
+const MEMBERS_PER_SCARCE_HUB: usize = 48;
+
 /// How many seeds liars may try for the draw in a year. Each costs them a hash for every liar.
 pub const SEEDS_TRIED: f64 = (1u128 << 80) as f64;
 /// The most that the chance may be of any of those seating more liars than the council bears.
@@ -182,6 +185,9 @@ pub const DRAW_RISK: f64 = 1e-6;
 /// busy Xeon, from the test `print_how_long_signatures_take` in `types/bls.rs`.
 pub(crate) const SIGN_US: u64 = 185;
 pub(crate) const ADD_US: u64 = 20;
+
+/// What a publisher's signature takes to check in a batch. Alone it takes about twice that.
+pub const SIGNATURE_US: u64 = 27;
 
 /// The time to check a sum: 1.13 ms for one signer and 3.04 ms for 1,201.
 pub(crate) fn check_us(signers: usize) -> u64 {
@@ -202,6 +208,14 @@ pub fn crew(seats: usize, dialled: usize, relays_are_strong: bool) -> usize {
         true => dialled.max(seats.div_ceil(SEATS_PER_HOME_HUB)),
         false => hubs(seats),
     }
+}
+
+/// How many of a large council's usual `hubs` serve, if only so many seats are `strong`. A third of those are left to
+/// feed the trees, unless each hub would then have too many of the `members` to serve.
+pub fn hubs_beside_feeders(hubs: usize, strong: usize, members: usize) -> usize {
+    let spared = strong - strong.div_ceil(3);
+    let are_enough = spared >= LEAST_HUBS.max(members.div_ceil(MEMBERS_PER_SCARCE_HUB));
+    if are_enough { hubs.min(spared) } else { hubs }
 }
 
 /// The chance of each number of `marked` members, from none up, among `seats` drawn from `members`.

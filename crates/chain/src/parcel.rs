@@ -114,31 +114,42 @@ pub enum Item<'a, C = Change> {
     Piece(&'a [u8]),
     /// A change to the roster.
     Change(C),
+    /// The topic of the event that ends next.
+    Topic(&'a [u8]),
+    /// A [client's event](crate::client_event), or the last piece of one.
+    Carried(&'a [u8]),
+    /// A piece of one that goes on in the next parcel.
+    CarriedPiece(&'a [u8]),
 }
+
+/// The last three kinds of item are written like changes that begin with these bytes, as no [`Change`] does.
+const TOPIC: u8 = 120;
+const CARRIED: u8 = 121;
+const CARRIED_PIECE: u8 = 122;
 
 impl<'a> Item<'a> {
     /// Appends the item to the contents of a parcel.
     pub fn write(&self, out: &mut Vec<u8>) {
         let packed;
-        let (kind, bytes) = match self {
-            Self::Event(payload, key) => (u64::from(key.is_some()), *payload),
-            Self::Piece(payload) => (2, *payload),
-            Self::Change(change) => {
+        let (kind, tag, bytes) = match *self {
+            Self::Event(payload, key) => (u64::from(key.is_some()), None, payload),
+            Self::Piece(payload) => (2, None, payload),
+            Self::Change(ref change) => {
                 packed = pack(change);
-                (3, &packed[..])
+                (3, None, &packed[..])
             }
+            Self::Topic(name) => (3, Some(TOPIC), name),
+            Self::Carried(last) => (3, Some(CARRIED), last),
+            Self::CarriedPiece(piece) => (3, Some(CARRIED_PIECE), piece),
         };
-        put_number(out, (bytes.len() as u64) << 2 | kind);
+        put_number(out, (bytes.len() as u64 + u64::from(tag.is_some())) << 2 | kind);
+        out.extend(tag);
         out.extend_from_slice(bytes);
         match self {
             Self::Event(_, Some(key)) => out.extend_from_slice(&key.to_le_bytes()),
             Self::Event(_, None) => out.extend((bytes.len()..LEAST_EVENT_BYTES).map(|_| 0)),
             _ => {}
         }
-    }
-
-    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
-        Self::read_with(input, unpack)
     }
 }
 
@@ -156,7 +167,12 @@ impl<'a, C> Item<'a, C> {
             }
             1 => Self::Event(bytes, Some(u64::from_le_bytes(input.array()?))),
             2 => Self::Piece(bytes),
-            _ => Self::Change(change(bytes)?),
+            _ => match bytes {
+                [TOPIC, name @ ..] => Self::Topic(name),
+                [CARRIED, last @ ..] => Self::Carried(last),
+                [CARRIED_PIECE, piece @ ..] => Self::CarriedPiece(piece),
+                _ => Self::Change(change(bytes)?),
+            },
         })
     }
 }
@@ -229,7 +245,7 @@ impl Parcel {
         let mut input = Reader(&bytes[..bytes.len() - SIGNATURE_BYTES]);
         let header = Header::read(&mut input)?;
         while !input.0.is_empty() {
-            Item::read(&mut input)?;
+            Item::read_with(&mut input, Ok)?;
         }
         Ok(Self { header, hash: blake3::hash(&bytes).into(), bytes, author })
     }
@@ -252,10 +268,19 @@ impl Parcel {
         (self.author, statement(world, body), Signature([halves[0], halves[1]]))
     }
 
-    /// What it carries.
+    /// What it carries, but for changes that this release cannot read. A later one may seal such a parcel.
     pub fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let mut input = self.contents();
-        std::iter::from_fn(move || Item::read(&mut input).ok())
+        std::iter::from_fn(move || Item::read_with(&mut input, Ok).ok()).filter_map(|item| {
+            match item {
+                Item::Event(payload, key) => Some(Item::Event(payload, key)),
+                Item::Piece(piece) => Some(Item::Piece(piece)),
+                Item::Change(bytes) => unpack(bytes).ok().map(Item::Change),
+                Item::Topic(name) => Some(Item::Topic(name)),
+                Item::Carried(last) => Some(Item::Carried(last)),
+                Item::CarriedPiece(piece) => Some(Item::CarriedPiece(piece)),
+            }
+        })
     }
 
     /// The same, without decoding the changes, of which a liar can pack hundreds into one parcel.
@@ -273,7 +298,8 @@ impl Parcel {
 
     #[doc(hidden)]
     pub fn event_count(&self) -> u64 {
-        self.events().filter(|item| matches!(item, Item::Event(..))).count() as u64
+        self.events().filter(|item| matches!(item, Item::Event(..) | Item::Carried(_))).count()
+            as u64
     }
 
     /// Tells two parcels of one name apart, but for one `salt` in 2³².

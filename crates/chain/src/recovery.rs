@@ -18,7 +18,7 @@ use crate::change::{Application, Change, Recovery, Slot};
 use crate::parcel::{Header, Item, Parcel, ParcelId, ParcelSet};
 use crate::roster::dismissed_from;
 use crate::types::codec::text_form;
-use crate::types::{Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
+use crate::types::{Amendment, Branch, Contact, Hash, Identity, PeerId, Revocation, Round};
 
 /// The slot of a recovery's parcel. No member ever has it.
 pub(crate) const OWNER: Slot = Slot(u32::MAX);
@@ -30,6 +30,8 @@ pub enum OwnerCommand {
     Revoke(Revocation),
     /// The world goes on without its missing members.
     Recovery(Recovery),
+    /// The settings change.
+    Amend(Amendment),
 }
 
 text_form!(OwnerCommand, "command");
@@ -40,9 +42,9 @@ pub enum Rejected {
     /// The signature is wrong.
     #[error("this is not signed by this world's owner; check the owner's key and the world file")]
     Forged,
-    /// There is nothing to revoke.
-    #[error("this world does not use certificates, so none can be revoked")]
-    NoCertificates,
+    /// The world cannot have these settings next.
+    #[error("{0}")]
+    BadSettings(&'static str),
     /// The peer cannot publish.
     #[error("this peer is not live; use another, or try again when it is")]
     NotLive,

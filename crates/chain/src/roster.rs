@@ -431,7 +431,8 @@ impl Roster {
                 }
             }
             Change::Recovery(_) | Change::Hello(_) | Change::Snapshot(_) | Change::Abdicate(_) => {}
-            Change::Trusted => {}
+            Change::Trusted | Change::Speaks(_) | Change::Amend(_) => {}
+            Change::Endorse(_) | Change::Resign(_) | Change::SignHeads => {}
             Change::Accuse(accused) => self.accuse(author, *accused, round),
             Change::Line(line) => self.set_line(author, *line),
             Change::Move(addr, relay) => {
@@ -544,6 +545,11 @@ impl Roster {
             (member.contact.id, member.is_announced)
         };
         changed.into_iter().map(announce).collect()
+    }
+
+    /// Has the next round announce a member as if it had just joined.
+    pub(crate) fn announce_anew(&mut self, slot: Slot) {
+        self.member_mut(slot).into_iter().for_each(|member| member.is_announced = false);
     }
 
     /// Whether [`Roster::tidy`] has anything to do after `round`.

@@ -9,12 +9,10 @@ use bytes::Bytes;
 use crate::council::Notary;
 use crate::ledger::Ledger;
 use crate::memo::Shared;
+use crate::params::SIGNATURE_US;
 use crate::parcel::ParcelSet;
 use crate::proof::{Proof, Sealed, Unproved};
 use crate::sum::Sum;
-
-/// What a parcel's signature takes to check in a batch.
-const SIGNATURE_US: u64 = 27;
 
 /// Checks the rounds of one world, one after another.
 #[derive(Default)]

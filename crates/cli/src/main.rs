@@ -14,7 +14,8 @@ use murmuration::Node;
 use murmuration_cli::{Daemon, RunArgs};
 
 use crate::commands::{
-    Output, doctor, friends, id, log, lookup, plan, publish, repair, roots, status, tail, world,
+    Output, doctor, friends, id, log, lookup, migrate, plan, publish, repair, roots, status, tail,
+    world,
 };
 
 /// Delivers every event to every peer in one identical order, with no leader
@@ -69,6 +70,8 @@ enum Command {
     Plan(plan::Args),
     /// Drop from a stopped peer what the owner's recovery gave up, so that it can join again
     Repair(repair::Args),
+    /// Carry a data directory of log format 3, 5 or 6 into a world of today
+    Migrate(migrate::Args),
     /// Check a stopped peer's log
     #[command(subcommand)]
     Log(log::Command),
@@ -117,6 +120,7 @@ async fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Doctor(args) => args.run(output).await,
         Command::Plan(args) => args.run(output),
         Command::Repair(args) => args.run(output),
+        Command::Migrate(args) => args.run(output),
         Command::Log(command) => command.run(output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

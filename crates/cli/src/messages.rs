@@ -16,6 +16,9 @@ pub const MAX_BATCH_EVENTS: usize = 1000;
 pub struct Publication {
     /// The game's own bytes.
     pub payload: Payload,
+    /// Its topic.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topic: Option<murmuration::Topic>,
     /// Makes it safe to send this event again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
@@ -102,6 +105,9 @@ pub struct Report {
     pub place: Place,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: u64,
+    /// The version of the world's rules.
+    #[serde(default)]
+    pub ledger_version: u16,
     /// The last position that stands, if a recovery has given up the end of its log.
     pub stands_through: Option<u64>,
     /// A stream can start after this position, or any later one, without a `lost` gap.

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use axum::http::HeaderValue;
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum, value_parser};
-use murmuration::{CheckpointId, NamedContact, Options, WorldFile};
+use murmuration::{Address, CheckpointId, NamedContact, Options, WorldFile};
 
 /// What `--relay` carries at most, unless it is told: 100 Mbit/s.
 const RELAY_BYTES_PER_S: u64 = 12_500_000;
@@ -104,6 +104,24 @@ pub struct PeerArgs {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub retention_mib: u32,
 
+    /// Serve clients, such as browsers, that have a link [default: only for `host`]
+    #[arg(long, value_name = "BOOL", env = "MURMURATION_GATEWAY", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = "Clients")]
+    pub gateway: Option<bool>,
+
+    /// The UDP and TCP address for clients, which implies --gateway [default: that of --listen, with a free port that is kept]
+    #[arg(long, value_name = "ADDR", env = "MURMURATION_GATEWAY_LISTEN", help_heading = "Clients")]
+    pub gateway_listen: Option<SocketAddr>,
+
+    /// What clients should dial, which implies --gateway: HOST:PORT if a router forwards that, or a proxy's `wss://` URL
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        env = "MURMURATION_GATEWAY_ADVERTISE",
+        help_heading = "Clients"
+    )]
+    pub gateway_advertise: Option<Address>,
+
     /// The TCP address of the HTTP API; port 0 picks a free one, written to DIR/addresses.json
     #[arg(long, value_name = "ADDR", env = "MURMURATION_API", default_value = "127.0.0.1:7701")]
     #[arg(help_heading = "API")]
@@ -174,6 +192,10 @@ impl PeerArgs {
             "--relay-mbit-s limits a relay; add --relay, or leave it out"
         );
         options.relay_bytes_per_s = chosen.or(usual);
+        let is_implied = self.gateway_listen.is_some() || self.gateway_advertise.is_some();
+        let addr = self.gateway_listen.unwrap_or((self.listen.ip(), 0).into());
+        options.gateway = self.gateway.unwrap_or(is_implied).then_some(addr);
+        options.gateway_address = self.gateway_advertise.clone();
         options.trust_folder = self.trust_folder;
         options.counter_file = self.counter_file.clone();
         options.upload_limit = self.upload_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125);

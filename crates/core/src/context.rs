@@ -10,14 +10,17 @@ use crate::net::rate_limit::RateLimits;
 use crate::order::timing::Timing;
 use crate::params::IDLE_HEARTBEAT_ROUNDS;
 use crate::store::record::Record;
-use crate::types::{Identity, PeerId, Ticket, Time, World};
+use crate::types::{Identity, LedgerVersion, PeerId, Ticket, Time, World};
 
 /// How often one peer may have a small message answered. Honest peers stay far below it.
 pub(crate) const REPLY_COST: Duration = Duration::from_millis(10);
 
 /// The peer lends this to one part at a time. All draw from `net.rng`, so the order of calls decides a run.
 pub(crate) struct Context {
+    /// As it was founded. The ledger has the settings that stand.
     pub world: World,
+    /// The last version of the ledger that this peer knows.
+    pub newest: LedgerVersion,
     pub identity: Identity,
     pub me: PeerId,
     pub shared: Shared,
@@ -53,6 +56,7 @@ impl Context {
             ticks: Ticks { next: now, last: now, next_upkeep: now, busy_until: now },
             progress: Progress { started: now, last: now, advanced: None },
             tickets: 0,
+            newest: LedgerVersion::NEWEST,
             world,
             identity,
             shared,

@@ -19,13 +19,14 @@
 //! 1. *Upon a call to [`Peer::broadcast`],* refuse it unless this peer is live and within its share of
 //!    the world's capacity (`publish/admission.rs`). By the round's end, sign what waits as a *parcel*
 //!    that names the round (`publish/publisher.rs`).
-//! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again if none admits it by
+//! 2. *Upon signing a parcel,* hand it to the five nearest *hubs*, and stamp it again unless two admit it by
 //!    the round's *cutoff* (`gossip/ingress.rs`). Hubs pass it to the *feeders* of the trees, and start
 //!    its gossip. With no hubs to rely on, push it as a *ball*, with 0.7 copies for each member (`gossip/push.rs`).
 //! 3. *Upon a new parcel of an open round,* check its signature and put it in the round's pool. Push it
 //!    to this peer's children (`gossip/tree.rs`), and onward if it has copies left. Announce its name to
 //!    a few listeners (`spread/parcels.rs`).
 //! 4. *Upon hearing the name of a parcel that is lacking,* ask for it, unless the parent may yet push it (`gossip/pool.rs`).
+//!    Ask the parent again for any *batch* whose number is missing (`gossip/batches.rs`).
 //!
 //! **The council seals each round.** Rules 5 to 8 are for its seats. A seat syncs each prevote and
 //! precommit to its log before it sends it. Hubs add the votes up (`council/exchange.rs`).
@@ -35,8 +36,8 @@
 //!    vote. This is attempt 0, which has no proposer (`order/round.rs`).
 //! 6. *Upon a certificate of prevotes,* unless past its attempt, lock on that set and precommit it (`chain/vote.rs`).
 //!    If that may be a draft, first get the set, and sync it with the vote.
-//! 7. *Upon waiting too long,* sign a timeout (`council/seat.rs`). A certificate of timeouts opens the
-//!    next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
+//! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
+//!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
 //! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
@@ -60,7 +61,7 @@
 //!     council of the term after next, from the members that have said that they can vote
 //!     (`chain/draw.rs`). No timeout ever replaces a council.
 //! 15. *Upon falling behind,* replay rounds from anyone's log, and check each proof (`sync/catchup.rs`). If
-//!     nobody retains them, skip to a checkpoint that one of its [`Roots`] names (`sync/trust.rs`) and
+//!     nobody retains them, skip to a checkpoint that its [`Roots`] vouch for (`sync/rule.rs`) and
 //!     report a lost [`Gap`]. With no root, wait and say so. A newcomer first has its witnesses confirm
 //!     what small councils have sealed.
 //! 16. *Upon starting again,* publish a nonce, and publish no event before the *fence* that it sets. Vote
@@ -104,7 +105,7 @@
 //! |---|---|
 //! | `peer` | [`Peer`], which routes each input to the parts below |
 //! | `publish`, `voting` | This peer's own events; its work as a seat and as a hub |
-//! | `spread`, `restart`, `recoveries`, `snapshots` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots |
+//! | `spread`, `restart`, `recoveries`, `snapshots`, `heads` | Parcels and proofs on their way; doubts of its own log; the owner's commands; the game's snapshots; signing for clients of topics |
 //! | `members`, `sync` | Its links and its place on the roster; catching up, and serving those who do |
 //! | `replica` | Its ledger, window and clock |
 //! | `context` | What every part is lent: the network, the log and the alarm |
@@ -125,6 +126,7 @@
 mod context;
 mod council;
 mod gossip;
+mod heads;
 mod io;
 mod members;
 mod net;
@@ -155,13 +157,16 @@ use murmuration_chain::{self as chain, types};
 
 pub use chain::block::Block;
 pub use chain::change::Recovery;
-pub use chain::gate::{Barred, Gate};
+pub use chain::client_event::{self, ClientEvent, Void};
+pub use chain::gate::{Barred, CERTIFICATE_GRACE, Gate};
 pub use chain::histories::{Histories, Lineage};
+pub use chain::ledger::Ending;
 pub use chain::marks::Mark;
 #[cfg(feature = "lab")]
 pub use chain::memo::Shared;
 pub use chain::params;
 pub use chain::recovery::{OwnerCommand, Rejected};
+pub use chain::topics;
 pub use council::watermark::Watermark;
 pub use io::output::{Output, Read};
 #[cfg(feature = "lab")]
@@ -170,6 +175,7 @@ pub use peer::Peer;
 pub use peer::config::{Config, RecoverError};
 #[cfg(feature = "lab")]
 pub use peer::lab::{Bearings, Founder};
+pub use peer::tentative::Tentative;
 pub use store::holes::may_drop;
 pub use store::record::{Checkpoint, DecodeError, Note, Record};
 pub use store::rewind::rewind;
@@ -177,10 +183,11 @@ pub use sync::trust::Roots;
 #[cfg(feature = "lab")]
 pub use types::Scheme;
 pub use types::{
-    Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity, KeyFate, LinkStatus,
-    LogIndex, MAX_CERTIFICATE_LIFE, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
-    MAX_SNAPSHOTS, Manifest, Offer, ParseError, PeerId, Phase, Position, Receipt, Refused,
-    Revocation, Roll, Round, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time,
-    Timestamp, Validity, VoteSecret, World,
+    AccountProof, Amendment, Branch, Cause, Certificate, CheckpointId, Contact, CouncilSettings,
+    CouncilStatus, Counters, Date, Desync, Event, EventId, Founding, Gap, HistoryId, Identity,
+    KeyFate, LedgerVersion, LinkStatus, LogIndex, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE,
+    MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, MAX_TOPIC_BYTES,
+    Manifest, Offer, ParseError, PeerId, Phase, Position, Post, Receipt, Refused, Revocation, Roll,
+    Round, Settings, Shortfall, Signature, Snapshot, Status, Survivor, Ticket, Time, Timestamp,
+    Topic, Validity, VoteSecret, World,
 };

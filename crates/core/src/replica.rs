@@ -14,11 +14,8 @@ use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
 use crate::order::window::Window;
+use crate::params::{SIGNATURE_US, WINDOW};
 use crate::types::{PeerId, Round, Time};
-
-/// A round's pool holds several times what an honest world admits in a round.
-const POOL_ROUNDS: f64 = 8.0;
-const LEAST_POOL_BYTES: usize = 1 << 20;
 
 pub(crate) struct Replica {
     ledger: Arc<Ledger>,
@@ -36,11 +33,10 @@ pub(crate) struct Replica {
 impl Replica {
     /// Begins at a checkpoint, with nothing in any open round.
     pub fn new(cx: &mut Context, ledger: Arc<Ledger>) -> Self {
-        let (net, capacity) = (&mut cx.net, f64::from(cx.world.capacity_bytes_per_s));
-        let pool_bytes = (POOL_ROUNDS * capacity * net.round.as_secs_f64()) as usize;
+        let net = &mut cx.net;
         Self {
             marks: Marks::default(),
-            window: Window::new(net, &ledger, cx.me, pool_bytes.max(LEAST_POOL_BYTES)),
+            window: Window::new(net, &ledger, cx.me),
             clock: Clock::new(net.now, net.round, ledger.head + 1),
             head_elsewhere: ledger.head,
             fell_behind: None,
@@ -82,6 +78,11 @@ impl Replica {
         self.held_through
     }
 
+    /// Whether it has held, and has sealed less than a window of rounds since.
+    pub fn has_just_resumed(&self) -> bool {
+        self.held_through > Round(0) && self.ledger.head < self.held_through + WINDOW
+    }
+
     /// The open rounds to work on, with what may only be read meanwhile.
     pub fn split(&mut self) -> (&Arc<Ledger>, &Clock, &mut Window) {
         (&self.ledger, &self.clock, &mut self.window)
@@ -112,6 +113,7 @@ impl Replica {
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
         let block = cx.shared.apply(&mut self.ledger, round);
+        cx.notary.spent_us += SIGNATURE_US * block.carried() as u64;
         let settled = settle(cx, self, &block);
         self.marks.note(&self.ledger);
         (settled, self.window.slide(&mut cx.net, &self.ledger, block, term))

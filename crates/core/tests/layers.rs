@@ -24,24 +24,24 @@ const CORE: Levels = &[
     &["context"],
     &["replica"],
     &["sync", "members"],
-    &["spread", "restart", "recoveries", "snapshots"],
+    &["spread", "restart", "recoveries", "snapshots", "heads"],
     &["publish", "voting"],
     &["peer"],
 ];
 
 const CHAIN: Levels = &[
     &["types", "vote"],
-    &["params", "numbering", "gate"],
-    &["change", "census"],
-    &["parcel", "roster"],
-    &["sum", "recovery", "shares"],
-    &["council", "histories"],
-    &["proof", "draw", "small_councils", "snapshots"],
+    &["params", "numbering", "gate", "hub_lot", "signed_last"],
+    &["change", "census", "client_event"],
+    &["parcel", "roster", "clients"],
+    &["sum", "recovery", "shares", "carried"],
+    &["council", "histories", "handover"],
+    &["proof", "draw", "small_councils", "snapshots", "version", "trusteeship"],
     &["block"],
-    &["keys"],
+    &["keys", "topics"],
     &["ledger"],
-    &["marks", "memo", "lab"],
-    &["verifier"],
+    &["marks", "memo", "lab", "descent"],
+    &["verifier", "archive"],
 ];
 
 const LAB: Levels = &[

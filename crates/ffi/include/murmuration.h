@@ -1,7 +1,7 @@
 // Murmuration for C: one peer inside your game, on threads of its own.
 //
 // Start a peer, publish whenever you like, and call murmuration_poll every frame until it returns
-// MURMURATION_CODE_EMPTY. Nothing calls back, and only start, leave, stop and free block.
+// MURMURATION_CODE_EMPTY. Only murmuration_game calls back, and only start, leave, stop and free block.
 //
 // Strings are UTF-8 and end in NUL. The library copies what you pass in. A pointer that you pass is
 // either valid or NULL; a NULL that is not allowed is an error, never a crash. Any thread may call,
@@ -66,7 +66,7 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_SHUT_DOWN,
   // The contacts are in another world, or run another version.
   MURMURATION_ERROR_CODE_WRONG_WORLD,
-  // The world does not honour this peer's certificate.
+  // This peer is banned, or the world does not honour its certificate.
   MURMURATION_ERROR_CODE_BARRED,
   // The owner's recovery gave up events that the game has read.
   MURMURATION_ERROR_CODE_GIVEN_UP,
@@ -108,6 +108,12 @@ enum MurmurationErrorCode
   MURMURATION_ERROR_CODE_UNKNOWN_HISTORY,
   // A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
   MURMURATION_ERROR_CODE_CHECKSUM_NEEDED,
+  // The world has moved to a later version. Update the program.
+  MURMURATION_ERROR_CODE_TOO_OLD,
+  // This world takes no events from clients.
+  MURMURATION_ERROR_CODE_READ_ONLY,
+  // A client's event was not delivered in the rounds that it was signed for. Publish it again.
+  MURMURATION_ERROR_CODE_EXPIRED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -226,6 +232,8 @@ enum MurmurationKind
   // The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
   // start and after each change. It is no part of the order, so keep it out of the game's rules.
   MURMURATION_KIND_STATE,
+  // The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
+  MURMURATION_KIND_ENACTED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -330,6 +338,10 @@ enum MurmurationCause
   MURMURATION_CAUSE_LONE_CONTACT,
   // publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
   MURMURATION_CAUSE_DELAYED,
+  // the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
+  MURMURATION_CAUSE_TOO_OLD,
+  // its game has suspended it, so that its machine can sleep; resume it to play again
+  MURMURATION_CAUSE_RESTING,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -517,6 +529,8 @@ typedef struct {
   const uint8_t *data;
   // How many bytes `data` has.
   size_t length;
+  // An event's topic, which is empty if it has none.
+  char topic[72];
 } MurmurationItem;
 
 // A peer's account of itself.
@@ -593,6 +607,15 @@ MurmurationCode murmuration_publish_with_new_key(MurmurationPeer *peer,
                                                  const char *idempotency_key,
                                                  uint64_t tag);
 
+// Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+MurmurationCode murmuration_publish_in(MurmurationPeer *peer,
+                                       const char *topic,
+                                       const uint8_t *payload,
+                                       size_t length,
+                                       const char *idempotency_key,
+                                       bool is_key_new,
+                                       uint64_t tag);
+
 // Asks what became of an idempotency key, and publishes nothing. `after` is a position that was
 // delivered before the key was first used, or 0. The answer comes later, as an item with your `tag`:
 // `ACCEPTED`, `PENDING`, `NEVER`, or `UNKNOWN` if the peer has forgotten that far back or has stopped.
@@ -658,6 +681,14 @@ MurmurationCode murmuration_recover(MurmurationPeer *peer,
 // Fills `*item` with the next thing that happened, or returns `MURMURATION_CODE_EMPTY`.
 MurmurationCode murmuration_poll(MurmurationPeer *peer, MurmurationItem *item);
 
+// Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+// later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+MurmurationCode murmuration_suspend(MurmurationPeer *peer,
+                                    uint64_t tag);
+
+// Has a suspended peer catch up and join again.
+MurmurationCode murmuration_resume(MurmurationPeer *peer);
+
 // Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 // until this thread asks for another. The status says from where it can be used, in `reach`.
 MurmurationCode murmuration_ticket(MurmurationPeer *peer,
@@ -677,9 +708,50 @@ MurmurationCode murmuration_leave(MurmurationPeer *peer);
 // thread may use this to cut `murmuration_leave` short. Call `murmuration_free` afterwards.
 MurmurationCode murmuration_stop(MurmurationPeer *peer);
 
+// A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
+// Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
+// until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
+// verb `check` needs no `peer`.
+MurmurationCode murmuration_game(MurmurationPeer *peer,
+                                 const char *verb,
+                                 const char *request,
+                                 const char *(*shell)(const char *order),
+                                 const char **answer);
+
 // Stops the peer, if it has not left, as a crash would. Its port and directory are then free.
 // `peer` may be NULL.
 void murmuration_free(MurmurationPeer *peer);
+
+// Sets `*id` to the public key of the peer in `data_dir`, in hex, and makes one if there is none. The owner
+// needs it to certify that peer. It is valid until this thread asks for another string.
+MurmurationCode murmuration_peer_id(const char *data_dir,
+                                    const char **id);
+
+// Sets `*certificate` to one that lets the key `player` in for 1 to 400 `days`, and lifts any ban. It names the
+// player's `account`, unless that is NULL. The string is valid until this thread asks for another.
+MurmurationCode murmuration_certify(const char *world_file,
+                                    const char *owner_key_file,
+                                    const char *player,
+                                    uint32_t days,
+                                    const char *account,
+                                    const char **certificate);
+
+// Bans the key `player`, which is in hex, and voids its certificates. The outcome comes later, as an item with your `tag`.
+MurmurationCode murmuration_ban(MurmurationPeer *peer,
+                                const char *owner_key_file,
+                                const char *player,
+                                uint64_t tag);
+
+// Sets `*json` to an object with the settings that the owner can change. It is valid until this thread asks for
+// another string.
+MurmurationCode murmuration_settings(MurmurationPeer *peer,
+                                     const char **json);
+
+// Changes the settings that `json` names, as in `{"seats": 1024}`. The outcome comes later, as an item with your `tag`.
+MurmurationCode murmuration_change_settings(MurmurationPeer *peer,
+                                            const char *owner_key_file,
+                                            const char *json,
+                                            uint64_t tag);
 
 #ifdef __cplusplus
 }  // extern "C"

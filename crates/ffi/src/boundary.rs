@@ -52,7 +52,7 @@ pub fn guard(body: impl FnOnce() -> Result<Code, Failure>) -> Code {
     })
 }
 
-fn c_string(text: &str) -> CString {
+pub fn c_string(text: &str) -> CString {
     CString::new(text.replace('\0', " ")).unwrap_or_default()
 }
 

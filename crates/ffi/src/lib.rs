@@ -5,6 +5,7 @@
 #![expect(clippy::missing_safety_doc, reason = "the rules for all pointers head the header")]
 
 mod boundary;
+mod owner;
 mod peer;
 mod settings;
 mod types;
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 use boundary::{Failure, array, guard, optional_text, parse, required, text};
 use murmuration::{ErrorCode, OwnerKey, PeerId, Position, Stopped, World, WorldFile};
+use murmuration_game::GameError;
+use murmuration_game::shell::Slot;
 use peer::Peer;
 use types::{Code, Item, Kind, Options, Showdown, Status, WorldSettings};
 
@@ -92,7 +95,7 @@ pub unsafe extern "C" fn murmuration_publish(
     guard(|| unsafe {
         let key = optional_text(idempotency_key, "idempotency_key")?;
         required(peer, "peer")?.as_ref().publish(
-            array(payload, length, "payload")?,
+            (None, array(payload, length, "payload")?),
             key,
             false,
             tag,
@@ -114,11 +117,31 @@ pub unsafe extern "C" fn murmuration_publish_with_new_key(
     guard(|| unsafe {
         let key = Some(text(idempotency_key, "idempotency_key")?);
         required(peer, "peer")?.as_ref().publish(
-            array(payload, length, "payload")?,
+            (None, array(payload, length, "payload")?),
             key,
             true,
             tag,
         );
+        Ok(Code::Ok)
+    })
+}
+
+/// Either of those, for an event in a `topic`, which has 1 to 64 bytes or is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_publish_in(
+    peer: *mut Peer,
+    topic: *const c_char,
+    payload: *const u8,
+    length: usize,
+    idempotency_key: *const c_char,
+    is_key_new: bool,
+    tag: u64,
+) -> Code {
+    guard(|| unsafe {
+        let topic = optional_text(topic, "topic")?.map(|it| parse(it, "topic")).transpose()?;
+        let key = optional_text(idempotency_key, "idempotency_key")?;
+        let post = (topic, array(payload, length, "payload")?);
+        required(peer, "peer")?.as_ref().publish(post, key, is_key_new, tag);
         Ok(Code::Ok)
     })
 }
@@ -225,7 +248,7 @@ pub unsafe extern "C" fn murmuration_players(
     position: *mut u64,
 ) -> Code {
     guard(|| unsafe {
-        let players = required(peer, "peer")?.as_ref().node.players();
+        let players = required(peer, "peer")?.as_ref().node().players();
         required(count, "count")?.write(players.ids.len());
         required(position, "position")?.write(players.position.0);
         for (index, id) in players.ids.iter().take(capacity).enumerate() {
@@ -276,12 +299,32 @@ pub unsafe extern "C" fn murmuration_poll(peer: *mut Peer, item: *mut Item) -> C
     })
 }
 
+/// Hands over its seat in about 2 s, so that the others play on while this machine sleeps. The outcome comes
+/// later, as an item with your `tag`. Whatever that is, the peer takes no event until `murmuration_resume`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_suspend(peer: *mut Peer, tag: u64) -> Code {
+    guard(|| unsafe {
+        let peer = required(peer, "peer")?.as_ref();
+        peer.await_command(peer.node().suspend(), tag);
+        Ok(Code::Ok)
+    })
+}
+
+/// Has a suspended peer catch up and join again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_resume(peer: *mut Peer) -> Code {
+    guard(|| unsafe {
+        required(peer, "peer")?.as_ref().node().resume();
+        Ok(Code::Ok)
+    })
+}
+
 /// Sets `*ticket` to a string with which a friend can join. Share it as you would a password. It is valid
 /// until this thread asks for another. The status says from where it can be used, in `reach`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_ticket(peer: *mut Peer, ticket: *mut *const c_char) -> Code {
     guard(|| unsafe {
-        let text = required(peer, "peer")?.as_ref().node.ticket().to_string();
+        let text = required(peer, "peer")?.as_ref().node().ticket().to_string();
         required(ticket, "ticket")?.write(boundary::lend(&text));
         Ok(Code::Ok)
     })
@@ -291,7 +334,7 @@ pub unsafe extern "C" fn murmuration_ticket(peer: *mut Peer, ticket: *mut *const
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_status(peer: *mut Peer, status: *mut Status) -> Code {
     guard(|| unsafe {
-        let now = Status::of(&required(peer, "peer")?.as_ref().node);
+        let now = Status::of(&required(peer, "peer")?.as_ref().node());
         required(status, "status")?.write(now);
         Ok(Code::Ok)
     })
@@ -310,7 +353,7 @@ pub unsafe extern "C" fn murmuration_set_roots(
         let join = optional_text(join, "join")?.map(contacts).transpose()?;
         let trust = optional_text(trust, "trust")?.map(|it| parse(it, "trust")).transpose()?;
         let roots = murmuration::NewRoots { join, trust, ..Default::default() };
-        required(peer, "peer")?.as_ref().node.set_roots(roots);
+        required(peer, "peer")?.as_ref().node().set_roots(roots);
         Ok(Code::Ok)
     })
 }
@@ -320,7 +363,7 @@ pub unsafe extern "C" fn murmuration_set_roots(
 pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
     guard(|| {
         let peer = unsafe { required(peer, "peer")?.as_ref() };
-        peer.node.leave().wait().map_err(Failure::stopped)?;
+        peer.node().leave().wait().map_err(Failure::stopped)?;
         Ok(Code::Ok)
     })
 }
@@ -330,7 +373,39 @@ pub unsafe extern "C" fn murmuration_leave(peer: *mut Peer) -> Code {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn murmuration_stop(peer: *mut Peer) -> Code {
     guard(|| {
-        unsafe { required(peer, "peer")?.as_ref() }.node.stop().wait();
+        unsafe { required(peer, "peer")?.as_ref() }.node().stop().wait();
+        Ok(Code::Ok)
+    })
+}
+
+/// A call of the game layer, for a language's package; `crates/game/src/shell` describes the JSON.
+/// Meanwhile `shell` is called on this thread with each order. It returns its answer, which must last
+/// until its next call, or NULL if it failed. `*answer` is valid until this thread's next call. The
+/// verb `check` needs no `peer`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn murmuration_game(
+    peer: *mut Peer,
+    verb: *const c_char,
+    request: *const c_char,
+    shell: Option<unsafe extern "C" fn(order: *const c_char) -> *const c_char>,
+    answer: *mut *const c_char,
+) -> Code {
+    guard(|| unsafe {
+        let (verb, request, answer) =
+            (text(verb, "verb")?, text(request, "request")?, required(answer, "answer")?);
+        let shell = shell.ok_or_else(|| Failure::argument("shell", "it must not be NULL"))?;
+        let obey = &mut |order: &str| {
+            let reply = text(shell(boundary::c_string(order).as_ptr()), "shell");
+            reply.map(str::to_owned).map_err(|_| "its code has failed".to_owned())
+        };
+        let json = match peer.as_ref() {
+            Some(peer) => peer.game(verb, request, obey),
+            None => Slot::default().call(&None.into(), verb, request, obey),
+        };
+        answer.write(boundary::lend(&json.map_err(|error| match error {
+            GameError::Stopped(stopped) => Failure::stopped(stopped),
+            error => Failure::failed(error),
+        })?));
         Ok(Code::Ok)
     })
 }
@@ -341,7 +416,7 @@ pub unsafe extern "C" fn murmuration_stop(peer: *mut Peer) -> Code {
 pub unsafe extern "C" fn murmuration_free(peer: *mut Peer) {
     guard(|| {
         if !peer.is_null() {
-            unsafe { Box::from_raw(peer) }.node.stop().wait();
+            unsafe { Box::from_raw(peer) }.node().stop().wait();
         }
         Ok(Code::Ok)
     });

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use murmuration::{
     Bookmark, Bytes, Coded, CommandError, Delivery, Desync, ErrorCode, Event, Gap, KeyFate, Node,
-    Options, OwnerKey, PeerId, Pending, Position, PublishError, Revealed, Roll, Showdown,
-    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, describe_recovery,
+    Options, OwnerKey, PeerId, Pending, Position, Post, PublishError, Revealed, Roll, Showdown,
+    ShowdownError, Snapshot, States, Stopped, Subscription, Timestamp, Topic, describe_recovery,
 };
+use murmuration_game::GameError;
+use murmuration_game::shell::{Shell, Slot};
 
 use crate::boundary::Failure;
-use crate::types::{Item, Kind};
+use crate::types::{Item, Kind, c_text};
 
 /// An item, and what its `data` will point to.
 type Filled = (Item, Bytes);
@@ -22,7 +24,9 @@ type Showdowns = VecDeque<(u64, Pending<Result<Revealed, ShowdownError>>)>;
 
 /// A running peer.
 pub struct Peer {
-    pub(crate) node: Node,
+    /// There always is one. A session replaces it when it repairs the peer.
+    node: Mutex<Option<Node>>,
+    session: Slot,
     inbox: Mutex<Inbox>,
     /// The last that was polled.
     roll: Arc<Mutex<Option<Roll>>>,
@@ -68,15 +72,46 @@ impl Peer {
             outcomes: VecDeque::new(),
             lent,
         };
-        Ok(Self { node, inbox: Mutex::new(inbox), roll: Arc::default() })
+        Ok(Self {
+            node: Some(node).into(),
+            session: Slot::default(),
+            inbox: Mutex::new(inbox),
+            roll: Arc::default(),
+        })
     }
 
-    pub(crate) fn publish(&self, payload: &[u8], key: Option<&str>, is_key_new: bool, tag: u64) {
-        let payload = Bytes::copy_from_slice(payload);
+    pub(crate) fn node(&self) -> Node {
+        self.node.lock().ok().and_then(|it| it.clone()).expect("a peer has a node")
+    }
+
+    pub(crate) fn game(
+        &self,
+        verb: &str,
+        request: &str,
+        shell: Shell<'_>,
+    ) -> Result<String, GameError> {
+        let (before, answer) = (self.node(), self.session.call(&self.node, verb, request, shell));
+        let node = self.node();
+        if !std::ptr::eq(before.options(), node.options()) {
+            let inbox = &mut *self.inbox();
+            (inbox.stream, inbox.states) = (node.subscribe(inbox.applied), node.states());
+            inbox.desynced = node.desynced();
+        }
+        answer
+    }
+
+    pub(crate) fn publish(
+        &self,
+        (topic, payload): (Option<Topic>, &[u8]),
+        key: Option<&str>,
+        is_key_new: bool,
+        tag: u64,
+    ) {
+        let post = Post { topic, payload: Bytes::copy_from_slice(payload) };
         let call = match key {
-            Some(key) if is_key_new => self.node.publish_with_new_key(payload, key.as_bytes()),
-            Some(key) => self.node.publish_with_key(payload, key.as_bytes()),
-            None => self.node.publish(payload),
+            Some(key) if is_key_new => self.node().publish_with_new_key(post, key.as_bytes()),
+            Some(key) => self.node().publish_with_key(post, key.as_bytes()),
+            None => self.node().publish(post),
         };
         self.expect(call, tag, |outcome| match outcome {
             Ok(receipt) => (Item::placed(Kind::Accepted, receipt.place), Bytes::new()),
@@ -86,7 +121,7 @@ impl Peer {
     }
 
     pub(crate) fn look_up(&self, key: &str, after: Position, tag: u64) {
-        self.expect(self.node.look_up(key.as_bytes(), after), tag, |fate| match fate {
+        self.expect(self.node().look_up(key.as_bytes(), after), tag, |fate| match fate {
             Ok(KeyFate::Delivered(receipt)) => {
                 (Item::placed(Kind::Accepted, receipt.place), Bytes::new())
             }
@@ -103,7 +138,7 @@ impl Peer {
             Ordering::Equal => applied,
             Ordering::Greater => position.into(),
         };
-        let call = self.node.put_snapshot(place, Bytes::copy_from_slice(state));
+        let call = self.node().put_snapshot(place, Bytes::copy_from_slice(state));
         self.expect(call, tag, |it| {
             it.map_or_else(refused, |offer| at(Kind::Saved, offer.position))
         });
@@ -114,13 +149,13 @@ impl Peer {
     }
 
     pub(crate) fn commit_reveal(&self, showdown: &Showdown, value: Option<&[u8]>, tag: u64) {
-        let call = self.node.commit_reveal(showdown, value);
+        let call = self.node().commit_reveal(showdown, value);
         self.inbox().wake_at(showdown.reveal_by).push_back((tag, call));
     }
 
     pub(crate) fn call_roll(&self, tag: u64) {
         let last = self.roll.clone();
-        self.expect(self.node.call_roll(), tag, move |outcome| {
+        self.expect(self.node().call_roll(), tag, move |outcome| {
             outcome.map_or_else(refused, |roll| {
                 let (position, count) = (roll.position.0, roll.missing.len() as u64);
                 let summary = describe_recovery(&roll).into();
@@ -134,7 +169,7 @@ impl Peer {
         let roll = lock(&self.roll)
             .clone()
             .ok_or_else(|| Failure::new(ErrorCode::BadRequest, "call the roll first"))?;
-        self.expect(self.node.recover(owner, &roll), tag, move |outcome| match outcome {
+        self.expect(self.node().recover(owner, &roll), tag, move |outcome| match outcome {
             Ok(()) => at(Kind::Recovered, roll.position),
             Err(CommandError::Unknown) => at(Kind::Unknown, Position(0)),
             Err(refusal) => refused(refusal),
@@ -142,15 +177,28 @@ impl Peer {
         Ok(())
     }
 
+    /// Has a call that returns nothing end in an item.
+    pub(crate) fn await_command<T, E>(&self, call: Pending<Result<T, E>>, tag: u64)
+    where
+        T: Send + 'static,
+        E: Coded + Send + 'static,
+    {
+        self.expect(call, tag, |outcome| match outcome {
+            Ok(_) => at(Kind::Enacted, Position(0)),
+            Err(error) if error.code() == ErrorCode::Unknown => at(Kind::Unknown, Position(0)),
+            Err(refusal) => refused(refusal),
+        });
+    }
+
     pub(crate) fn load_snapshot(&self, at_least: Position) {
-        self.inbox().snapshot = Some(self.node.snapshot(at_least));
+        self.inbox().snapshot = Some(self.node().snapshot(at_least));
     }
 
     pub(crate) fn poll(&self) -> Result<Option<Item>, Stopped> {
         let mut inbox = self.inbox();
         // Outcomes come once the stream is drained, so that a frame scans the open calls once and
         // not once for each event; and before its end, so that no call is left unanswered.
-        let next = match inbox.next_in_stream(&self.node) {
+        let next = match inbox.next_in_stream(&self.node()) {
             Ok(next) => next.or_else(|| inbox.outcome(false)).or_else(|| inbox.new_state()),
             Err(stopped) => Some(inbox.outcome(true).or_else(|| inbox.new_state()).ok_or(stopped)?),
         };
@@ -220,8 +268,10 @@ impl Inbox {
             Item { time_ms, timestamp, broadcaster, ..Item::placed(kind, place) }
         };
         let item = match delivery {
-            Delivery::Event(Event { id, payload, .. }) => {
-                return Ok(Some((applied(Kind::Event, id.timestamp, id.broadcaster), payload)));
+            Delivery::Event(Event { id, topic, payload, .. }) => {
+                let topic = c_text(topic.as_ref().map_or("", Topic::as_str));
+                let item = Item { topic, ..applied(Kind::Event, id.timestamp, id.broadcaster) };
+                return Ok(Some((item, payload)));
             }
             Delivery::Presence(it) => {
                 applied(if it.joined { Kind::Joined } else { Kind::Left }, it.timestamp, it.peer)

@@ -209,6 +209,8 @@ pub enum Kind {
     /// The peer is now in `state`, because of `cause`, and `data` is the same for people. This comes at the
     /// start and after each change. It is no part of the order, so keep it out of the game's rules.
     State,
+    /// The ban or the change of the settings with `tag` is sealed, or the suspension with `tag` is complete.
+    Enacted,
 }
 
 /// Something that happened. Numbers that its kind does not name are zero.
@@ -247,6 +249,8 @@ pub struct Item {
     pub data: *const u8,
     /// How many bytes `data` has.
     pub length: usize,
+    /// An event's topic, which is empty if it has none.
+    pub topic: [c_char; 72],
 }
 
 /// What a peer is doing.
@@ -299,6 +303,8 @@ pub struct Status {
     pub reach_reason: [c_char; 256],
 }
 
+const _: () =
+    assert!(murmuration::MAX_TOPIC_BYTES < 72, "an item has room for a topic and its NUL");
 const _: () = assert!(Bookmark::MAX_TEXT_BYTES < 64, "an item has room for a place and its NUL");
 
 impl Item {
@@ -335,6 +341,7 @@ impl Item {
             broadcaster,
             data,
             length,
+            topic: [0; 72],
         }
     }
 }
@@ -375,7 +382,7 @@ impl Status {
 }
 
 /// As much of `text` as fits before a NUL.
-fn c_text<const SIZE: usize>(text: &str) -> [c_char; SIZE] {
+pub(crate) fn c_text<const SIZE: usize>(text: &str) -> [c_char; SIZE] {
     let bytes = &text.as_bytes()[..text.floor_char_boundary(SIZE - 1)];
     std::array::from_fn(|index| bytes.get(index).map_or(0, |&byte| byte as c_char))
 }

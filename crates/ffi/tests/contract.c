@@ -63,7 +63,8 @@ static void outcomes_carry_their_tags(MurmurationPeer *peer) {
     first = item = next(peer, MURMURATION_KIND_ACCEPTED);
     assert(item.tag == tag && item.position == 1);
   }
-  murmuration_publish(peer, (const uint8_t *)"a\0b", 3, NULL, 10);
+  assert(murmuration_publish_in(peer, "", NULL, 0, NULL, false, 10) == MURMURATION_CODE_BAD_ARGUMENT);
+  murmuration_publish_in(peer, "ore", (const uint8_t *)"a\0b", 3, NULL, false, 10);
   assert(next(peer, MURMURATION_KIND_ACCEPTED).position == 2);
 }
 
@@ -79,7 +80,8 @@ static void the_stream_follows_on_from_a_snapshot(MurmurationPeer *peer) {
   assert(!strcmp(item.place, first.place));
   murmuration_load_snapshot(peer, 2);
   next(peer, MURMURATION_KIND_NO_SNAPSHOT);
-  assert(next(peer, MURMURATION_KIND_EVENT).position == 2);
+  item = next(peer, MURMURATION_KIND_EVENT);
+  assert(item.position == 2 && !strcmp(item.topic, "ore"));
 }
 
 static void the_owner_goes_on_without_a_friend(MurmurationPeer *peer) {

@@ -30,11 +30,13 @@ fn the_csharp_declarations_match_the_code() {
         .iter()
         .fold(csbindgen::Builder::default(), add)
         .input_extern_file(Path::new(ROOT).join("src/lib.rs"))
+        .input_extern_file(Path::new(ROOT).join("src/owner.rs"))
         .input_extern_file(Path::new(ROOT).join("src/types.rs"))
         .csharp_namespace("Murmuration")
         .csharp_class_name("Native")
         .csharp_dll_name("murmuration_ffi")
-        // Unity's compiler and Mono's lack `nuint`.
+        // Unity's compiler and Mono's lack `nuint` and function pointers.
+        .csharp_use_function_pointer(false)
         .csharp_use_nint_types(false)
         .csharp_type_rename(|name| match name.as_str() {
             "Options" | "Item" | "Status" | "Showdown" | "WorldSettings" => format!("Native{name}"),

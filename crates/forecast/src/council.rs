@@ -88,7 +88,7 @@ impl Draw {
 
 /// Says why a new world should not have these settings, if it should not.
 ///
-/// Settings never change, so they must do for the largest world. There, with every liar silent and
+/// A world may grow at any time, so they must do for the largest. There, with every liar silent and
 /// a hundredth of the members down, all but one council in a million must still have a grown quorum.
 pub fn check_council(settings: CouncilSettings) -> Result<(), String> {
     settings.check()?;

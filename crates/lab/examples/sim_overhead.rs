@@ -83,6 +83,7 @@ impl Node for Chatterer {
     fn status(&self, _: Time) -> Status {
         Status {
             history: Default::default(),
+            ledger_version: Default::default(),
             stands_through: None,
             is_copy: false,
             council: Default::default(),

@@ -30,6 +30,9 @@ pub struct RunArgs {
     /// How many lasting contacts the world lists, in place of the file's number.
     #[arg(long, value_name = "N")]
     pub lasting_contacts: Option<u32>,
+    /// How many clients run the shipped code, in place of the file's `clients.sample`.
+    #[arg(long, value_name = "N")]
+    pub clients: Option<u32>,
     /// The share of the peers that cheat.
     #[arg(long, value_name = "SHARE")]
     pub cheaters: Option<f64>,
@@ -68,6 +71,10 @@ impl RunArgs {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.lasting_contacts = self.lasting_contacts.unwrap_or(scenario.lasting_contacts);
         scenario.cheaters.share = self.cheaters.unwrap_or(scenario.cheaters.share);
+        if let Some(count) = self.clients {
+            let clients = scenario.clients.as_mut();
+            clients.context("--clients needs a scenario with `[clients]`")?.sample = count;
+        }
         if !self.cheat.is_empty() {
             scenario.cheaters.behaviours.clone_from(&self.cheat);
         }

@@ -22,6 +22,12 @@ pub struct Figures {
     pub accepted_share: f64,
     /// The share of them that were accepted and never refused.
     pub unrefused_share: f64,
+    /// The calls accepted, for each second of the scope.
+    pub accepted_per_s: u64,
+    /// The share of the refused calls that waited over a round to be told so.
+    pub slowly_refused_share: f64,
+    /// The longest that a call waited to be refused.
+    pub slowest_refusal_ms: u64,
     /// Calls at healthy peers that were neither accepted nor refused within 40 rounds of a try.
     pub hung_calls: u64,
     /// Pairs of an accepted event and a peer that was healthy from the call to the deadline.
@@ -40,6 +46,8 @@ pub struct Figures {
     pub world_stopped_ms: u64,
     /// The longest that a newcomer took to deliver its first event.
     pub slowest_join_ms: u64,
+    /// The same, for all but the slowest hundredth of the newcomers.
+    pub join_p99_ms: u64,
     /// The furthest that an accepted event sorts from others that were called at the same time.
     pub sort_skew_ms: u64,
     /// `lost` gaps at healthy peers, other than those that open a stream.
@@ -56,6 +64,39 @@ pub struct Figures {
     pub other_traffic: OtherTraffic,
     /// What they carried for peers behind NAT.
     pub relays: Relays,
+    /// How their clients fared.
+    pub clients: ClientFigures,
+}
+
+/// The streams of clients, in the topics that each follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ClientFigures {
+    /// How many were modelled.
+    pub count: u64,
+    /// Pairs of an accepted event and such a client of its topic.
+    pub owed_pairs: u64,
+    /// Those not delivered within 40 rounds of acceptance, and the same of the sample.
+    pub misses: u64,
+    /// The median time from a call to its proved delivery.
+    pub p50_ms: Millis,
+    /// The 99th percentile.
+    pub p99_ms: Millis,
+    /// The slowest.
+    pub max_ms: Millis,
+    /// By how much that percentile is over the members'.
+    pub p99_over_members_ms: Millis,
+    /// The owed pairs of the sample, which runs the shipped code.
+    pub sample_pairs: u64,
+    /// The median time from a call to its delivery at those.
+    pub sample_p50_ms: Millis,
+    /// Their 99th percentile.
+    pub sample_p99_ms: Millis,
+    /// By how much that is over the members'.
+    pub sample_p99_over_members_ms: Millis,
+    /// The most that one of the sample was sent, over the second half of the load.
+    pub sample_kbit_s: u64,
+    /// The longest that one took from its link to its first proof.
+    pub sample_join_ms: Millis,
 }
 
 /// Quantiles of latency.
@@ -74,6 +115,8 @@ pub struct Latency {
     /// The 99th percentile of calls made at peers that no fault ever strikes, as delivered at such
     /// peers. Zero if there are none.
     pub unstruck_p99: Millis,
+    /// The p99 of the pairs whose call found its peer live.
+    pub live_p99: Millis,
     /// The slowest delivery of a call whose first try found its peer live.
     pub max_live: Millis,
 }
@@ -154,13 +197,16 @@ impl Figures {
     pub fn get(&self, key: &str) -> Option<f64> {
         let measured = match key.split('.').next() {
             Some("other_traffic") => self.other_traffic.packets > 0,
+            Some("clients") => self.clients.owed_pairs + self.clients.sample_pairs > 0,
             Some("recovery") => self.recovery.peers > 0,
             Some("latency_ms") if self.number(key)? == f64::from(NEVER) => {
                 return Some(f64::INFINITY);
             }
             Some("misses" | "never_delivered") => self.owed_pairs > 0,
             Some("accepted_share" | "unrefused_share") => self.calls_at_healthy_peers > 0,
-            Some("latency_ms") if key.ends_with("unstruck_p99") => self.number(key)? > 0.0,
+            Some("latency_ms") if key.ends_with("unstruck_p99") || key.ends_with("live_p99") => {
+                self.number(key)? > 0.0
+            }
             Some("latency_ms") => self.owed_pairs > 0,
             Some("upload") => self.number(key)? > 0.0,
             _ => true,

@@ -96,6 +96,18 @@ fn small_worlds_stay_safe_through_any_faults_and_then_recover() {
 }
 
 #[test]
+fn small_worlds_recover_when_newcomers_have_old_tickets() {
+    let with_tickets = |seed| {
+        let mut scenario = scenario(seed);
+        scenario.churn.stale_contacts = 2;
+        scenario
+    };
+    let seeds = (150..).filter(|&seed| scenario(seed).peers <= 8).take(50);
+    let recovered = try_drawn(with_tickets, seeds);
+    assert!(recovered >= 37, "only {recovered} recovered: the rest were excused");
+}
+
+#[test]
 fn several_faults_in_one_second_do_not_split_a_vote() {
     let seeds = FIRST_AMBUSH..FIRST_AMBUSH + 150;
     let recovered = try_both_quorums(seeds);
@@ -108,7 +120,6 @@ fn several_faults_in_one_second_do_not_split_or_stop_a_world_that_bears_one_roll
     assert!(recovered >= 42, "only {recovered} recovered: the rest were excused");
 }
 
-/// These need their lasting contacts. Without, a newcomer stays out if half of its contacts are stale.
 #[test]
 fn small_worlds_in_homes_stay_safe_and_recover() {
     let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
@@ -118,8 +129,7 @@ fn small_worlds_in_homes_stay_safe_and_recover() {
 
 /// The same worlds as a new world's file has them.
 #[test]
-#[should_panic(expected = "newcomers were left out")]
-fn known_issue_newcomers_to_homes_with_no_lasting_contacts_need_help() {
+fn newcomers_to_homes_with_no_lasting_contacts_need_no_help() {
     let seeds = (FIRST_HOME..).filter(|&seed| scenario(seed).peers <= 12).take(100);
     let outcomes = outcomes(scenario, seeds);
     let is_left_out = |it: &(u64, Outcome)| matches!(it.1, Outcome::LeftOut { .. });
@@ -135,18 +145,17 @@ fn a_hostile_network_and_cheaters_neither_split_a_world_nor_stop_it_for_good() {
 
 /// Skyreach's own settings, in a world that forgets in seconds what a real one forgets in an hour.
 #[test]
-fn a_long_absence_and_an_old_list_of_contacts_work_by_the_lasting_contacts() {
+fn a_long_absence_and_an_old_list_of_contacts_work_with_and_without_lasting_contacts() {
     let text = "peers = 16\nseed = 3\nseconds = 30\ncalm_s = 0\nchurn.per_minute = 0\n\
         churn.stale_contacts = 4\nload = { rate = 100, payloads = [{ share = 1, bytes = [900, 900] }] }\n";
     let absence =
         "[[fault]]\nname = 'away'\nat_s = 1\nfor_s = 28\non.random = 1\ndo.stop.how = 'crash'";
     let arrival = "[[fault]]\nname = 'late'\nat_s = 28\ndo.join = 2";
-    // With none listed, a member still has its last council to believe, and a newcomer has nobody.
-    for (fault, needs_none) in [(absence, true), (arrival, false)] {
+    for fault in [absence, arrival] {
         let listed = Scenario::parse(&format!("lasting_contacts = 3\n{text}{fault}")).unwrap();
         assert_eq!(trial(&listed, &Trace::default()), Outcome::Recovered);
         let unlisted = Scenario { lasting_contacts: 0, ..listed };
-        assert_eq!(trial(&unlisted, &Trace::default()) == Outcome::Recovered, needs_none);
+        assert_eq!(trial(&unlisted, &Trace::default()), Outcome::Recovered);
     }
 }
 

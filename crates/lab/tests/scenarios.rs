@@ -58,7 +58,8 @@ fn the_documented_example_and_faults_are_valid() {
     let guide = include_str!("../../../docs/scenarios.md");
     let example = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
     Schedule::new(&Scenario::parse(example).unwrap());
-    for row in guide.lines().filter_map(|line| line.strip_prefix("| `do")) {
+    let rows = guide.lines().filter_map(|line| line.strip_prefix("| `do"));
+    for row in rows.filter(|row| row.starts_with(['.', ' '])) {
         let action = row.split('`').next().unwrap();
         let text = format!("peers = 9\n[[fault]]\nname = 'x'\nat_s = 1\non.random = 2\ndo{action}");
         Schedule::new(&Scenario::parse(&text).unwrap()).lives();

@@ -242,6 +242,16 @@ fn a_starved_fifth_does_not_hold_up_the_rest() {
 }
 
 #[test]
+#[should_panic(expected = "it falls behind")]
+fn known_issue_a_peer_that_alone_is_starved_falls_behind() {
+    let text = "peers = 70\nseconds = 14\ncalm_s = 4\nchurn.per_minute = 0";
+    let famine = Famine { share: 0.01, starved: vec![7] };
+    let figures = between(&run(&Scenario::parse(text).unwrap(), &famine, 2), 0.0, 14.0);
+    assert_eq!(figures.worlds, 1);
+    assert_eq!(figures.misses, 0, "it falls behind");
+}
+
+#[test]
 fn hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest() {
     assert_eq!(hung_calls_beside("on.roles = ['hubs']", 0.1), 0);
 }
@@ -265,4 +275,23 @@ fn known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign() {
         let history = famine_among("on.roles = ['hubs']", 0.025, seed);
         assert_eq!(hung_calls_between(&history, None, None), 0, "calls hang on seed {seed}");
     });
+}
+
+/// A measurement: `cargo test -p murmuration-lab --test starvation print_ -- --ignored --nocapture`.
+#[test]
+#[ignore = "it prints figures, and takes minutes"]
+fn print_the_latency_between_healthy_peers_while_a_fifth_are_starved() {
+    for (share, seed) in [0.05, 0.1].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        let text = format!(
+            "seed = {seed}\npeers = 160\nseconds = 16\ncalm_s = 4\nchurn.per_minute = 0\n\
+            [[fault]]\nname = 'starved'\nat_s = 0\non.peers = {:?}\ndo.jump_wall_clock_s = 1",
+            Vec::from_iter((0..160).step_by(5))
+        );
+        let famine = Famine { share, starved: (0..160).step_by(5).collect() };
+        let history = run(&Scenario::parse(&text).unwrap(), &famine, 4);
+        let [all, settled] = [2.0, 6.0].map(|from_s| between(&history, from_s, 16.0));
+        assert_eq!(all.violations, 0);
+        let [all, settled] = [all, settled].map(|it| it.latency_ms.unstruck_p99);
+        println!("{share} of a core, seed {seed}: p99 {all} ms, and {settled} after the first 4 s");
+    }
 }

@@ -159,6 +159,21 @@ fn processes_in(folder: &Path) -> usize {
 }
 
 #[test]
+fn real_clients_read_and_publish_through_the_router() {
+    if !have_namespaces() {
+        return;
+    }
+    let clients = "clients = { per_member = 0, sample = 6, topics = 4 }";
+    let folder = folder_with(&format!("{CALM}{clients}"));
+    let run = "swarm scenario.toml --history history --report report.json";
+    assert!(lab(folder.path(), run).0.wait().unwrap().success());
+    assert!(assert_sound(folder.path())["clients"]["sample_pairs"].as_u64() > Some(0));
+    let history = History::load(&[folder.path().join("history")]).unwrap();
+    let members = Vec::from_iter(history.streams.iter().flat_map(|it| it.ids.clone()));
+    assert!(history.events.iter().any(|it| !members.contains(&it.id.broadcaster)));
+}
+
+#[test]
 fn real_peers_keep_one_world_through_every_kind_of_fault() {
     if !have_namespaces() {
         return;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandError, FileError, LogError, Phase, PublishError, Refused, Rejected, ShowdownError,
-    SnapshotError, StartError, Stopped,
+    SnapshotError, StartError, Stopped, Void,
 };
 
 /// When to come back to a peer that is not live. A state seldom changes faster.
@@ -64,7 +64,7 @@ pub enum ErrorCode {
     ShutDown,
     /// The contacts are in another world, or run another version.
     WrongWorld,
-    /// The world does not honour this peer's certificate.
+    /// This peer is banned, or the world does not honour its certificate.
     Barred,
     /// The owner's recovery gave up events that the game has read.
     GivenUp,
@@ -106,6 +106,12 @@ pub enum ErrorCode {
     UnknownHistory,
     /// A position can mean more than one event, after a recovery or a trusted start. Give its whole place.
     ChecksumNeeded,
+    /// The world has moved to a later version. Update the program.
+    TooOld,
+    /// This world takes no events from clients.
+    ReadOnly,
+    /// A client's event was not delivered in the rounds that it was signed for. Publish it again.
+    Expired,
 }
 
 /// Its name in JSON, such as `disk_full`.
@@ -174,7 +180,6 @@ impl Coded for StartError {
             Self::AddressInUse(_) => ErrorCode::AddressInUse,
             Self::OtherWorld(_)
             | Self::OtherSettings(_)
-            | Self::NotCertified
             | Self::Recover(RecoverError::WrongWorld) => ErrorCode::OtherWorld,
             Self::OtherRules { .. } => ErrorCode::OtherRules,
             Self::NowhereToStart | Self::Recover(RecoverError::NoWayIn) => {
@@ -188,6 +193,7 @@ impl Coded for StartError {
             Self::Recover(RecoverError::BadSettings(_)) => ErrorCode::InvalidFile,
             Self::Recover(RecoverError::Damaged(_)) => ErrorCode::LogDamaged,
             Self::Recover(RecoverError::Barred(_)) => ErrorCode::Barred,
+            Self::Recover(RecoverError::TooOld) => ErrorCode::TooOld,
             Self::Network(..) => ErrorCode::AddressUnavailable,
             Self::Thread(_) => ErrorCode::NoThreads,
         }
@@ -209,6 +215,7 @@ impl Coded for Stopped {
             Self::ChecksumNeeded(_) => ErrorCode::ChecksumNeeded,
             Self::Diverged => ErrorCode::Diverged,
             Self::Unreadable(_) => ErrorCode::Disk,
+            Self::TooOld => ErrorCode::TooOld,
             Self::Panicked => ErrorCode::Bug,
         }
     }
@@ -227,14 +234,23 @@ impl Coded for Refused {
             Self::Leaving => ErrorCode::Leaving,
             Self::Busy { .. } => ErrorCode::Busy,
             Self::KeyReused => ErrorCode::KeyReused,
+            Self::Client(Void::Unsupported | Void::ReadOnly) => ErrorCode::ReadOnly,
+            Self::Client(Void::Forged | Void::Member) => ErrorCode::BadRequest,
+            Self::Client(Void::Barred(_)) => ErrorCode::Barred,
+            Self::Client(Void::Expired) => ErrorCode::Expired,
+            Self::Client(Void::Forgotten) => ErrorCode::Unknown,
+            Self::Client(Void::OutOfTurn) => ErrorCode::Skipped,
+            Self::Client(Void::OverLimit) => ErrorCode::Busy,
         }
     }
 
     fn retry_after(&self) -> Option<Duration> {
         match *self {
             Self::Busy { retry_after } => Some(retry_after),
-            Self::NotLive(_) | Self::Leaving => Some(NOT_LIVE_RETRY),
-            Self::TooLarge | Self::KeyReused => None,
+            Self::NotLive(_) | Self::Leaving | Self::Client(Void::OverLimit) => {
+                Some(NOT_LIVE_RETRY)
+            }
+            Self::TooLarge | Self::KeyReused | Self::Client(_) => None,
         }
     }
 }
@@ -257,7 +273,7 @@ impl Coded for PublishError {
 impl Coded for CommandError {
     fn code(&self) -> ErrorCode {
         match self {
-            Self::Rejected(Rejected::Forged | Rejected::NoCertificates | Rejected::DatedAhead) => {
+            Self::Rejected(Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead) => {
                 ErrorCode::BadRequest
             }
             Self::Rejected(Rejected::NotLive) => ErrorCode::NotLive,

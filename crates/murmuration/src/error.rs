@@ -109,8 +109,11 @@ pub enum LogError {
     Stamp(FileError),
     /// Another version of the program wrote the log.
     #[error(
-        "the log has format {0}, which this program does not read; \
-         run the version that wrote it, or move the `log` folder away and join again"
+        "the log has format {0}, which this program does not read; {advice}",
+        advice = match .0 {
+            3 | 5 | 6 => "`murmuration migrate` carries its events and snapshots into a world of today",
+            _ => "run the version that wrote it",
+        }
     )]
     Version(u32),
     /// The protocol tried to record deliveries out of order. They were not written.
@@ -142,15 +145,10 @@ pub enum StartError {
     OtherWorld(PathBuf),
     /// A host asked for settings that its world does not have. The text names them.
     #[error(
-        "this directory's world was made with other settings, which cannot change: {0}; \
-         leave those out, or host a new world in another directory"
+        "this directory's world was made with other settings: {0}; leave those out, and change \
+         them in the running world, or host a new world in another directory"
     )]
     OtherSettings(String),
-    /// A certificate was given, and anyone with the invite can join this world without one.
-    #[error(
-        "this world checks no certificates; leave the certificate out, or make a certified world"
-    )]
-    NotCertified,
     /// The world plays by other rules than [the game's](crate::Options::rules).
     #[error(
         "this world plays by the rules {world:?}, and this game by {game:?}; run the world's version of the game"
@@ -247,7 +245,7 @@ pub enum Stopped {
          get the world file and a fresh contact from the same world"
     )]
     WrongWorld(Contact),
-    /// The world no longer honours its certificate.
+    /// It is banned, or the world does not honour its certificate.
     #[error(transparent)]
     Barred(Barred),
     /// It could not record what it delivers, so it stopped delivering.
@@ -279,6 +277,9 @@ pub enum Stopped {
     /// the same may work later.
     #[error("{0}")]
     Unreadable(Arc<str>),
+    /// The world has moved to a version that this release does not know.
+    #[error("{}", murmuration_core::Cause::TooOld)]
+    TooOld,
     /// It hit a bug.
     #[error("this peer stopped on an internal error; please report it, and start the peer again")]
     Panicked,

@@ -29,6 +29,7 @@
 
 #![forbid(unsafe_code)]
 
+mod clients;
 mod code;
 mod disk;
 mod driver;
@@ -36,11 +37,13 @@ mod error;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod log;
+mod migrate;
 mod net;
 mod node;
 mod options;
 mod pending;
 mod publishing;
+mod rest;
 mod runtime;
 pub mod seam;
 mod showdown;
@@ -51,41 +54,67 @@ mod whereabouts;
 mod world;
 
 pub use bytes::Bytes;
+pub use murmuration_client::gateway::Stats as GatewayStats;
+pub use murmuration_client::showdown::{
+    BadTerms, MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown,
+};
+pub use murmuration_client::{
+    Address, BadPlace, Bookmark, Delivery, Link, LinkError, Presence, Receipt, TicketError,
+};
+pub use murmuration_core::topics::Sections;
 pub use murmuration_core::{
-    Barred, Cause, Certificate, CheckpointId, Contact, CouncilSettings, CouncilStatus, Counters,
-    Date, Desync, Event, EventId, Gap, HistoryId, LinkStatus, MAX_CERTIFICATE_LIFE,
-    MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase,
-    Position, Refused, Rejected, Roll, Round, Shortfall, Status, Survivor, Timestamp, Validity,
-    World,
+    AccountProof, Barred, Cause, Certificate, CheckpointId, ClientEvent, Contact, CouncilSettings,
+    CouncilStatus, Counters, Date, Desync, Event, EventId, Gap, HistoryId, LedgerVersion,
+    LinkStatus, MAX_ACCOUNT_BYTES, MAX_CERTIFICATE_LIFE, MAX_PAYLOAD_BYTES, MAX_SNAPSHOT_BYTES,
+    MAX_TOPIC_BYTES, Mark, Offer, OwnerCommand, ParseError, PeerId, Phase, Position, Post, Refused,
+    Rejected, Roll, Round, Settings, Shortfall, Signature, Status, Survivor, Tentative, Timestamp,
+    Topic, Validity, Void, World,
 };
 
+pub use clients::native::Client;
 pub use code::{Coded, ErrorCode};
 pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
+#[doc(hidden)]
+pub use disk::secret_file::write_whole;
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
+pub use migrate::{Migrated, migrate};
 pub use net::reach::Reach;
 pub use node::{Node, Stats};
 pub use options::Options;
 pub use pending::Pending;
 pub use publishing::Publication;
+pub use rest::StillSeated;
 #[doc(hidden)]
 pub use runtime::runtime;
 pub use seam::WireStats;
-pub use showdown::{MAX_SHOWDOWN_VALUE_BYTES, Revealed, SHOWDOWN_PREFIX, Showdown, ShowdownError};
+pub use showdown::ShowdownError;
 pub use snapshots::{Snapshot, SnapshotError};
 pub use states::States;
-pub use stream::bookmark::{BadPlace, Bookmark};
-pub use stream::feed::Delivery;
-pub use stream::presence::{Players, Presence};
-pub use stream::receipt::{KeyFate, Receipt};
+pub use stream::presence::Players;
+pub use stream::receipt::KeyFate;
 pub use stream::subscription::Subscription;
+pub use world::amending::{ChangeError, MIN_BYTES_PER_S, SettingsChange};
 pub use world::owner::describe_recovery;
 pub use world::roots::{NamedContact, NewRoots};
 pub use world::settings::{WorldSettings, parse_voters};
-pub use world::ticket::{Ticket, TicketError, WORLD_FILE};
+pub use world::ticket::{Ticket, WORLD_FILE};
 pub use world::world_file::{OwnerKey, WorldFile};
+
+/// What a [`Client`] is started with, and what it gives.
+pub mod client {
+    pub use murmuration_chain::topics::Topics;
+    pub use murmuration_client::{Config, Ended, Fault, Item, NotTaken, Reading, Start, Status};
+    pub use murmuration_core::Identity;
+
+    pub use crate::clients::dial::Transports;
+}
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+struct ClientsGuide;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/embedding.md")]
@@ -102,7 +131,10 @@ struct Readme;
 /// This release, with what decides whether it can meet another's peers and open its logs.
 pub fn version() -> String {
     let (release, link, log) = (env!("CARGO_PKG_VERSION"), net::own_version(), log::FORMAT);
-    format!("{release} (link protocol murmuration/{link}, log format {log})")
+    let ledger = LedgerVersion::NEWEST.0;
+    format!(
+        "{release} (link protocol murmuration/{link}, ledger version {ledger}, log format {log})"
+    )
 }
 
 /// Locks a mutex whose contents stay readable even if a holder panicked.

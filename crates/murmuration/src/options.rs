@@ -40,6 +40,11 @@ pub struct Options {
     pub search_lan: bool,
     /// Offers to relay this much for members behind NAT. Others must be able to dial this peer.
     pub relay_bytes_per_s: Option<u64>,
+    /// Serves [clients](crate::Client) on this address: by WebTransport on its UDP port, and by WebSocket on its
+    /// TCP port. Port 0 is as for `listen`. It takes only those who have a link or a ticket, within `upload_limit`.
+    pub gateway: Option<SocketAddr>,
+    /// What clients should dial, if a forwarded port or a proxy stands in front of `gateway`.
+    pub gateway_address: Option<crate::Address>,
     /// Start the world, as its first peer. Ignored on a restart, and if `join` has a contact. The world's file
     /// is marked with the founding, and the start fails if it has a mark already or cannot be given one.
     /// Founding with a copy of the file from before that makes another world.
@@ -53,6 +58,8 @@ pub struct Options {
     pub trust: Option<CheckpointId>,
     /// The [mark](crate::Ticket::mark) of the ticket that this checkpoint is from.
     pub mark: Option<crate::Mark>,
+    /// That mark is over 30 days old, so a proof from it counts only if a second peer confirms it, or the issuer.
+    pub expired: bool,
     /// Publish and deliver, but never sit on the council: for a weak line or machine. Such a peer
     /// cannot found a world or keep one going. A member that changes this leaves and joins again
     /// by itself, and until then the council counts it as silent.
@@ -89,10 +96,13 @@ impl Options {
             no_port_mapping: false,
             search_lan: false,
             relay_bytes_per_s: None,
+            gateway: None,
+            gateway_address: None,
             found: false,
             join: Vec::new(),
             trust: None,
             mark: None,
+            expired: false,
             follow_only: false,
             upload_limit: None,
             trust_folder: false,

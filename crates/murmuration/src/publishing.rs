@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_core::ClientEvent;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 
-use crate::{KeyFate, Node, Pending, Position, PublishError, Receipt, Refused, Stopped, lock};
+use crate::{
+    KeyFate, Node, Pending, Position, Post, PublishError, Receipt, Refused, Stopped, Topic, lock,
+};
 
 /// Batches that may wait for the driver's next turn, and events of one batch. More are refused as busy.
 pub(crate) const QUEUED_CALLS: usize = 8192;
@@ -25,6 +28,8 @@ pub(crate) type Reply = oneshot::Sender<Result<Receipt, PublishError>>;
 pub struct Publication {
     /// The game's own bytes.
     pub payload: Bytes,
+    /// Its topic, if it has one.
+    pub topic: Option<Topic>,
     /// Its idempotency key, if it has one.
     pub key: Option<Vec<u8>>,
     /// No earlier call with that key can have been taken. See [`Node::publish_with_new_key`].
@@ -32,6 +37,14 @@ pub struct Publication {
 }
 
 impl Publication {
+    fn new(Post { topic, payload }: Post, key: Option<Vec<u8>>, is_key_new: bool) -> Self {
+        Self { payload, topic, key, is_key_new }
+    }
+
+    pub(crate) fn post(&self) -> Post {
+        Post { topic: self.topic.clone(), payload: self.payload.clone() }
+    }
+
     pub(crate) fn may_be_retry(&self) -> bool {
         self.key.is_some() && !self.is_key_new
     }
@@ -59,13 +72,29 @@ impl Batch {
 /// A look-up queues behind calls to publish, so that it never says "never" of one that is on its way.
 pub(crate) enum Request {
     Publish(Batch),
+    Carry(Box<ClientEvent>, Reply),
     LookUp(Vec<u8>, Position, oneshot::Sender<Result<KeyFate, Stopped>>),
 }
 
+pub(crate) fn carry(
+    calls: &tokio::sync::mpsc::Sender<Request>,
+    event: ClientEvent,
+) -> Pending<Result<Receipt, PublishError>> {
+    let (reply, answer) = Pending::new(Err(PublishError::Unknown));
+    // Half of the queue is kept for this peer's own game.
+    if QUEUED_REQUESTS - calls.capacity() >= QUEUED_CALLS / 2 {
+        _ = reply.send(Err(CROWDED.into()));
+    } else {
+        _ = calls.try_send(Request::Carry(event.into(), reply));
+    }
+    answer
+}
+
 impl Node {
-    /// Broadcasts an event. Calls are queued at once, and in the order in which they are made.
-    pub fn publish(&self, payload: impl Into<Bytes>) -> Pending<Result<Receipt, PublishError>> {
-        self.publish_one(Publication { payload: payload.into(), key: None, is_key_new: false })
+    /// Broadcasts an event: bytes, text, or a [`Post`] with a topic.
+    /// Calls are queued at once, and in the order in which they are made.
+    pub fn publish(&self, post: impl Into<Post>) -> Pending<Result<Receipt, PublishError>> {
+        self.publish_one(Publication::new(post.into(), None, false))
     }
 
     /// Like [`Node::publish`], but a retry with the same key cannot make a second event.
@@ -74,22 +103,20 @@ impl Node {
     /// [`PublishError::Unknown`] where it would have refused.
     pub fn publish_with_key(
         &self,
-        payload: impl Into<Bytes>,
+        post: impl Into<Post>,
         idempotency_key: &[u8],
     ) -> Pending<Result<Receipt, PublishError>> {
-        let (payload, key) = (payload.into(), Some(idempotency_key.to_vec()));
-        self.publish_one(Publication { payload, key, is_key_new: false })
+        self.publish_one(Publication::new(post.into(), Some(idempotency_key.to_vec()), false))
     }
 
     /// Like [`Node::publish_with_key`], for the first call with a key that has never been used, such
     /// as a random one. A peer that is not live then refuses the event. Do not use this for a retry.
     pub fn publish_with_new_key(
         &self,
-        payload: impl Into<Bytes>,
+        post: impl Into<Post>,
         idempotency_key: &[u8],
     ) -> Pending<Result<Receipt, PublishError>> {
-        let (payload, key) = (payload.into(), Some(idempotency_key.to_vec()));
-        self.publish_one(Publication { payload, key, is_key_new: true })
+        self.publish_one(Publication::new(post.into(), Some(idempotency_key.to_vec()), true))
     }
 
     /// Broadcasts events, each a payload and perhaps an idempotency key, in order.
@@ -101,7 +128,7 @@ impl Node {
         &self,
         events: impl IntoIterator<Item = (Bytes, Option<Vec<u8>>)>,
     ) -> Vec<Pending<Result<Receipt, PublishError>>> {
-        let event = |(payload, key)| Publication { payload, key, is_key_new: false };
+        let event = |(payload, key)| Publication { payload, key, ..Default::default() };
         self.publish_batch(events.into_iter().map(event), Vec::new())
     }
 
@@ -121,6 +148,11 @@ impl Node {
         let (calls, answers) = events.into_iter().map(call).unzip();
         self.queue(Batch { calls, follows });
         answers
+    }
+
+    /// Publishes an event that a client has signed. A refusal speaks only for this copy of it.
+    pub fn carry(&self, event: ClientEvent) -> Pending<Result<Receipt, PublishError>> {
+        carry(&self.calls, event)
     }
 
     /// Says what became of this peer's calls with a key, earlier runs' included, and publishes nothing.

@@ -10,15 +10,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use murmuration_core::Time;
-use murmuration_core::{Barred, Contact, PeerId};
+use murmuration_core::{Barred, Config, Contact, Peer, PeerId, Record, RecoverError};
 use serde::Serialize;
 
-/// The IPv4, UDP and QUIC bytes around a datagram that has a packet to itself: 53, and 7 for the
-/// acknowledgement that rides along.
-pub const DATAGRAM_OVERHEAD_BYTES: usize = 20 + 8 + 32;
+/// The bytes around a datagram that has a packet to itself: IPv4, UDP, a header and a tag.
+pub const DATAGRAM_OVERHEAD_BYTES: usize = 20 + 8 + 27;
 
 /// Takes the real thing, and returns what the node uses in its place.
 pub type Wrapper<T> = Box<dyn FnOnce(Box<T>) -> Box<T> + Send>;
+
+/// A function like [`Peer::new`].
+pub type StartCore = fn(Config, Vec<Record>, [u8; 32], Time) -> Result<Peer, RecoverError>;
 
 /// What to put between a node and the world. The default is nothing.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct Seams {
     pub disk: Option<Wrapper<dyn Disk>>,
     /// Replaces the timer.
     pub timer: Option<Box<dyn Timer>>,
+    /// Starts the core, in place of [`Peer::new`].
+    pub core: Option<StartCore>,
 }
 
 /// Unreliable, authenticated and encrypted datagrams between the holders of one invite.
@@ -90,7 +94,7 @@ pub enum Incoming {
     },
 }
 
-/// Totals of everything on the socket, with IP, UDP and QUIC headers, acknowledgements and
+/// Totals of everything on the socket, with all headers, signs of life and
 /// handshakes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct WireStats {

@@ -281,13 +281,13 @@ fn a_certified_host_lets_itself_in_and_only_those_that_it_certifies() {
 }
 
 #[test]
-fn a_certificate_for_an_open_world_and_a_misspelt_setting_in_its_file_are_refused() {
+fn another_players_certificate_for_an_open_world_and_a_misspelt_setting_in_its_file_are_refused() {
     let [dir] = dirs();
     let (mut options, path) = (host(&dir).unwrap(), dir.path().join(WORLD_FILE));
     let owner = OwnerKey::load(&WorldFile::owner_key_path(&path)).unwrap();
     let text = options.world.to_text().replace("certified = false", "certifed = true");
     assert!(WorldFile::from_text(&text).unwrap_err().contains("certifed"));
-    let me = peer_id(dir.path()).unwrap();
-    options.certificate = Some(owner.certify(&options.world.world, me, PATIENCE));
-    assert!(matches!(start(Ok(options)), Err(StartError::NotCertified)));
+    options.certificate =
+        Some(owner.certify(&options.world.world, owner.identity().id(), PATIENCE));
+    assert_eq!(start(Ok(options)).unwrap_err().code(), ErrorCode::Barred);
 }

@@ -9,12 +9,13 @@
 mod action;
 mod bot;
 mod economy;
-mod game;
 
 pub use action::{Action, Good};
 pub use bot::Bot;
 pub use economy::{
-    Auction, BadSnapshot, EVENTS_PER_DAY, Economy, ISLANDS, Island, MAP_WIDTH, Player, Rejected,
-    STARTING_COINS, Tally,
+    Auction, Economy, ISLANDS, Island, MAP_WIDTH, MOVES_PER_DAY, Player, Rejected, STARTING_COINS,
+    Tally,
 };
-pub use game::{EVENTS_PER_SNAPSHOT, Game, GameOver, Step};
+
+/// One player's copy of the world.
+pub type Game = murmuration_game::Session<Economy>;

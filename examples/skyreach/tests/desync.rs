@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use murmuration::{Node, Options, Position, WorldFile};
-use skyreach::{Action, EVENTS_PER_SNAPSHOT, Game, Step};
+use murmuration::{Node, Options, Position, PublishError, Refused, WorldFile};
+use murmuration_game::{News, Outcome, SNAPSHOT_STEP, Wait};
+use skyreach::{Action, Game};
 use tempfile::TempDir;
 
 async fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
@@ -17,8 +18,8 @@ async fn start(world: &WorldFile, dir: &TempDir, join: Option<&Node>) -> Node {
 }
 
 async fn play_to(game: &mut Game, position: Position) {
-    while game.economy().position() < position {
-        game.advance().await.unwrap();
+    while game.position() < position {
+        game.next().await.unwrap();
     }
 }
 
@@ -33,10 +34,23 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
             start(&world, &dirs[1], Some(&host)),
             start(&world, &dirs[2], Some(&host))
         );
-        let mut games = [&host, &friend, &wrong].map(|node| Game::new(node.clone()));
-        let position = Position(EVENTS_PER_SNAPSHOT);
-        for call in Vec::from_iter((0..position.0).map(|_| host.publish("not a move"))) {
-            call.await.unwrap();
+        let mut games = [&host, &friend, &wrong].map(|node| Game::new(node.clone()).unwrap());
+        let position = Position(SNAPSHOT_STEP);
+        let offer = r#"{"do": "offer", "good": "ore", "price": 3}"#;
+        // A busy machine refuses some of so many calls.
+        let mut unsent = position.0;
+        while unsent > 0 {
+            let mut pause = Duration::ZERO;
+            for call in Vec::from_iter((0..unsent).map(|_| host.publish(offer))) {
+                match call.await {
+                    Ok(_) => unsent -= 1,
+                    Err(PublishError::Refused(Refused::Busy { retry_after })) => {
+                        pause = retry_after
+                    }
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            tokio::time::sleep(pause).await;
         }
         play_to(&mut games[2], position - 1).await;
         while let Err(_not_delivered) = wrong.put_snapshot(position, "a wrong state").await {}
@@ -44,9 +58,10 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
         play_to(&mut games[1], position).await;
         wrong.desynced().await.unwrap();
 
-        assert!(matches!(games[2].advance().await, Ok(Step::Desynced(_))));
-        assert!(matches!(games[2].advance().await, Ok(Step::Restored)));
-        assert_eq!(games[2].economy().hash(), games[0].economy().hash());
+        while !matches!(games[2].next().await.unwrap(), News::Waiting(Wait::Desync, _)) {}
+        assert_eq!(games[2].position(), position - 1);
+        while games[2].next().await.unwrap() != News::Loaded(position) {}
+        assert_eq!(games[2].state().hash(), games[0].state().hash());
         assert_eq!(wrong.status().desync, None);
     };
     tokio::time::timeout(Duration::from_secs(60), story).await.expect("only a broken peer hangs");
@@ -57,8 +72,12 @@ async fn a_game_whose_snapshot_differs_goes_on_from_the_worlds() {
 async fn a_game_runs_in_a_world_with_presence() {
     let (mut world, dir) = (WorldFile::generate().0, tempfile::tempdir().unwrap());
     (world.world.round_ms, world.world.presence) = (20, true);
-    let mut game = Game::new(start(&world, &dir, None).await);
-    game.act(Action::Claim { island: 7 }).await.unwrap();
-    let step = tokio::time::timeout(Duration::from_secs(60), game.advance()).await;
-    assert!(matches!(step, Ok(Ok(Step::Applied { outcome: Ok(_), .. }))), "{step:?}");
+    let mut game = Game::new(start(&world, &dir, None).await).unwrap();
+    game.play(&Action::Claim { island: 7 }).unwrap();
+    loop {
+        let news = tokio::time::timeout(Duration::from_secs(60), game.next()).await;
+        if let News::Settled { outcome, .. } = news.unwrap().unwrap() {
+            return assert_eq!((outcome, game.position()), (Outcome::Taken, Position(2)));
+        }
+    }
 }

@@ -2,26 +2,24 @@
 
 use std::collections::VecDeque;
 
-use murmuration::{Event, EventId, PeerId, Timestamp};
-use skyreach::{Action, Bot, EVENTS_PER_DAY, Economy, Good, Rejected, STARTING_COINS};
+use murmuration::PeerId;
+use murmuration_game::{Script, check_determinism};
+use skyreach::{Action, Bot, Economy, Good, MOVES_PER_DAY, Rejected, STARTING_COINS};
 
 const ANN: PeerId = PeerId([1; 32]);
 const BOB: PeerId = PeerId([2; 32]);
 const CAT: PeerId = PeerId([3; 32]);
-
-fn send(economy: &mut Economy, broadcaster: PeerId, payload: Vec<u8>) -> Result<Action, Rejected> {
-    let position = economy.position() + 1;
-    let id = EventId { timestamp: Timestamp(position.0), broadcaster, sequence: 0 };
-    economy.apply(&Event { position, id, payload: payload.into() })
-}
+/// Makes the moves by which days pass.
+const DAN: PeerId = PeerId([4; 32]);
 
 fn play(economy: &mut Economy, who: PeerId, action: Action) -> Result<(), Rejected> {
-    send(economy, who, action.encode()).map(drop)
+    let before = economy.clone();
+    economy.play(who, action).inspect_err(|_| assert_eq!(*economy, before))
 }
 
 fn pass_days(economy: &mut Economy, days: u64) {
-    for _ in 0..days * EVENTS_PER_DAY {
-        assert_eq!(send(economy, ANN, b"noise".to_vec()), Err(Rejected::Malformed));
+    for _ in 0..days * MOVES_PER_DAY {
+        economy.play(DAN, Action::Offer { good: Good::Ore, price: 1 }).unwrap();
     }
 }
 
@@ -101,7 +99,7 @@ fn neglected_islands_fall_free_and_silent_players_retire() {
     pass_days(&mut economy, 1);
     assert_eq!(economy.islands()[0].owner, None);
     pass_days(&mut economy, 1000);
-    assert!(economy.players().is_empty() && economy.is_sound());
+    assert!(economy.players().keys().eq([&DAN]) && economy.is_sound());
 }
 
 #[test]
@@ -109,27 +107,34 @@ fn bots_keep_every_market_busy_and_every_coin_accounted_for() {
     let moves = bot_moves(20_000);
     let half = replay(Economy::default(), &moves[..10_000]);
     let (before, after) = (half.tally(), replay(half, &moves[10_000..]).tally());
-    assert!(after.claims > before.claims && after.rejected > before.rejected);
+    assert!(after.claims > before.claims && after.moves < before.moves + 10_000);
     assert!(after.trades > before.trades + 1000 && after.auctions > before.auctions + 50);
 }
 
 #[test]
 fn a_restored_snapshot_has_the_same_future() {
     let moves = bot_moves(3000);
-    let snapshot = replay(Economy::default(), &moves[..1234]).snapshot();
-    let newcomer = replay(Economy::restore(&snapshot).unwrap(), &moves[1234..]);
-    assert_eq!(newcomer.hash(), replay(Economy::default(), &moves).hash());
-    assert!(Economy::restore(&snapshot[..snapshot.len() - 1]).is_err());
+    let script = moves.iter().fold(Script::default(), |script, (who, it)| script.play(*who, it));
+    let checked = check_determinism::<Economy>(&script).unwrap();
+    assert_eq!(checked.state.hash(), replay(Economy::default(), &moves).hash());
 }
 
-/// On a 32-bit machine this number is no `usize`, so there the payload is `Malformed`, like any noise.
+#[test]
+fn a_snapshot_that_is_cut_short_or_has_made_up_coins_is_refused() {
+    let economy = replay(Economy::default(), &bot_moves(1234));
+    let (snapshot, restore) =
+        (postcard::to_stdvec(&economy).unwrap(), postcard::from_bytes::<Economy>);
+    assert_eq!(restore(&snapshot).as_ref(), Ok(&economy));
+    assert!(restore(&snapshot[..snapshot.len() - 1]).is_err());
+    let richer = (economy.players(), economy.islands(), 1_000_000_u64, economy.tally());
+    assert!(postcard::from_bytes::<Economy>(&postcard::to_stdvec(&richer).unwrap()).is_err());
+}
+
+/// On a 32-bit machine this number is no `usize`, so there the payload is malformed, like any noise.
 #[test]
 fn a_move_has_the_same_effect_on_machines_of_either_word_size() {
-    let after = |payload: &'static str| {
-        let id = EventId { timestamp: Timestamp(1), broadcaster: PeerId([1; 32]), sequence: 0 };
-        let mut economy = Economy::default();
-        _ = economy.apply(&Event { position: economy.position() + 1, id, payload: payload.into() });
-        economy.tally()
+    let read = |island: u64| {
+        serde_json::from_str::<Action>(&format!(r#"{{"do": "claim", "island": {island}}}"#))
     };
-    assert_eq!(after(r#"{"do": "claim", "island": 4294967296}"#), after("noise"));
+    assert!(read(u32::MAX.into()).is_ok() && read(1 << 32).is_err());
 }

@@ -3,14 +3,18 @@
 //! The scheme is BLS12-381 with signatures in G1 and proofs of possession
 //! (draft-irtf-cfrg-bls-signature, section 3.3), as the `blst` library implements it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_sig::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
+use blst::{MultiPoint, Pairing, blst_p2_affine};
 use serde::{Deserialize, Serialize};
 
 const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// From this many points on, adding them as a batch is quicker. With 1,200 it takes half of the time.
+const BATCH_POINTS: usize = 24;
 
 /// In the lab, a secret that ends like this is the negative of the one that ends in zeros.
 #[cfg(feature = "lab")]
@@ -168,6 +172,24 @@ impl Scheme {
         }
     }
 
+    /// The sum of some keys less some others, unless one is malformed.
+    pub(crate) fn add_keys(self, plus: &[&VoteKey], minus: &[&VoteKey]) -> Option<VoteKey> {
+        match self {
+            Self::Bls => {
+                let mut sum = add_points(plus)?;
+                sum.sub_aggregate(&add_points(minus)?);
+                let point = sum.to_public_key();
+                let key = VoteKey::from_bytes(&point.compress());
+                key.0.point.get_or_init(|| Some(Box::new(point)));
+                Some(key)
+            }
+            #[cfg(feature = "lab")]
+            Self::Insecure => {
+                Some(Integers::as_key(Integers::total(plus).wrapping_sub(Integers::total(minus))))
+            }
+        }
+    }
+
     /// Whether `sum` is exactly what these keys signed. Their possession must have been checked.
     #[doc(hidden)]
     pub fn verify(self, sum: &VoteSignature, groups: &[Cosigners]) -> bool {
@@ -179,34 +201,51 @@ impl Scheme {
     }
 }
 
+fn add_points(keys: &[&VoteKey]) -> Option<AggregatePublicKey> {
+    let zero = PublicKey::default();
+    let points = keys.iter().map(|key| key.point()).chain([Some(&zero)]);
+    match points.collect::<Option<Vec<_>>>()? {
+        few if few.len() < BATCH_POINTS => AggregatePublicKey::aggregate(&few, false).ok(),
+        many => Some(Vec::from_iter(many.into_iter().copied()).add()),
+    }
+}
+
+/// With this, both sides of the pairing's equation share one Miller loop.
+static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
+    let one = SecretKey::from_bytes(&[&[0; 31][..], &[1]].concat()).expect("1 is a scalar");
+    let mut point = AggregatePublicKey::from_public_key(&PublicKey::default());
+    point.sub_aggregate(&AggregatePublicKey::from_public_key(&one.sk_to_pk()));
+    point.to_public_key().into()
+});
+
 fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
-    let (mut messages, mut keys) = (Vec::new(), Vec::new());
+    let (mut pairing, mut has_keys) = (Pairing::new(true, VOTE_SUITE), false);
     for groups in groups.chunk_by(|a, b| a.message == b.message) {
         // Liars choose the times, so the work must not grow with their sum.
-        let [mut total, mut at_least] =
-            [AggregatePublicKey::from_public_key(&PublicKey::default()); 2];
+        let [mut total, mut at_least] = [add_points(&[])?; 2];
         for times in (1..=groups.iter().map(|group| group.times).max()?).rev() {
             for group in groups.iter().filter(|group| group.times == times) {
-                let points: Vec<_> =
-                    group.keys.iter().map(|key| key.point()).collect::<Option<_>>()?;
-                at_least.add_aggregate(&AggregatePublicKey::aggregate(&points, false).ok()?);
+                at_least.add_aggregate(&add_points(&group.keys)?);
             }
             total.add_aggregate(&at_least);
         }
         // Two liars' keys may cancel, and then so do their signatures. That must not spoil the rest.
-        if total.to_public_key() != PublicKey::default() {
-            messages.push(groups[0].message);
-            keys.push(total.to_public_key());
+        let key = blst_p2_affine::from(total.to_public_key());
+        if key != blst_p2_affine::default() {
+            let added = pairing.aggregate(&key, false, &(), false, groups[0].message, &[]);
+            has_keys = (added == BLST_SUCCESS).then_some(true)?;
         }
     }
-    // If all the keys cancel, the true sum is the point at infinity, which the library rejects.
-    if keys.is_empty() && !groups.is_empty() {
+    let sum = sum.point()?;
+    // If all the keys cancel, the true sum is the point at infinity.
+    if !has_keys {
         let infinity = Signature::uncompress(&[&[0xc0][..], &[0; 47]].concat()).ok()?;
-        return (sum.point()? == infinity).then_some(());
+        return (sum == infinity && !groups.is_empty()).then_some(());
     }
-    let keys = Vec::from_iter(&keys);
-    (sum.point()?.aggregate_verify(true, &messages, VOTE_SUITE, &keys, false) == BLST_SUCCESS)
-        .then_some(())
+    sum.validate(true).ok()?;
+    pairing.raw_aggregate(&MINUS_GENERATOR, &sum.into());
+    pairing.commit();
+    pairing.finalverify(None).then_some(())
 }
 
 /// The arithmetic of [`Scheme::Insecure`].
@@ -227,10 +266,18 @@ impl Integers {
         VoteSignature([u128::from(number).to_le_bytes(), [0; 16], [0; 16]])
     }
 
-    fn key(secret: &VoteSecret) -> VoteKey {
+    fn as_key(number: u64) -> VoteKey {
         let mut bytes = [0; 96];
-        bytes[..8].copy_from_slice(&Self::hash(&secret.0).to_le_bytes());
+        bytes[..8].copy_from_slice(&number.to_le_bytes());
         VoteKey::from_bytes(&bytes)
+    }
+
+    fn key(secret: &VoteSecret) -> VoteKey {
+        Self::as_key(Self::hash(&secret.0))
+    }
+
+    fn total(keys: &[&VoteKey]) -> u64 {
+        keys.iter().map(|key| Self::number(&key.0.bytes[0])).fold(0, u64::wrapping_add)
     }
 
     fn sign(secret: &VoteSecret, message: &[u8]) -> VoteSignature {
@@ -243,11 +290,7 @@ impl Integers {
 
     fn verify(sum: &VoteSignature, groups: &[Cosigners]) -> bool {
         let signed = groups.iter().map(|group| {
-            let key = group
-                .keys
-                .iter()
-                .map(|key| Self::number(&key.0.bytes[0]))
-                .fold(0, u64::wrapping_add);
+            let key = Self::total(&group.keys);
             Self::signature(
                 key.wrapping_mul(Self::hash(group.message)).wrapping_mul(group.times.into()),
             )
@@ -332,7 +375,7 @@ mod tests {
         let votes = Vec::from_iter((0..1201).map(|seat| scheme.sign(&secret(seat), message)));
         time("sign", 1, || scheme.sign(&secret(0), message));
         time("add", 32, || scheme.sum(votes[..32].iter().copied()));
-        for signers in [1, 1201] {
+        for signers in [1, 130, 1201] {
             let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
             let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];
             time(&format!("check {signers}"), 1, || assert!(scheme.verify(&sum, &group)));

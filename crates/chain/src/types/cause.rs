@@ -69,4 +69,8 @@ pub enum Cause {
     LoneContact,
     /// publishing and delivering, but rounds are sealed late, so calls may take over 40 rounds and it may soon hold; if this lasts, the world needs less load or longer rounds
     Delayed,
+    /// the world has moved to a later version than this program knows; update the program, and start it again with the same data directory
+    TooOld,
+    /// its game has suspended it, so that its machine can sleep; resume it to play again
+    Resting,
 }

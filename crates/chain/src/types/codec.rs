@@ -89,30 +89,41 @@ pub fn prefix<const N: usize>(hash: &[u8; 32]) -> [u8; N] {
     *hash.first_chunk().expect("a prefix is no longer than its hash")
 }
 
+/// A prefix, and then a value's postcard form in hex.
+pub(crate) fn to_text(prefix: &str, value: &impl serde::Serialize) -> String {
+    format!("{prefix}{}", hex::encode(pack(value)))
+}
+
+pub(crate) fn from_text<T: serde::de::DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
+    let line = text.trim_start_matches('\u{feff}').trim();
+    unpack(&hex::decode(line.strip_prefix(prefix)?).ok()?).ok()
+}
+
 /// Lets people copy and paste a value, as `murmuration-KIND-1:` and its postcard form in hex.
 macro_rules! text_form {
     ($name:ident, $kind:literal) => {
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(
-                    f,
-                    "murmuration-{}-1:{}",
-                    $kind,
-                    hex::encode(crate::types::codec::pack(self))
-                )
+                let prefix = concat!("murmuration-", $kind, "-1:");
+                f.write_str(&crate::types::codec::to_text(prefix, self))
             }
         }
 
         impl std::str::FromStr for $name {
             type Err = crate::types::codec::ParseError;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                let digits = text.trim().strip_prefix(concat!("murmuration-", $kind, "-1:"));
-                let bytes = digits.and_then(|digits| hex::decode(digits).ok());
                 let expected = concat!("a whole line that starts with murmuration-", $kind, "-1:");
-                let value = bytes.and_then(|bytes| crate::types::codec::unpack(&bytes).ok());
+                let prefix = concat!("murmuration-", $kind, "-1:");
+                let value = crate::types::codec::from_text(prefix, text);
                 value.ok_or(crate::types::codec::ParseError(expected))
             }
         }
     };
 }
 pub(crate) use text_form;
+
+#[cfg(test)]
+#[test]
+fn a_line_that_windows_has_saved_is_read() {
+    assert_eq!(from_text("a:", &format!("\u{feff}{}\r\n", to_text("a:", &7_u8))), Some(7_u8));
+}

@@ -39,6 +39,12 @@ impl Contact {
             && [self, other].iter().any(|it| it.addr.port() == Self::RANDOM_PORTS)
     }
 
+    /// Whether another can have a direct path to this one, but only if this one dials it.
+    #[doc(hidden)]
+    pub fn must_dial(self, other: Self) -> bool {
+        !self.can_be_dialled() && !self.needs_relay_to(other)
+    }
+
     /// A peer whose address is not known. It can be reached only over a connection that is open.
     pub fn unresolved(id: PeerId) -> Self {
         Self { id, addr: ([0; 4], 0).into(), relay: None }

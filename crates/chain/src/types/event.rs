@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::codec::ParseError;
 use crate::types::key::PeerId;
+use crate::types::post::{Topic, fingerprint};
 use crate::types::units::{Position, Timestamp};
 
 /// The largest payload of one event.
@@ -18,7 +19,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 * 1024;
 pub struct EventId {
     /// Its logical time.
     pub timestamp: Timestamp,
-    /// The peer that published it.
+    /// The member or client that published it.
     pub broadcaster: PeerId,
     /// Orders one broadcaster's events that share a timestamp.
     pub sequence: u64,
@@ -31,8 +32,16 @@ pub struct Event {
     pub position: Position,
     /// Its name and sort key.
     pub id: EventId,
+    /// The topic that its publisher named.
+    pub topic: Option<Topic>,
     /// The game's own bytes.
     pub payload: Bytes,
+}
+
+impl Event {
+    pub(crate) fn fingerprint(&self) -> [u8; 4] {
+        fingerprint(self.topic.as_ref(), &self.payload)
+    }
 }
 
 /// Something that a stream does not contain.

@@ -9,8 +9,9 @@ use std::time::Duration;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
+use crate::types::account::AccountProof;
 use crate::types::bls::VoteSecret;
-use crate::types::codec::{Hash, pack, text_form, unpack};
+use crate::types::codec::{Hash, ParseError, from_text, pack, to_text, unpack};
 use crate::types::key::{PeerId, Signature};
 use crate::types::world::World;
 
@@ -100,9 +101,31 @@ pub struct Certificate {
     /// The time.
     pub validity: Validity,
     signature: Signature,
+    /// Whose key it is, if the owner has said. Only the text form has this, so other peers are not shown it.
+    #[serde(skip)]
+    pub account: Option<AccountProof>,
 }
 
-text_form!(Certificate, "certificate");
+const CERTIFICATE_PREFIX: &str = "murmuration-certificate-1:";
+
+impl std::fmt::Display for Certificate {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&to_text(CERTIFICATE_PREFIX, self))?;
+        self.account.map_or(Ok(()), |proof| write!(f, "+{proof}"))
+    }
+}
+
+impl std::str::FromStr for Certificate {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let mut parts = text.splitn(2, '+');
+        let plain = parts.next().and_then(|it| from_text::<Self>(CERTIFICATE_PREFIX, it));
+        let whole = plain.zip(parts.next().map(str::parse).transpose().ok());
+        let expected = ParseError("a whole line that starts with murmuration-certificate-1:");
+        whole.map(|(plain, account)| Self { account, ..plain }).ok_or(expected)
+    }
+}
 
 impl Certificate {
     /// Certifies `player` from `now` for `life`, which is cut to [`MAX_CERTIFICATE_LIFE`].
@@ -115,7 +138,19 @@ impl Certificate {
     ) -> Self {
         let validity = Validity { issued: now, expires: now + life.min(MAX_CERTIFICATE_LIFE) };
         let signature = owner.sign(&Self::statement(&world.id(), player, validity));
-        Self { player, validity, signature }
+        Self { player, validity, signature, account: None }
+    }
+
+    /// The same certificate, which also names the player's account.
+    pub fn with_account(
+        self,
+        world: &World,
+        owner: &Identity,
+        name: &str,
+    ) -> Result<Self, ParseError> {
+        let proof = AccountProof::new((&world.id(), self.player), name, |it| owner.sign(it));
+        let proof = proof.ok_or(ParseError("an account's name of 1 to 64 bytes"))?;
+        Ok(Self { account: Some(proof), ..self })
     }
 
     /// Its bytes, for a handshake.
@@ -133,12 +168,17 @@ impl Certificate {
         owner.signed(&Self::statement(world, self.player, self.validity), &self.signature)
     }
 
+    /// The same, to be checked in a batch.
+    pub(crate) fn claim(&self, world: &Hash, owner: PeerId) -> (PeerId, Vec<u8>, Signature) {
+        (owner, Self::statement(world, self.player, self.validity), self.signature)
+    }
+
     fn statement(world: &Hash, player: PeerId, validity: Validity) -> Vec<u8> {
         pack(&("certificate", world, player, validity))
     }
 }
 
-/// The owner's word that every certificate issued so far for one key is void.
+/// The owner's word that a key is banned, and that every certificate issued so far for it is void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     /// The key.

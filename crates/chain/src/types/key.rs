@@ -4,8 +4,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use ed25519_zebra::VerificationKey;
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 
 use crate::types::codec::ParseError;
@@ -24,18 +22,6 @@ impl PeerId {
         let signature = ed25519_zebra::Signature::from_components(signature.0[0], signature.0[1]);
         VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature, message).is_ok())
     }
-}
-
-/// Whether every one of these signatures is good. By ZIP-215, [`PeerId::signed`] always agrees.
-pub(crate) fn all_signed(claims: impl Iterator<Item = (PeerId, Vec<u8>, Signature)>) -> bool {
-    let mut batch = ed25519_zebra::batch::Verifier::new();
-    // The batch's weights must be unforeseeable. They come from a hash of all that is in it.
-    let mut weights = blake3::Hasher::new_derive_key("murmuration batch");
-    for (author, message, Signature([r, s])) in claims {
-        weights.update([author.0, r, s, blake3::hash(&message).into()].as_flattened());
-        batch.queue((author.0.into(), ed25519_zebra::Signature::from_components(r, s), &message));
-    }
-    batch.verify(ChaCha20Rng::from_seed(weights.finalize().into())).is_ok()
 }
 
 impl FromStr for PeerId {
@@ -59,34 +45,5 @@ impl fmt::Display for PeerId {
 impl fmt::Debug for PeerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(&self.0[..4]))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::types::identity::Identity;
-
-    #[test]
-    fn one_bad_claim_anywhere_fails_its_batch() {
-        let claim = |n: u8| {
-            let identity = Identity::from_secret([n / 2; 32]);
-            (identity.id(), vec![n], identity.sign(&[n]))
-        };
-        let good: Vec<_> = (0..6).map(claim).collect();
-        assert!(all_signed(good.iter().cloned()));
-        for at in 0..good.len() {
-            let ((author, message, signature), other) = (good[at].clone(), claim(99));
-            let bad = [
-                (other.0, message.clone(), signature),
-                (author, other.1, signature),
-                (author, message, other.2),
-            ];
-            for bad in bad {
-                let mut claims = good.clone();
-                claims[at] = bad;
-                assert!(!all_signed(claims.into_iter()));
-            }
-        }
     }
 }

@@ -1,5 +1,7 @@
 //! Plain values, which know nothing of the protocol.
 
+mod account;
+mod batch;
 pub mod bls;
 mod cause;
 pub mod codec;
@@ -7,27 +9,38 @@ mod contact;
 mod event;
 mod identity;
 mod key;
+mod mark;
+mod post;
 pub mod rng;
 mod roll;
+mod settings;
 pub mod snapshot;
 pub mod stats;
 mod status;
 mod units;
+mod version;
+mod void;
 mod world;
 
+pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
+pub(crate) use self::batch::all_signed;
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
 pub use self::contact::Contact;
 pub use self::event::{Event, EventId, Gap, MAX_PAYLOAD_BYTES};
 pub use self::identity::{Certificate, Date, Identity, MAX_CERTIFICATE_LIFE, Revocation, Validity};
-pub(crate) use self::key::all_signed;
 pub use self::key::{PeerId, Signature};
+pub use self::mark::Mark;
+pub use self::post::{MAX_TOPIC_BYTES, Post, Topic};
 pub use self::roll::{Roll, Shortfall, Survivor};
+pub use self::settings::{Amendment, Settings};
 pub use self::snapshot::{Desync, MAX_SNAPSHOT_BYTES, MAX_SNAPSHOTS, Manifest, Offer, Snapshot};
 pub use self::status::{
     CheckpointId, CouncilStatus, Counters, KeyFate, LinkStatus, MAX_DATAGRAM_BYTES, Phase, Receipt,
     Refused, Status, Ticket,
 };
 pub use self::units::{Branch, HistoryId, LogIndex, Position, Round, Time, Timestamp};
+pub use self::version::LedgerVersion;
+pub use self::void::{Barred, Void};
 pub use self::world::{CouncilSettings, Founding, World};

@@ -12,6 +12,8 @@ use crate::types::key::PeerId;
 use crate::types::roll::Shortfall;
 use crate::types::snapshot::{Desync, Offer};
 use crate::types::units::{HistoryId, Position, Round};
+use crate::types::version::LedgerVersion;
+use crate::types::void::Void;
 
 /// The largest datagram that the core sends. It fits QUIC's smallest packet, 1,200 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -65,6 +67,9 @@ pub enum Refused {
     /// The idempotency key was used for another payload.
     #[error("this idempotency key was used for another payload; give each event its own key")]
     KeyReused,
+    /// The world would not deliver this event of a client's.
+    #[error(transparent)]
+    Client(#[from] Void),
 }
 
 /// What a peer is doing.
@@ -127,6 +132,8 @@ pub struct Status {
     pub desync: Option<Desync>,
     /// The history that it is in. That changes only when the owner recovers the world.
     pub history: HistoryId,
+    /// The version of the world's rules.
+    pub ledger_version: LedgerVersion,
     /// The last position that stands, if a recovery has given up the end of its log.
     pub stands_through: Option<Position>,
     /// The last position that it delivered.

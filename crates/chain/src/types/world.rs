@@ -9,7 +9,8 @@ use crate::types::key::PeerId;
 /// A busy peer ticks this many times a round, but not more than once a millisecond.
 const TICKS_PER_ROUND: u32 = 16;
 
-/// A world's public settings. They never change, and every signature is bound to them.
+/// The public settings with which a world is founded. They name it, and every signature is bound to them.
+/// The owner can later change [some](crate::types::Settings).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct World {
     /// The public half of the owner's offline key. It is new for each world.

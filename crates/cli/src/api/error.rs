@@ -85,6 +85,7 @@ impl From<PublishError> for ApiError {
             PublishError::Refused(Refused::Busy { .. }) => StatusCode::TOO_MANY_REQUESTS,
             PublishError::Refused(Refused::NotLive(_) | Refused::Leaving)
             | PublishError::Stopped(_) => StatusCode::SERVICE_UNAVAILABLE,
+            PublishError::Refused(Refused::Client(_)) => StatusCode::FORBIDDEN,
             PublishError::Skipped => StatusCode::FAILED_DEPENDENCY,
             PublishError::Unknown => StatusCode::GATEWAY_TIMEOUT,
         };

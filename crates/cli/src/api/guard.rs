@@ -22,9 +22,23 @@ use crate::PeerArgs;
 use crate::proof::{CHALLENGE, NONCE, PROOF, Prover, SIGNED};
 use crate::server::{Authenticated, LocalPort};
 
+/// What the read-only token can get. A ticket would let its holder join, and a WebSocket publishes.
+const READABLE: [&str; 9] = [
+    "/",
+    "/metrics",
+    "/openapi.yaml",
+    "/v1/events",
+    "/v1/history",
+    "/v1/players",
+    "/v1/settings",
+    "/v1/snapshot",
+    "/v1/status",
+];
+
 pub(super) struct Guard {
     /// Hashes compare in constant time.
     token: blake3::Hash,
+    read_token: blake3::Hash,
     prover: Prover,
     nonces: Nonces,
     hosts: Vec<String>,
@@ -32,9 +46,10 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    pub fn new(token: &str, args: &PeerArgs) -> anyhow::Result<Self> {
+    pub fn new(token: &str, read_token: &str, args: &PeerArgs) -> anyhow::Result<Self> {
         Ok(Self {
             token: blake3::hash(token.as_bytes()),
+            read_token: blake3::hash(read_token.as_bytes()),
             prover: Prover::new(token),
             nonces: Nonces::new().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?,
             hosts: args.allow_host.clone(),
@@ -82,18 +97,26 @@ impl Guard {
     }
 
     fn admits(&self, request: &mut Request) -> bool {
-        let right = |token: &str| blake3::hash(token.trim().as_bytes()) == self.token;
-        let Some(header) = request.headers().get(AUTHORIZATION).cloned() else {
-            return token_in_query(request).is_some_and(|token| right(&token));
-        };
-        match header.to_str().ok().and_then(|header| header.split_once(' ')) {
-            Some((scheme, credentials)) if scheme.eq_ignore_ascii_case(SIGNED) => {
-                self.nonces.admit(&self.prover, credentials, request).is_some()
-            }
-            Some((scheme, token)) => scheme.eq_ignore_ascii_case("bearer") && right(token),
-            None => false,
+        match credentials(request, SIGNED).map(str::to_owned) {
+            Some(signed) => self.nonces.admit(&self.prover, &signed, request).is_some(),
+            None => bearer(request) == Some(self.token),
         }
     }
+}
+
+/// What follows this scheme in the request's `Authorization`.
+fn credentials<'a>(request: &'a Request, scheme: &str) -> Option<&'a str> {
+    let (own, rest) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    own.eq_ignore_ascii_case(scheme).then_some(rest)
+}
+
+/// The hash of the token that a request shows.
+fn bearer(request: &Request) -> Option<blake3::Hash> {
+    let token = match request.headers().contains_key(AUTHORIZATION) {
+        true => credentials(request, "bearer")?.to_owned(),
+        false => token_in_query(request)?,
+    };
+    Some(blake3::hash(token.trim().as_bytes()))
 }
 
 /// Only for the streams, since a browser cannot give those a header.
@@ -131,12 +154,19 @@ pub(super) async fn require_token(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let is_admitted = guard.admits(&mut request);
+    let is_reader = bearer(&request) == Some(guard.read_token);
+    let only_reads = matches!(*request.method(), Method::GET | Method::HEAD)
+        && READABLE.contains(&request.uri().path());
+    let is_admitted = (is_reader && only_reads) || guard.admits(&mut request);
     if is_admitted && let Some(connection) = request.extensions().get::<Authenticated>() {
         connection.set();
     }
     if is_admitted || request.uri().path() == "/healthz" {
         return next.run(request).await;
+    }
+    if is_reader {
+        let advice = "this token can only read; use the one from the file api-token";
+        return ApiError::new(StatusCode::FORBIDDEN, "forbidden", advice).into_response();
     }
     let challenge = [(WWW_AUTHENTICATE, "Bearer")];
     if request.uri().path() == "/" {

@@ -24,6 +24,14 @@ fn render(api: &Api) -> prometheus::Result<String> {
             if name == SYNC_MICROS { ("log_sync_seconds", value / 1e6) } else { (name, value) };
         scrape.counter(&format!("{name}_total"), help, value)?;
     }
+    let murmuration::GatewayStats { connections, followers, .. } = api.node.stats().gateway;
+    let clients = [("served", followers as f64), ("standing_by", (connections - followers) as f64)];
+    scrape.labelled(
+        "clients",
+        "Clients that are connected to this peer's gateway.",
+        "client",
+        clients,
+    )?;
     let cursors = api.cursors.read(&api.node).unwrap_or_default().places;
     let cursors = cursors.into_iter().map(|(name, at)| (name, at.position.0 as f64));
     scrape.labelled("cursor_position", "How far a named consumer has got.", "cursor", cursors)?;

@@ -6,6 +6,7 @@ mod error;
 mod fanout;
 mod game;
 mod guard;
+mod line;
 mod memory;
 mod metrics;
 mod monitor;
@@ -13,6 +14,7 @@ mod owner;
 mod page;
 mod publish;
 mod request;
+mod rest;
 mod roots;
 mod signed;
 mod snapshots;
@@ -55,11 +57,18 @@ type Shared = State<Arc<Api>>;
 impl Api {
     /// `node` must already run in `args.data`, since its lock is what protects the API's files.
     pub fn open(node: Node, args: &PeerArgs) -> anyhow::Result<Arc<Self>> {
-        let token = data_dir::read_or_create_token(&args.data)?;
+        let token = data_dir::read_or_create_token(&args.data.join(data_dir::TOKEN))?;
+        let read_token = data_dir::read_or_create_token(&args.data.join(data_dir::READ_TOKEN))?;
+        anyhow::ensure!(
+            token != read_token,
+            "{} must differ from {}; delete it to get a new one",
+            data_dir::READ_TOKEN,
+            data_dir::TOKEN
+        );
         let cursors = CursorFile::open(&args.data, &node.world_name())?;
         Ok(Arc::new(Self {
             node,
-            guard: Arc::new(Guard::new(&token, args)?),
+            guard: Arc::new(Guard::new(&token, &read_token, args)?),
             cursors,
             socket_slots: Arc::new(tokio::sync::Semaphore::new(socket::MAX_SOCKETS)),
             snapshot_upload: Default::default(),
@@ -90,8 +99,12 @@ impl Api {
             .route("/v1/showdowns", post(game::commit_reveal))
             .route("/v1/ticket", get(roots::ticket))
             .route("/v1/roots", post(roots::set))
+            .route("/v1/suspend", post(rest::suspend))
+            .route("/v1/resume", post(rest::resume))
             .route("/v1/roll-call", post(owner::call_roll))
             .route("/v1/recovery", post(owner::recover))
+            .route("/v1/settings", get(owner::settings).post(owner::amend))
+            .route("/v1/bans", post(owner::ban))
             .route("/v1/commands", post(owner::enact))
             .route("/metrics", get(metrics::metrics))
             .route("/healthz", get("ok\n"))

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use murmuration::{CommandError, OwnerKey, Rejected};
+use murmuration::{ChangeError, CommandError, OwnerKey, Rejected, Settings, SettingsChange};
 use serde::Deserialize;
 
 use super::request::Upload;
@@ -19,6 +19,43 @@ const MAX_ROLL_BYTES: usize = 16 << 20;
 struct Recovery {
     roll: RollReport,
     owner_key: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Amendment {
+    settings: SettingsChange,
+    owner_key: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ban {
+    player: String,
+    owner_key: String,
+}
+
+pub(super) async fn settings(State(api): Shared) -> Json<Settings> {
+    Json(api.node.settings())
+}
+
+pub(super) async fn amend(
+    State(api): Shared,
+    mut body: Upload,
+) -> Result<Json<Settings>, ApiError> {
+    let Amendment { settings, owner_key } = body.json(MAX_COMMAND_BYTES).await?;
+    let key: OwnerKey = owner_key.parse().map_err(ApiError::bad_request)?;
+    api.node.change_settings(&key, settings).await.map(Json).map_err(|error| match error {
+        ChangeError::Unfit(why) => ApiError::bad_request(why),
+        ChangeError::Command(error) => error.into(),
+    })
+}
+
+pub(super) async fn ban(State(api): Shared, mut body: Upload) -> Result<StatusCode, ApiError> {
+    let Ban { player, owner_key } = body.json(MAX_COMMAND_BYTES).await?;
+    let key: OwnerKey = owner_key.parse().map_err(ApiError::bad_request)?;
+    api.node.ban(&key, player.parse().map_err(ApiError::bad_request)?).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub(super) async fn call_roll(State(api): Shared) -> Result<Json<RollReport>, ApiError> {
@@ -44,7 +81,7 @@ impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
         let status = match error {
             CommandError::Rejected(
-                Rejected::Forged | Rejected::NoCertificates | Rejected::DatedAhead,
+                Rejected::Forged | Rejected::BadSettings(_) | Rejected::DatedAhead,
             ) => StatusCode::BAD_REQUEST,
             CommandError::Rejected(Rejected::NotLive) => StatusCode::SERVICE_UNAVAILABLE,
             CommandError::Rejected(_) => StatusCode::CONFLICT,

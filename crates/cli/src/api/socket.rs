@@ -11,7 +11,7 @@ use axum::response::Response;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use murmuration::Phase;
+use murmuration::{Phase, Post};
 use serde::{Deserialize, Serialize};
 
 use super::fanout::Format;
@@ -140,7 +140,15 @@ fn answer<'a>(
     let (r#ref, queued) = match serde_json::from_slice(call) {
         Ok(Call::Publish { r#ref, event }) => {
             let key = event.idempotency_key.as_ref().map(String::as_bytes);
-            (Some(r#ref), api.publish(caller, event.payload.0, key, false))
+            (
+                Some(r#ref),
+                api.publish(
+                    caller,
+                    Post { topic: event.topic, payload: event.payload.0 },
+                    key,
+                    false,
+                ),
+            )
         }
         Err(error) => (None, Err(ApiError::bad_request(format!("not a publication: {error}")))),
     };

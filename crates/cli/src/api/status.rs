@@ -22,6 +22,8 @@ pub(super) const TOTALS: &[Total] = &[
     ("received_packets", "UDP packets received.", |_, s| s.wire.packets_received),
     ("received_datagrams", "Datagrams received from the world's peers.", |c, _| c.datagrams_received),
     ("relayed_bytes", "Bytes carried for other members, as a relay.", |_, s| s.wire.relayed_bytes),
+    ("client_bytes", "Bytes sent to clients, without the transport's headers.", |_, s| s.gateway.bytes_sent),
+    ("clients_turned_away", "Clients refused or dropped for lack of room.", |_, s| s.gateway.turned_away),
     ("dials", "Attempts to connect to a peer.", |_, s| s.wire.dials),
     ("refused_connections", "Connections refused for want of credentials.", |_, s| s.wire.refused),
     ("unsent_datagrams", "Datagrams that the transport dropped.", |_, s| s.wire.datagrams_dropped),
@@ -62,6 +64,7 @@ impl Api {
         Report {
             state: status.phase,
             history: status.history.0,
+            ledger_version: status.ledger_version.0,
             stands_through: status.stands_through.map(|position| position.0),
             is_copy: status.is_copy,
             contact: status.contact.to_string(),

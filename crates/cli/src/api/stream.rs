@@ -21,6 +21,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fanout::{Format, SharedReader};
+use super::line::write_line;
 use super::memory::Room;
 use super::{Api, ApiError, Shared, cursors, request};
 use crate::server::IsStream;
@@ -230,11 +231,6 @@ fn encode(item: &Item, format: Format) -> Bytes {
         Format::ServerSentEvent => write_server_sent_event(item, &mut text),
     }
     text.into_boxed_slice().into()
-}
-
-fn write_line(item: &Item, out: &mut Vec<u8>) {
-    serde_json::to_writer(&mut *out, item).expect("an item is plain data, written to memory");
-    out.push(b'\n');
 }
 
 fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {

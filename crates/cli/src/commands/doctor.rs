@@ -125,7 +125,8 @@ impl Args {
     }
 
     fn exposed_secrets(&self) -> Vec<Finding> {
-        let secrets = ["identity", "vote-key", "api-token"].map(|name| self.data.join(name));
+        let secrets = ["identity", "vote-key", "api-token", "api-read-token"]
+            .map(|name| self.data.join(name));
         let exposed = secrets.iter().chain(&self.world).filter(|path| others_can_read(path));
         let advice =
             |path: &PathBuf| format!("Other users can read {0}: chmod 600 {0}", shell_word(path));

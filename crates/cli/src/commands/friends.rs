@@ -22,6 +22,11 @@ pub struct Host {
     #[command(flatten)]
     peer: PeerArgs,
 
+    /// The URL of your game's web page, to print in front of the link
+    #[arg(long, value_name = "URL", env = "MURMURATION_PAGE", help_heading = "Clients")]
+    #[arg(value_parser = page)]
+    page: Option<String>,
+
     #[command(flatten)]
     others: RunOnly,
 
@@ -86,6 +91,7 @@ impl Host {
     pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
         output.init_logging(&mut self.peer)?;
         self.others.refuse("host", &self.peer.data)?;
+        self.peer.gateway.get_or_insert(true);
         let me = murmuration::peer_id(&self.peer.data)?;
         let settings = self.settings.chosen(self.peer.rules.clone(), Some(me))?;
         let daemon = Daemon::bind(&self.peer).await?;
@@ -102,10 +108,18 @@ impl Host {
         } else {
             "Friends join with this. It lets anyone in, so share it as you would a password.".into()
         };
+        let page = self.page.map(|it| it + "#").unwrap_or_default();
+        let link = node.link().map(|it| format!("{page}{it}"));
+        let clients = link.as_ref().zip(node.gateway()).map_or(String::new(), |(link, address)| {
+            format!(
+                "Browsers and other clients join with this link, which makes nobody a member:\n\n  {link}\n\n\
+                 They dial {address}, by UDP or TCP. --gateway=false turns that off.\n"
+            )
+        });
         let printed = output.print(
-            &json!({ "ticket": ticket, "reach": reach, "reach_reason": reach.to_string(), "data": data.to_string_lossy() }),
+            &json!({ "ticket": ticket, "link": link, "reach": reach, "reach_reason": reach.to_string(), "data": data.to_string_lossy() }),
             format_args!(
-                "{who}\n\n  murmuration join {ticket}\n\nThis peer uses UDP port {}: {reach}.\n{}",
+                "{who}\n\n  murmuration join {ticket}\n\n{clients}This peer uses UDP port {}: {reach}.\n{}",
                 node.local_addr().port(),
                 next_steps(data)
             ),
@@ -138,6 +152,12 @@ impl Join {
         );
         daemon.serve(node, Router::new()).await
     }
+}
+
+fn page(text: &str) -> Result<String, &'static str> {
+    let is_url =
+        ["http://", "https://"].iter().any(|it| text.starts_with(it)) && !text.contains('#');
+    is_url.then(|| text.into()).ok_or("expected a URL like https://game.example/play, with no #")
 }
 
 /// The world may need this peer's seat, and `status` can print the same later.

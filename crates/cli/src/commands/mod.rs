@@ -1,10 +1,12 @@
 //! The commands that finish and exit, and what they share.
 
+mod amend;
 pub mod doctor;
 pub mod friends;
 pub mod id;
 pub mod log;
 pub mod lookup;
+pub mod migrate;
 mod owner;
 pub mod plan;
 pub mod publish;

@@ -19,7 +19,7 @@ use super::{Output, Peer};
 const DAY_S: u64 = 24 * 3600;
 
 #[derive(clap::Args)]
-struct Owner {
+pub(super) struct Owner {
     /// The file from `murmuration world new`
     #[arg(long, value_name = "FILE", env = "MURMURATION_WORLD")]
     world: PathBuf,
@@ -42,6 +42,10 @@ pub struct Certify {
     #[arg(long, default_value_t = 90)]
     #[arg(value_parser = value_parser!(u64).range(1..=MAX_CERTIFICATE_LIFE.as_secs() / DAY_S))]
     days: u64,
+
+    /// The player's account, which the game's rules can read; one account may have several keys
+    #[arg(long, value_name = "NAME")]
+    account: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -79,28 +83,21 @@ pub struct Recover {
 }
 
 impl Owner {
-    fn load(&self) -> anyhow::Result<(World, OwnerKey)> {
+    pub(super) fn load(&self) -> anyhow::Result<(World, OwnerKey)> {
         let world = WorldFile::load(&self.world)?.world;
         let path = self.owner_key.clone().unwrap_or_else(|| WorldFile::owner_key_path(&self.world));
         let key = OwnerKey::load(&path).context("this needs the owner's key; pass --owner-key")?;
         ensure!(key.identity().id() == world.owner, "{} is another world's key", path.display());
         Ok((world, key))
     }
-
-    fn load_certified(&self) -> anyhow::Result<(World, OwnerKey)> {
-        let (world, key) = self.load()?;
-        ensure!(
-            world.certified,
-            "this world does not use certificates; make one that does with `world new --certified`"
-        );
-        Ok((world, key))
-    }
 }
 
 impl Certify {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
-        let (world, key) = self.owner.load_certified()?;
-        let certificate = key.certify(&world, self.player, Duration::from_secs(self.days * DAY_S));
+        let (world, key) = self.owner.load()?;
+        let life = Duration::from_secs(self.days * DAY_S);
+        let certificate =
+            key.certify_account(&world, self.player, life, self.account.as_deref())?;
         let expires_ms = certificate.validity.expires.0;
         let value = json!({ "certificate": certificate.to_string(), "expires_ms": expires_ms });
         Ok(output.print(&value, certificate)?)
@@ -109,13 +106,13 @@ impl Certify {
 
 impl Revoke {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (world, key) = self.owner.load_certified()?;
+        let (world, key) = self.owner.load()?;
         let command = key.revoke(&world, self.player);
         if self.print {
             return Ok(output.print(&json!({ "command": command.to_string() }), command)?);
         }
         self.peer.client()?.enact(&command).await?;
-        let text = "Revoked. The player is off the roster in 32 rounds, and cut off within 128.";
+        let text = "Banned. The player is off the roster in 32 rounds, and cut off within 128.";
         Ok(output.print(&json!({ "revoked": self.player.to_string() }), text)?)
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read};
 use std::time::Duration;
 
 use anyhow::Context;
-use murmuration::{Bytes, MAX_PAYLOAD_BYTES};
+use murmuration::{Bytes, MAX_PAYLOAD_BYTES, Post, Topic};
 use murmuration_cli::{Accepted, Answer, Client, ClientError, Payload, Publication};
 use tokio::sync::mpsc;
 
@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, visible_alias = "idempotency-key")]
     key: Option<String>,
 
+    /// The topic to publish in
+    #[arg(long, value_name = "NAME")]
+    topic: Option<Topic>,
+
     #[command(flatten)]
     peer: Peer,
 }
@@ -36,14 +40,15 @@ impl Args {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let client = self.peer.client()?;
         if self.lines {
-            return publish_lines(&client, output).await;
+            return publish_lines(&client, self.topic, output).await;
         }
         let mut payload = Vec::new();
         match self.payload {
             Some(text) => payload = text.into_bytes(),
             None => _ = io::stdin().take(READ_BYTES).read_to_end(&mut payload)?,
         }
-        Ok(print(&client.publish(payload.into(), self.key.as_deref()).await?, output)?)
+        let post = Post { topic: self.topic, payload: payload.into() };
+        Ok(print(&client.publish(post, self.key.as_deref()).await?, output)?)
     }
 }
 
@@ -54,9 +59,13 @@ fn print(accepted: &Accepted, output: Output) -> io::Result<()> {
     )
 }
 
-async fn publish_lines(client: &Client, output: Output) -> anyhow::Result<()> {
+async fn publish_lines(
+    client: &Client,
+    topic: Option<Topic>,
+    output: Output,
+) -> anyhow::Result<()> {
     let (sender, mut lines) = mpsc::channel(LINES_AT_ONCE);
-    let reader = std::thread::spawn(move || read_lines(&sender));
+    let reader = std::thread::spawn(move || read_lines(&sender, topic));
     let (mut waiting, mut done) = (Vec::new(), 0);
     while !waiting.is_empty() || lines.recv_many(&mut waiting, LINES_AT_ONCE).await > 0 {
         for outcome in client.publish_batch(waiting.clone()).await? {
@@ -79,14 +88,18 @@ async fn publish_lines(client: &Client, output: Output) -> anyhow::Result<()> {
     reader.join().expect("reading lines does not panic").context("cannot read standard input")
 }
 
-fn read_lines(lines: &mpsc::Sender<Publication>) -> io::Result<()> {
+fn read_lines(lines: &mpsc::Sender<Publication>, topic: Option<Topic>) -> io::Result<()> {
     loop {
         let mut line = Vec::new();
         if io::stdin().lock().take(READ_BYTES).read_until(b'\n', &mut line)? == 0 {
             return Ok(());
         }
         line.pop_if(|last| *last == b'\n');
-        let event = Publication { payload: Payload(Bytes::from(line)), idempotency_key: None };
+        let event = Publication {
+            payload: Payload(Bytes::from(line)),
+            topic: topic.clone(),
+            idempotency_key: None,
+        };
         if lines.blocking_send(event).is_err() {
             return Ok(());
         }

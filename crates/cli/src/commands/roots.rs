@@ -36,6 +36,7 @@ impl Args {
         let roots = NewRoots {
             trust: self.trust,
             mark: None,
+            expired: false,
             join: Some(self.contacts).filter(|contacts| !contacts.is_empty()),
             lasting_contacts: file.map(|file| file.lasting_contacts),
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
-use murmuration::Phase;
+use murmuration::{Link, Phase};
 use murmuration_cli::{ClientError, CouncilReport, Report, SnapshotReport};
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +23,10 @@ pub struct Args {
     /// Print only a ticket, for a friend's `murmuration join`; it holds the world's invite
     #[arg(long, conflicts_with_all = ["contact", "checkpoint", "page"])]
     ticket: bool,
+
+    /// Print only a link for browsers and other clients; it lets them in, but not as members
+    #[arg(long, conflicts_with_all = ["contact", "ticket", "checkpoint", "page"])]
+    link: bool,
 
     /// Print only the latest checkpoint, for another peer's --trust
     #[arg(long, conflicts_with_all = ["contact", "page"])]
@@ -49,6 +53,12 @@ impl Args {
         } else if self.ticket {
             let ticket = client.ticket().await?;
             output.print(&ticket, &ticket)?;
+        } else if self.link {
+            let link = client.ticket().await?.parse::<Link>().ok();
+            let link = link.context(
+                "this peer knows of no gateway; start it, or another member, with --gateway",
+            )?;
+            output.print(&link.to_string(), &link)?;
         } else if self.checkpoint {
             let checkpoint =
                 report.checkpoint.context("this peer has no checkpoint yet; try --wait")?;

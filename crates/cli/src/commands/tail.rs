@@ -138,12 +138,13 @@ impl Args {
 /// Payloads come from strangers, so nothing in them reaches a terminal unescaped.
 fn describe(item: &Item) -> Option<String> {
     Some(match item {
-        Item::Event { position, broadcaster, payload, .. } => {
+        Item::Event { position, broadcaster, topic, payload, .. } => {
             let text = match str::from_utf8(&payload.0) {
                 Ok(text) if !text.contains(char::is_control) => text.to_owned(),
                 _ => payload.0.escape_ascii().to_string(),
             };
-            format!("{position:>8}  {broadcaster:.8}  {text}")
+            let topic = topic.as_ref().map(|it| format!("[{it}] ")).unwrap_or_default();
+            format!("{position:>8}  {broadcaster:.8}  {topic}{text}")
         }
         Item::Presence { position, peer, joined, .. } => {
             format!("{position:>8}  {peer:.8}  ({})", if *joined { "joined" } else { "left" })

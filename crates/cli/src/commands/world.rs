@@ -5,14 +5,11 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::value_parser;
 use murmuration::{
-    CouncilSettings, MAX_PAYLOAD_BYTES, NamedContact, PeerId, World, WorldFile, WorldSettings,
+    CouncilSettings, MIN_BYTES_PER_S, NamedContact, PeerId, World, WorldFile, WorldSettings,
 };
 use serde_json::json;
 
-use super::{Output, owner, shell_word};
-
-/// Below this, the largest event with its signature and headers could never be admitted.
-const MIN_BYTES_PER_S: i64 = 2 * MAX_PAYLOAD_BYTES as i64;
+use super::{Output, amend, owner, shell_word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,7 +19,12 @@ pub enum Command {
     Contacts(Contacts),
     /// Print a certificate for a player, to be saved as `certificate` in its data directory
     Certify(owner::Certify),
-    /// Throw a player out, through any live peer
+    /// Print the settings of a running peer's world
+    Settings(super::Peer),
+    /// Change a running world's settings, through any live peer
+    Set(amend::Set),
+    /// Ban a player and void its certificates, through any live peer; a new certificate lifts the ban
+    #[command(visible_alias = "ban")]
     Revoke(owner::Revoke),
     /// Carry on without the members that a holding world has lost for good
     Recover(owner::Recover),
@@ -55,11 +57,11 @@ pub struct Settings {
     round_ms: Option<u32>,
 
     /// The most that one peer may publish, with signatures and headers [default: 524288]
-    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(MIN_BYTES_PER_S..))]
+    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(i64::from(MIN_BYTES_PER_S)..))]
     publisher_bytes_per_s: Option<u32>,
 
     /// The most that all peers together may publish, counted the same way [default: 1310720]
-    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(MIN_BYTES_PER_S..))]
+    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u32).range(i64::from(MIN_BYTES_PER_S)..))]
     capacity_bytes_per_s: Option<u32>,
 
     /// Admit only players that the owner has certified, so that nobody can run many voters
@@ -162,6 +164,8 @@ impl Command {
             Self::New(new) => new.run(output),
             Self::Contacts(contacts) => contacts.run(output),
             Self::Certify(certify) => certify.run(output),
+            Self::Settings(peer) => amend::print(&peer.client()?.settings().await?, output),
+            Self::Set(set) => set.run(output).await,
             Self::Revoke(revoke) => revoke.run(output).await,
             Self::Recover(recover) => recover.run(output).await,
         }

@@ -10,6 +10,7 @@ mod swarm;
 mod web;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use player::{PlayerArgs, play};
 use swarm::{NAMES, Swarm};
 use web::Shared;
+
+/// Building it takes npm and a second Rust target, so the program does not contain it.
+const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bindings/browser/dist");
 
 /// The flags of `murmuration demo`.
 #[derive(clap::Args)]
@@ -34,6 +38,9 @@ pub struct DemoArgs {
     /// The page's port on this machine [default: any free one]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
+    /// The built browser package, for the page where you bid [default: bindings/browser/dist in the source]
+    #[arg(long, value_name = "DIR", default_value = PACKAGE, hide_default_value = true)]
+    browser_package: PathBuf,
 }
 
 /// Runs the demo until a signal ends it, and leaves no process or file behind.
@@ -54,7 +61,7 @@ pub async fn run(args: DemoArgs) -> Result<()> {
         }
     };
     let outcome = tokio::select! {
-        outcome = show(&swarm, args.peers, listener) => outcome,
+        outcome = show(&swarm, args, listener) => outcome,
         () = listening => Ok(()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
@@ -76,7 +83,8 @@ pub async fn run(args: DemoArgs) -> Result<()> {
     Ok(())
 }
 
-async fn show(swarm: &Shared, peers: u8, listener: TcpListener) -> Result<()> {
+async fn show(swarm: &Shared, args: DemoArgs, listener: TcpListener) -> Result<()> {
+    let DemoArgs { peers, browser_package, .. } = args;
     eprintln!("Starting {peers} peers, each a process of its own...");
     for _ in 0..peers {
         swarm.lock().add()?;
@@ -94,5 +102,5 @@ async fn show(swarm: &Shared, peers: u8, listener: TcpListener) -> Result<()> {
         crate::commands::shell_word(data.as_ref())
     );
     eprintln!("Ctrl-C stops every peer and deletes its files.");
-    Ok(axum::serve(listener, web::router(swarm.clone(), &secret)).await?)
+    Ok(axum::serve(listener, web::router(swarm.clone(), &secret, browser_package)).await?)
 }

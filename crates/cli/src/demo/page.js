@@ -117,8 +117,8 @@ function drawWorld(peers, { name: viewer, report }) {
     tile.lastChild.textContent = auction?.coins ?? GLYPHS[good];
   });
 
-  const { trades, auctions, claims, rejected } = report.tally;
-  const tally = { Trades: trades, Auctions: auctions, Claims: claims, "Lost races": rejected };
+  const { trades, auctions, claims } = report.tally;
+  const tally = { Trades: trades, Auctions: auctions, Claims: claims, "Lost races": report.rejected };
   const figure = ([label, value]) =>
     element("div", {}, element("dt", {}, label), element("dd", {}, count(value)));
   $("#tally").replaceChildren(...Object.entries(tally).map(figure));

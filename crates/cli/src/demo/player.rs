@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use murmuration::{Node, PeerId, Phase, Position};
 use murmuration_cli::{Daemon, RunArgs, init_logging};
+use murmuration_game::{self as game, Outcome, Wait};
 use serde::{Deserialize, Serialize};
-use skyreach::{Action, Bot, EVENTS_PER_DAY, Game, Island, Step, Tally};
+use skyreach::{Action, Bot, Game, Island, MOVES_PER_DAY, Tally};
 use tokio::io::AsyncReadExt;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -34,6 +35,8 @@ pub struct Report {
     /// Whether it sits on the council.
     pub seated: bool,
     reason: String,
+    /// With this a page joins as a client.
+    link: Option<String>,
     note: Option<String>,
     position: Position,
     day: u64,
@@ -41,6 +44,8 @@ pub struct Report {
     pub days: Vec<(u64, String)>,
     islands: Vec<Island>,
     tally: Tally,
+    /// Illegal moves that this process has seen.
+    rejected: u64,
     moves: VecDeque<Move>,
 }
 
@@ -55,6 +60,7 @@ struct Move {
 /// What has happened that the economy does not remember.
 #[derive(Default)]
 struct News {
+    rejected: u64,
     note: Option<String>,
     days: Vec<(u64, String)>,
     moves: VecDeque<Move>,
@@ -73,7 +79,7 @@ pub async fn play(args: PlayerArgs) -> Result<()> {
 }
 
 async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
-    let (mut game, mut news) = (Game::new(node.clone()), News::default());
+    let (mut game, mut news) = (Game::new(node.clone())?, News::default());
     let mut bot = Bot::new(node.id(), getrandom::u64()?);
     let mut moves = interval(Duration::from_secs(1) / moves_per_s);
     let mut reports = interval(REPORT_EVERY);
@@ -83,9 +89,8 @@ async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
     loop {
         tokio::select! {
             _ = starting_gate.read_u8(), if !playing => playing = true,
-            step = game.advance() => news.add(step?, &game),
-            // A refused move is simply not made. An accepted one comes back in the stream.
-            _ = moves.tick(), if playing => drop(game.act(bot.choose(game.economy()))),
+            next = game.next() => news.add(next?, &game),
+            _ = moves.tick(), if playing && game.is_ready() => drop(game.play(&bot.choose(game.state()))),
             _ = reports.tick() => {
                 let line = serde_json::to_string(&news.report(&node, &game))?;
                 writeln!(std::io::stdout(), "{line}")?;
@@ -95,40 +100,43 @@ async fn play_and_report(node: Node, moves_per_s: u32) -> Result<()> {
 }
 
 impl News {
-    fn add(&mut self, step: Step, game: &Game) {
-        let economy = game.economy();
-        match step {
-            Step::Applied { event, outcome } => {
-                let (player, action) = (event.id.broadcaster, Action::decode(&event.payload));
-                let rejected = outcome.is_err();
-                self.moves.push_front(Move { position: event.position, player, action, rejected });
+    fn add(&mut self, news: game::News, game: &Game) {
+        let economy = game.state();
+        match news {
+            game::News::Move { position, event, json, outcome, .. } => {
+                let (player, action) = (event.broadcaster, serde_json::from_slice(&json).ok());
+                let rejected = outcome != Outcome::Taken;
+                self.rejected += u64::from(rejected);
+                self.moves.push_front(Move { position, player, action, rejected });
                 self.moves.truncate(MOVES_SHOWN);
+                if !rejected && economy.tally().moves.is_multiple_of(MOVES_PER_DAY) {
+                    self.days.push((economy.day(), economy.hash().to_string()));
+                }
             }
-            Step::Behind | Step::Desynced(_) => {
-                self.note = Some("needs a snapshot".to_owned());
-                return;
+            game::News::Waiting(Wait::Gap | Wait::Desync, _) => {
+                self.note = Some("needs a snapshot".to_owned())
             }
-            Step::Restored => self.note = Some("from a snapshot".to_owned()),
-        }
-        if economy.position().0.is_multiple_of(EVENTS_PER_DAY) {
-            self.days.push((economy.day(), economy.hash().to_string()));
+            game::News::Loaded(Position(1..)) => self.note = Some("from a snapshot".to_owned()),
+            _ => {}
         }
     }
 
     fn report(&mut self, node: &Node, game: &Game) -> Report {
-        let (status, economy) = (node.status(), game.economy());
+        let (status, economy) = (node.status(), game.state());
         Report {
             id: node.id(),
             listening: node.local_addr(),
             state: status.phase,
             seated: status.council.seated,
             reason: status.reason,
+            link: node.link().map(|it| it.to_string()),
             note: self.note.clone(),
-            position: economy.position(),
+            position: game.position(),
             day: economy.day(),
             days: std::mem::take(&mut self.days),
             islands: economy.islands().to_vec(),
             tally: economy.tally(),
+            rejected: self.rejected,
             moves: self.moves.clone(),
         }
     }

@@ -210,6 +210,7 @@ impl Swarm {
         command.arg("demo-player").arg("--world").arg(self.folder.join("world.toml"));
         command.arg("--data").arg(&peer.data).args(["--listen", &any_port, "--api", &any_port]);
         command.args(["--advertise", &peer.contact.addr.to_string()]);
+        command.arg("--gateway");
         command.args(["--moves-per-s", &self.moves_per_s.to_string()]);
         if self.peers.len() == 1 {
             command.arg("--found");

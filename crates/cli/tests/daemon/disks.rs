@@ -314,23 +314,21 @@ fn a_place_just_before_a_trusted_log_is_served_or_else_refused_on_every_route() 
     let other = format!("after={edge}&checksum={}", checksum.as_u64().unwrap() ^ 2);
     assert_eq!(host.items(&other).next().unwrap()["reason"], "given_up");
 
-    // An earlier release kept no checksum of what it dropped.
+    // The checkpoint that begins the log has that checksum too. A place with none is refused.
     drop(host);
     world.shell("rm a/log-edge");
     let host = world.start("a", "").live();
-    let (place, id) = (format!("after={edge}&checksum={checksum}"), format!("{edge}@0:{checksum}"));
+    assert_eq!(first_at_cursor(&host), events[&(edge + 1)]);
+    assert_eq!(host.items(&other).next().unwrap()["reason"], "given_up");
+    let (place, id) = (format!("after={edge}"), format!("{edge}@0"));
     for (path, headers) in [
         (format!("events?{place}"), &[][..]),
-        ("events?cursor=reader".into(), &[]),
         ("events".into(), &[("accept", "text/event-stream"), ("last-event-id", &id)]),
         (format!("socket?{place}"), &[]),
     ] {
         let answer = host.call(&format!("GET /v1/{path}"), headers, b"");
         answer.is_error(409, "checksum_needed", "can compare");
     }
-    assert_eq!(position_after_a_refused_commit_of_0(&host), edge);
-    assert_eq!(host.call("DELETE /v1/cursors/reader", &[], b"").status, 204);
-    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
 }
 
 /// A recovery may have put another event at that position, and then the reader's checksum is true.
@@ -445,6 +443,9 @@ fn a_delayed_commit_leaves_a_cursor_that_needs_a_checksum_where_it_is() {
     let host = world.start("a", "--trust-folder").live();
     host.publish(b"bought a ship").ok();
     assert_eq!(position_after_a_refused_commit_of_0(&host), 1, "the cursor has gone back");
+    host.get("/v1/events?cursor=reader").is_error(409, "checksum_needed", "can compare");
+    assert_eq!(host.call("DELETE /v1/cursors/reader", &[], b"").status, 204);
+    assert_eq!(commit(&host, &json!({ "position": 0 }))["position"], 0);
 }
 
 /// The guest's world file is from before both foundings, so it starts without knowing which is its own.

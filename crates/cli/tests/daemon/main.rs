@@ -4,6 +4,7 @@
 
 #![cfg(unix)]
 
+mod amendments;
 mod api;
 mod batches;
 mod browser;
@@ -18,6 +19,7 @@ mod games;
 mod harness;
 mod keys;
 mod load;
+mod old_folders;
 mod openapi;
 mod operating;
 mod owner;
@@ -25,4 +27,5 @@ mod places;
 mod refusals;
 mod reopening;
 mod roots;
+mod sleeping;
 mod snapshots;

@@ -5,7 +5,7 @@ use std::fs;
 use crate::harness::{Peer, World, eventually, payload};
 
 /// Certifies the peer in `name`, and gives its key.
-fn certify(world: &World, name: &str) -> String {
+pub fn certify(world: &World, name: &str) -> String {
     let id = world.succeeds(&format!("id --data {name}")).trim().to_owned();
     let certificate = world.succeeds(&format!("world certify --world world --player {id}"));
     fs::write(world.path(name).join("certificate"), certificate).unwrap();
@@ -27,7 +27,7 @@ pub fn story(peer: &Peer, length: usize) -> Vec<Vec<u8>> {
     peer.events(0).take(length).map(|event| payload(&event)).collect()
 }
 
-fn assert_stops(mut peer: Peer, why: &str) {
+pub fn assert_stops(mut peer: Peer, why: &str) {
     assert!(!peer.process.wait().success());
     let log = fs::read_to_string(&peer.log).unwrap();
     assert!(log.lines().last().unwrap().contains(why), "{log}");

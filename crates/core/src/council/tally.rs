@@ -2,6 +2,9 @@
 //!
 //! Checking a signature takes as long as checking a sum of hundreds, so parts are added unchecked
 //! and only the sum is checked. If it fails, halving finds the false parts.
+//!
+//! While nobody forges, a hub of a large council does not even check the sum that it passes on. Such a sum
+//! shows nothing against the hub if it is false, so the tally then drops all of them, and has checked ones sent.
 
 use std::sync::Arc;
 
@@ -14,20 +17,34 @@ pub(super) struct Part {
     pub from: u16,
     pub sum: Arc<Sum>,
     signers: Vec<Signer>,
-    checked: bool,
+    trust: Trust,
+}
+
+/// What is known of a part's signature.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trust {
+    /// Not even its sender has checked it.
+    Hearsay,
+    /// Its sender answers for it.
+    Vouched,
+    Checked,
 }
 
 impl Part {
     /// None unless its signers are seats of the council, and each is in it once.
-    pub fn new(council: &Council, from: u16, sum: Arc<Sum>, checked: bool) -> Option<Self> {
+    pub fn new(council: &Council, from: u16, sum: Arc<Sum>, trust: Trust) -> Option<Self> {
         let signers = sum.signers.unpack(council.len()).ok()?;
         let is_plain = signers.iter().all(|signer| signer.times == 1);
         (is_plain && (1..=council.len()).contains(&signers.len())).then_some(Self {
             from,
             sum,
             signers,
-            checked,
+            trust,
         })
+    }
+
+    fn term(&self) -> (&Sum, &[Signer]) {
+        (&self.sum, &self.signers)
     }
 
     /// Whether it is its sender's own vote.
@@ -42,20 +59,51 @@ pub(super) struct Tally {
     pub votes: Vec<Part>,
     /// The largest from each of the other collectors.
     pub sums: Vec<Part>,
-    /// The last sum of `votes`, and how many there were.
+    /// The last checked sum of `votes`, and how many there were.
     own_sum: Option<(usize, Arc<Sum>)>,
     /// The seats that sent false parts. The caller takes them from here.
     pub forgers: Vec<u16>,
+    /// Whether it has dropped hearsay. The caller takes this too.
+    pub was_misled: bool,
 }
 
 impl Tally {
-    /// Keeps a collector's sum, unless it has sent a larger one.
+    /// Keeps a collector's sum, unless it has sent a larger one. Its checked sum may be the smaller, for want of forged votes.
     pub fn add_sum(&mut self, part: Part) {
         match self.sums.iter_mut().find(|known| known.from == part.from) {
             Some(known) if known.signers.len() <= part.signers.len() => *known = part,
+            Some(known) if (known.trust, part.trust) == (Trust::Hearsay, Trust::Vouched) => {
+                *known = part
+            }
             Some(_) => {}
             None => self.sums.push(part),
         }
+    }
+
+    /// How many collectors have sent any of these tallies a sum, and how many seats they list.
+    pub fn speakers<'a>(
+        tallies: impl Iterator<Item = &'a Self> + Clone,
+        council: &Council,
+    ) -> (usize, usize) {
+        let distinct = |seats: &mut dyn Iterator<Item = u16>| {
+            let mut is_listed = vec![false; council.len()];
+            seats.filter(|&it| !std::mem::replace(&mut is_listed[usize::from(it)], true)).count()
+        };
+        let parts = tallies.clone().flat_map(|it| it.sums.iter().chain(&it.votes));
+        (
+            distinct(&mut tallies.flat_map(|it| &it.sums).map(|part| part.from)),
+            distinct(&mut parts.flat_map(|part| &part.signers).map(|it| it.seat)),
+        )
+    }
+
+    /// How many seats its votes and sums claim to speak for.
+    pub fn seats(&self, council: &Council) -> usize {
+        Self::speakers(std::iter::once(self), council).1
+    }
+
+    /// The sum of the votes, for the other collectors, unless one is malformed.
+    pub fn unchecked_sum(&self, notary: &mut Notary) -> Option<Arc<Sum>> {
+        notary.add(self.votes.iter().map(Part::term)).map(Arc::new)
     }
 
     /// The checked sum of the votes, for the other collectors.
@@ -81,14 +129,27 @@ impl Tally {
             if was_too_long {
                 parts.reverse();
             }
-            let sum =
-                checked_sum(quorum_among(parts, council)?, council, notary, &mut self.forgers);
+            let parts = quorum_among(parts, council)?;
+            if parts.iter().any(|part| part.trust == Trust::Hearsay) {
+                let sum = notary.add(parts.iter().map(|part| part.term()));
+                if let Some(sum) = sum.filter(|sum| notary.is_authentic(council, sum)) {
+                    return Some(sum);
+                }
+                self.drop_hearsay();
+                self.was_misled = true;
+                continue;
+            }
+            let sum = checked_sum(parts, council, notary, &mut self.forgers);
             if sum.is_some()
                 || (!self.drop_forgeries() && std::mem::replace(&mut was_too_long, true))
             {
                 return sum;
             }
         }
+    }
+
+    pub fn drop_hearsay(&mut self) {
+        self.sums.retain(|part| part.trust != Trust::Hearsay);
     }
 
     /// Returns whether there were any.
@@ -132,12 +193,12 @@ fn checked_sum(
     notary: &mut Notary,
     forgers: &mut Vec<u16>,
 ) -> Option<Sum> {
-    let sum = notary.add(parts.iter().map(|part| (&*part.sum, &part.signers[..])));
+    let sum = notary.add(parts.iter().map(|part| part.term()));
     let is_single = parts.len() == 1;
-    parts.retain(|part| !part.checked);
+    parts.retain(|part| part.trust != Trust::Checked);
     if parts.is_empty() || sum.as_ref().is_some_and(|sum| notary.is_authentic(council, sum)) {
         // False parts that cancel are harmless only together, so a sum vouches for no part of it.
-        parts.iter_mut().for_each(|part| part.checked = is_single);
+        parts.iter_mut().filter(|_| is_single).for_each(|part| part.trust = Trust::Checked);
         return sum;
     }
     if is_single {

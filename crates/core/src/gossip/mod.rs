@@ -4,10 +4,13 @@
 //! ([`pool`]). In a large world with strong lines, most copies take a quicker and cheaper way: through
 //! the hubs ([`ingress`]) and down a [`tree`]. Whatever both miss is fetched by [`repair`].
 
+pub(crate) mod batches;
+pub(crate) mod children;
 pub(crate) mod ingress;
 pub(crate) mod neighbours;
 pub(crate) mod pool;
 pub(crate) mod proximity;
 pub(crate) mod push;
 pub(crate) mod repair;
+pub(crate) mod surge;
 pub(crate) mod tree;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::chain::block::Block;
+use crate::chain::topics::SignedHead;
 use crate::store::record::Record;
 use crate::types::{Contact, Gap, Offer, PeerId, Receipt, Refused, Round, Snapshot, Ticket};
 
@@ -46,6 +47,8 @@ pub enum Output {
         /// the disk cannot use it to forge the past.
         off_roster: bool,
     },
+    /// Hand this to the clients of topics. It comes after the `Deliver` of its round, and only if it is wanted.
+    SignedHead(Arc<SignedHead>),
 }
 
 /// Which records a peer wants back from its log.

@@ -202,11 +202,16 @@ impl Neighbourhood {
         if probed.iter().any(|&id| net[id].alive && !net[id].is_relayed) {
             probed.retain(|&id| !net[id].is_relayed);
         }
-        // Followers can make a line seem too narrow for its work. If they all probed the few voters they would
-        // swamp those, so only a voter does that.
+        // Followers can make a line seem too narrow for its work, so once the rate has fallen only voters can lower it more.
+        let span = net.duration(timeouts::PRIVATE_NEIGHBOURS);
+        let is_recent = |then: Option<Time>| then.is_some_and(|it| net.now.since(it) < span);
+        let is_in_doubt = net.is_wary || is_recent(net.uplink.fell_at);
+        // If all followers probed the few voters they would swamp those, so one does that only if others do not answer.
+        let may_probe_voters =
+            neighbours::votes(replica.ledger(), cx.me) || is_recent(net.uplink.unanswered_at);
         net.measures_by_voters =
-            net.is_wary && probed.iter().any(|&id| net[id].alive && !net[id].has_no_say);
-        if net.measures_by_voters && neighbours::votes(replica.ledger(), cx.me) {
+            is_in_doubt && probed.iter().any(|&id| net[id].alive && !net[id].has_no_say);
+        if net.measures_by_voters && may_probe_voters {
             probed.retain(|&id| !net[id].has_no_say);
         }
         // A lone member's guests all fetch from it, so it measures its line against them.

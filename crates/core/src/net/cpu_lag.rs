@@ -20,6 +20,9 @@ const SURPRISE: Duration = Duration::from_millis(100);
 const NOTICEABLE: Duration = Duration::from_millis(5);
 /// The pressure rises from none with this many rounds unsealed to full with the whole window.
 const EASY_ROUNDS: u64 = 20;
+/// They count only once the first has waited this long. A few turns alone fill a window of short rounds,
+/// and no refusal would shorten those (journal 1441).
+pub(crate) const SLOW_SEAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct CpuLag {

@@ -28,10 +28,12 @@ const LONGEST_WAIT: Duration = Duration::from_millis(200);
 /// the bulky, yet nothing starves. The steps were tried on `bloat` (journal 85).
 #[derive(Clone, Copy, Default)]
 pub(crate) enum Class {
-    /// Overtakes any queue, since probes are how a rate that is too low gets corrected.
-    ProbeAck = 0,
+    /// Small frames that overtake any queue, since their lateness is taken for a failure: of a line, a hub or a parcel.
+    Timed = 0,
     /// A round waits for these at every hop, where gossip has other ways round.
     Vote = 100,
+    /// A hub's copies for the feeders. If one is late its round is, but a late report splits the vote.
+    Feed = 130,
     /// Heartbeats, announcements and requests.
     #[default]
     Control = 200,
@@ -43,15 +45,19 @@ pub(crate) enum Class {
 impl Class {
     pub fn of(frame: &Frame) -> Self {
         match frame {
-            Frame::ProbeAck(..) => Self::ProbeAck,
+            Frame::ProbeAck(..) | Frame::Message(Message::Ping(_) | Message::Pong(_)) => {
+                Self::Timed
+            }
             Frame::Ball(0, _) | Frame::Message(Message::Chunk(_)) => Self::Answer,
-            Frame::Ball(..) => Self::Push,
+            Frame::Ball(..) | Frame::Batch(_) => Self::Push,
             Frame::Message(
                 Message::Vote { .. }
-                | Message::Sum(_)
+                | Message::Sum { .. }
                 | Message::Certificate(_)
                 | Message::Admitted(..)
-                | Message::Tardy(..)
+                | Message::CheckSums
+                | Message::Split(..)
+                | Message::Surge(_)
                 | Message::Draft(_),
             ) => Self::Vote,
             _ => Self::Control,

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::net::links::Net;
+use crate::params::GIVEN_SHARE;
 use crate::types::{PeerId, Time};
 
 /// No rate limit is more than this share of the uplink, however a flood swells the stream.
@@ -100,13 +101,32 @@ impl RateLimits {
             debts.review(net.now);
         }
     }
+
+    /// Allows more until the next review, since the world has held and now publishes what waited. The stream then
+    /// outruns its measure, and a listener that is cut off for asking too much would split the vote (journal 1420).
+    pub fn allow_for_backlog(&mut self, net: &Net) {
+        for rate_limit in [&mut self.requests, &mut self.pushes] {
+            rate_limit.bytes_per_s = GIVEN_SHARE * net.uplink.bytes_per_s();
+        }
+    }
 }
 
 impl RateLimit {
     /// Charges a peer for `bytes`, and says whether they are within its rate limit.
     pub fn covers(&mut self, now: Time, peer: PeerId, bytes: usize) -> bool {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(LEAST_BYTES_PER_S));
-        self.debts.covers(now, peer, cost)
+        self.debts.covers(now, peer, self.cost(bytes))
+    }
+
+    /// Takes `bytes` off what a peer owes. It earns no credit by that.
+    pub fn refund(&mut self, now: Time, peer: PeerId, bytes: usize) {
+        let cost = self.cost(bytes);
+        if let Some(paid_at) = self.debts.paid_at.get_mut(&peer) {
+            *paid_at = now + paid_at.since(now).saturating_sub(cost);
+        }
+    }
+
+    fn cost(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(LEAST_BYTES_PER_S))
     }
 
     /// The same, and counts a refusal.

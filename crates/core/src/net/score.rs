@@ -13,6 +13,8 @@ pub(crate) struct Score {
     failure_share: f32,
     /// For how many more rounds it comes last.
     penalty_rounds: u16,
+    /// For how many more it is remembered as a forger.
+    forger_rounds: u16,
 }
 
 impl Score {
@@ -23,12 +25,13 @@ impl Score {
 
     /// The link has sent a forgery, which counts as failing every request.
     pub fn on_forgery(&mut self) {
-        self.failure_share = 1.0;
+        (self.failure_share, self.forger_rounds) = (1.0, PENALTY_ROUNDS);
     }
 
     /// Lets old failures fade, and starts or serves a penalty. Call this once a round.
     pub fn review(&mut self) {
         self.failure_share *= 0.99;
+        self.forger_rounds = self.forger_rounds.saturating_sub(1);
         let served = self.penalty_rounds.saturating_sub(1);
         self.penalty_rounds = if self.failure_share > 0.5 { PENALTY_ROUNDS } else { served };
     }
@@ -36,6 +39,11 @@ impl Score {
     /// Whether the link has lately failed most requests, or sent a forgery.
     pub fn is_penalised(&self) -> bool {
         self.penalty_rounds > 0
+    }
+
+    /// Whether it has lately sent a forgery. No load or loss explains that, so its claims count for nothing.
+    pub fn has_forged(&self) -> bool {
+        self.forger_rounds > 0
     }
 
     /// What a request costs in time, allowing for those that fail. A penalty outweighs any distance.

@@ -4,14 +4,14 @@
 //! three syncs and a parcel from each publisher. Empty rounds [ride along](crate::order::ballot) for nothing.
 //! So a *stride* of two halves that work, and adds half a round to the mean wait. Nobody has to agree on it: the
 //! rounds of a longer stride are among those of a shorter one, and the saving is whole once all publishers have
-//! seen the same slowness. Journal 1003 has the runs behind the numbers.
+//! seen the same slowness. Journals 1003 and 1205 have the runs behind the numbers.
 
 use crate::types::Round;
 
 /// For a stride of one and of two, the [slack](super::slack) in rounds at which it doubles. It may halve again
 /// below this share of that.
-const SLACK_ROUNDS: [f64; 2] = [0.15, 0.4];
-const HYSTERESIS: f64 = 0.3;
+const SLACK_ROUNDS: [f64; 2] = [0.15, 0.9];
+const HYSTERESIS: f64 = 0.5;
 pub(crate) const LONGEST_STRIDE: u64 = 1 << SLACK_ROUNDS.len();
 /// It takes a seal to show what a change has done.
 const SETTLING_ROUNDS: u64 = 10;

@@ -8,6 +8,7 @@
 pub(crate) mod ballot;
 pub(crate) mod draft;
 pub(crate) mod round;
+pub(crate) mod sharing;
 pub(crate) mod suggestion;
 pub(crate) mod timing;
 pub(crate) mod window;

@@ -16,6 +16,9 @@ use crate::params::{QUIET_BATCH, WINDOW};
 use crate::types::{PeerId, Round, Time};
 use crate::vote::Digest;
 
+/// A round's pool holds several times what an honest world admits in a round.
+const POOL_ROUNDS: f64 = 8.0;
+const LEAST_POOL_BYTES: usize = 1 << 20;
 /// How many sealed rounds stay in memory for links that are a little behind.
 pub(crate) const RECENT_ROUNDS: usize = 48;
 /// How many of the late parcels of older rounds are remembered.
@@ -30,7 +33,6 @@ pub(crate) struct Window {
     recent: VecDeque<Recent>,
     /// The late parcels of the rounds before those, newest first.
     reported: VecDeque<(Round, ParcelId)>,
-    pool_bytes: usize,
 }
 
 pub(crate) struct Recent {
@@ -41,14 +43,13 @@ pub(crate) struct Recent {
 }
 
 impl Window {
-    pub fn new(net: &mut Net, ledger: &Ledger, me: PeerId, pool_bytes: usize) -> Self {
+    pub fn new(net: &mut Net, ledger: &Ledger, me: PeerId) -> Self {
         let mut window = Self {
             me,
             head: ledger.head,
             open: VecDeque::new(),
             recent: VecDeque::new(),
             reported: VecDeque::new(),
-            pool_bytes,
         };
         for ahead in 1..=WINDOW {
             window.open_round(net, ledger, ledger.head + ahead);
@@ -59,7 +60,9 @@ impl Window {
     fn open_round(&mut self, net: &mut Net, ledger: &Ledger, round: Round) {
         let council = &ledger.term(round).council;
         let seat = council.seat_of(self.me);
-        self.open.push_back(OpenRound::new(net, (round, council), seat, self.pool_bytes));
+        let room =
+            LEAST_POOL_BYTES.max((POOL_ROUNDS * ledger.limits.capacity_per_round as f64) as usize);
+        self.open.push_back(OpenRound::new(net, (round, council), seat, room));
     }
 
     /// The round after the head.

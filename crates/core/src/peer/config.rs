@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use crate::chain::gate::Barred;
 use crate::sync::trust::Roots;
-use crate::types::{Identity, World};
+use crate::types::{Cause, Identity, World};
 
 /// A peer's settings.
 #[derive(Clone)]
@@ -49,6 +49,9 @@ pub enum RecoverError {
         "the log is damaged ({0}); move the `log` folder out of the data directory, keep the rest, and start the peer with a contact to join through"
     )]
     Damaged(&'static str),
+    /// A later release has written rounds of a version that this one does not know.
+    #[error("{}", Cause::TooOld)]
+    TooOld,
     /// The world would not let this peer in.
     #[error(transparent)]
     Barred(#[from] Barred),

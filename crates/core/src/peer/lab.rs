@@ -16,7 +16,9 @@ use crate::order::suggestion::{Choice, attempt_of};
 use crate::peer::config::{Config, RecoverError};
 use crate::store::record::{Checkpoint, Record};
 use crate::types::codec::{prefix, unpack};
-use crate::types::{CheckpointId, Contact, PeerId, Position, Round, Time, VoteKey, World};
+use crate::types::{
+    CheckpointId, Contact, LedgerVersion, PeerId, Position, Round, Time, VoteKey, World,
+};
 use crate::vote::{Digest, Memory, Step, Thresholds};
 
 /// One of the members that a test's world is founded with, and the line that the roster lists for it.
@@ -51,7 +53,18 @@ impl Peer {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, RecoverError> {
-        Self::start(config, shared, recovered, seed, now)
+        Self::start(config, (shared, LedgerVersion::NEWEST), recovered, seed, now)
+    }
+
+    /// The same, as a later release that knows [`LedgerVersion::NEXT`] too.
+    pub fn updated(
+        config: Config,
+        shared: Shared,
+        recovered: Vec<Record>,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecoverError> {
+        Self::start(config, (shared, LedgerVersion::NEXT), recovered, seed, now)
     }
 
     /// Has it go on as before when it sees votes of its key that it has not cast.
@@ -120,6 +133,16 @@ impl Peer {
         if let Some(replica) = &self.replica {
             self.publishing.change(&self.cx, replica, [change]);
         }
+    }
+
+    /// What a client that is level with this peer would sign for: the scope, the history and the head.
+    pub fn clients_view(&self) -> Option<([u8; 32], crate::types::HistoryId, Round)> {
+        self.ledger().map(|it| (it.client_scope(), it.history(), it.head))
+    }
+
+    /// The ledger in a checkpoint.
+    pub fn ledger_of(checkpoint: &Checkpoint) -> &Ledger {
+        &checkpoint.ledger
     }
 
     /// Seals empty rounds on its own signature, as if that were a proof.
@@ -289,9 +312,19 @@ impl Peer {
     /// One log for each member of a world that was founded with them all. They start as if after a
     /// power cut, and are live some 60 rounds later.
     pub fn genesis(world: &World, members: &[Founder], seed: [u8; 32]) -> Vec<Vec<Record>> {
+        Self::genesis_in(LedgerVersion::NEWEST, world, members, seed)
+    }
+
+    /// The same, in any version.
+    pub fn genesis_in(
+        version: LedgerVersion,
+        world: &World,
+        members: &[Founder],
+        seed: [u8; 32],
+    ) -> Vec<Vec<Record>> {
         let keys = Vec::from_iter(members.iter().map(|(contact, key, _)| (*contact, key.clone())));
         let lines = members.iter().map(|&(.., line)| line);
-        let ledger = Arc::new(Ledger::founded(world, &keys, &seed).with_lines(lines));
+        let ledger = Arc::new(Ledger::founded_in(version, world, &keys, &seed).with_lines(lines));
         vec![vec![Record::Checkpoint(Arc::new(Checkpoint::bare(ledger)))]; members.len()]
     }
 }

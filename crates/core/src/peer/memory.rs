@@ -41,15 +41,14 @@ impl Peer {
 
     /// What its votes in a round say of its memory.
     pub(super) fn memory_in(&self, round: Round) -> Memory {
-        let memory = |_| self.restart.fence().memory_in(round, self.cx.world.council);
-        self.replica.as_ref().map_or(Memory::Blank, memory)
+        let memory = |doubts| self.restart.fence().memory_in(round, doubts);
+        self.ledger().map(|it| it.doubts_logs()).map_or(Memory::Blank, memory)
     }
 
     /// Acts on a checked certificate that has a vote which this peer does not remember.
     pub(super) fn look_for_forgotten_vote(&mut self, certificate: &Sum) {
         let Some(replica) = &self.replica else { return };
-        let Some(forgetful) = self.restart.find_forgotten_vote(&self.cx, replica, certificate)
-        else {
+        let Some(forgetful) = self.restart.find_forgotten_vote(replica, certificate) else {
             return;
         };
         if forgetful == Forgetful::Run {
@@ -69,8 +68,8 @@ impl Peer {
         let seats = ledger.term(ledger.head + 1).council.len();
         if self.restart.on_abdication(&mut self.cx, ledger, abdication) {
             self.stop_if_forked();
-            if self.end.is_none() {
-                self.restart.doubt_log(&mut self.cx, seats);
+            if let Some(replica) = self.replica.as_ref().filter(|_| self.end.is_none()) {
+                self.restart.doubt_log(&mut self.cx, replica.ledger(), seats);
             }
         }
     }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::chain::block::Block;
 use crate::chain::change::Change;
+use crate::chain::client_event::{ClientEvent, Void};
 use crate::chain::ledger::Ledger;
 use crate::context::Context;
 use crate::council::fence::Fence;
@@ -17,13 +16,15 @@ use crate::net::stride::Pace;
 use crate::order::timing::Timing;
 use crate::params;
 use crate::publish::admission::Admission;
+use crate::publish::client_shares::ClientShares;
+use crate::publish::content::Content;
 use crate::publish::publisher::{Outcome, Publisher};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
-use crate::types::{Phase, Position, Refused, Round, Ticket, Time};
+use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
 const ENVELOPE_BYTES: usize = 140;
@@ -36,10 +37,13 @@ const MAX_BACKLOG_ROUNDS: u32 = 2;
 const SPARE_FLIGHT_ROUNDS: f64 = 3.0;
 /// A clock that gains this much at once has missed some of the world's time. Delays explain less.
 const CLOCK_JUMP_ROUNDS: u32 = 4;
+/// A client that is over its share is told to wait this long.
+const CLIENT_RETRY_ROUNDS: u32 = 4;
 
 pub(crate) struct Publishing {
     publisher: Publisher,
     admission: Admission,
+    clients: ClientShares,
     /// When it last looked for signs of a resume, and its clock's offset then, unless that was held.
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
@@ -58,6 +62,7 @@ impl Publishing {
         Self {
             publisher: Publisher::new(cx.identity.clone(), IdempotencyKeys::new(cx.me, &cx.world)),
             admission: Admission::new(&cx.world),
+            clients: ClientShares::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
         }
@@ -91,9 +96,9 @@ impl Publishing {
         net: &mut Net,
         ticket: Ticket,
         key: u64,
-        payload: &Bytes,
+        post: &Post,
     ) -> Option<Result<(), Refused>> {
-        self.publisher.rejoin(net, ticket, key, payload)
+        self.publisher.rejoin(net, ticket, key, post)
     }
 
     /// Takes a new call at a peer that is live, unless there is no room for it.
@@ -102,25 +107,52 @@ impl Publishing {
         cx: &mut Context,
         (replica, spread): (&Replica, &Spread),
         ticket: Ticket,
-        payload: Bytes,
-        key: Option<u64>,
+        content: Content,
     ) -> Result<(), Refused> {
-        if let Some(key) = key
+        if let Some(key) = content.key()
             && let Some(rounds) = self.publisher.wait_for_key(key, replica.ledger().time)
         {
             return Err(Refused::Busy { retry_after: cx.net.round * rounds as u32 });
+        }
+        // A world of version 0 moves on within seconds, since no release that knows only that can join it.
+        if matches!(content, Content::Own(Post { topic: Some(_), .. }, _))
+            && replica.ledger().version() < LedgerVersion::V1
+        {
+            return Err(Refused::Busy { retry_after: cx.net.time_to_seal() });
         }
         let clock = replica.clock().read(cx.net.now + spread.gossip().ingress.lead());
         let (slot, _) =
             replica.ledger().roster.find(cx.me).ok_or(Refused::NotLive(Phase::Joining))?;
         let (state, bytes) = (
             (&**replica.ledger(), spread.flood_guard()),
-            (payload.len(), self.publisher.queue_bytes()),
+            (content.bytes(), self.publisher.queue_bytes()),
         );
         self.admission.admit(&mut cx.net, state, (slot, clock.0), bytes)?;
         let clock = cx.net.stride.stretch(clock);
-        self.publisher.call((cx.net.now, clock), ticket, payload, key);
+        self.publisher.call((cx.net.now, clock), ticket, content);
         cx.ticks.by(cx.net.now);
+        Ok(())
+    }
+
+    /// The same for a client's event that the ledger admits. Its signature is checked only if there is room.
+    pub fn carry(
+        &mut self,
+        cx: &mut Context,
+        state @ (replica, _): (&Replica, &Spread),
+        ticket: Ticket,
+        event: ClientEvent,
+    ) -> Result<(), Refused> {
+        let (client, bytes, ledger) = (event.client, event.bytes.len(), replica.ledger());
+        if self.publisher.rejoin_carried(&mut cx.net, ticket, &event) {
+            return Ok(());
+        }
+        if !self.clients.has_room(client, ledger.head) || self.publisher.has_backlog_of(client) {
+            return Err(Refused::Busy { retry_after: cx.net.round * CLIENT_RETRY_ROUNDS });
+        }
+        cx.notary.spent_us += 2 * params::SIGNATURE_US;
+        ledger.are_signed([&event]).then_some(()).ok_or(Void::Forged)?;
+        self.call(cx, state, ticket, Content::Carried(event.into()))?;
+        self.clients.charge(client, ledger.head, bytes);
         Ok(())
     }
 
@@ -160,10 +192,14 @@ impl Publishing {
     ) -> Outcome {
         let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
         let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
-        // A first miss by a clock that lags, or in a sluggish world, is no fault of the hubs.
-        let is_excused = !replica.clock().uncertainty(net.now).is_zero() || net.is_sluggish();
+        // A first miss by a clock that lags, or in a sluggish or crowded world, is no fault of the hubs.
+        let is_excused = !replica.clock().uncertainty(net.now).is_zero()
+            || net.is_sluggish()
+            || spread.gossip().ingress.needs_trees;
         if outcome == Outcome::LeftOut
             && spread.gossip().ingress.is_in_use()
+            // Gossip would cost a congested world more still.
+            && !self.admission.is_congested()
             && (!is_excused || self.publisher.has_missed_twice())
         {
             spread.bypass_hubs(net);
@@ -178,8 +214,17 @@ impl Publishing {
     }
 
     /// Works out how much it may take. Call this once a round.
-    pub fn review(&mut self, net: &Net, stream: Stream, ledger: &Ledger) {
-        self.admission.review(net, stream, ledger);
+    pub fn review(&mut self, cx: &Context, stream: Stream, replica: &Replica) {
+        let in_time = cx.timing.stable_age + cx.net.round.mul_f64(SPARE_FLIGHT_ROUNDS);
+        let is_overdue = |end| cx.net.now.since(end) > in_time;
+        let overdue = replica.window().rounds().filter(|open| open.ended.is_some_and(is_overdue));
+        let overdue_bytes = overdue.map(|open| open.pool.kept_bytes()).sum();
+        let slot = replica.ledger().roster.find(cx.me).map(|(slot, _)| slot);
+        if replica.ledger().head < replica.held_through() && replica.fell_behind().is_none() {
+            self.admission.on_hold(&cx.net, replica.ledger());
+        }
+        self.admission.review(&cx.net, (stream, overdue_bytes), replica.ledger(), slot);
+        self.clients.review(replica.ledger().head, self.admission.ration());
     }
 
     /// Refuses the calls that have expired, and signs those that are due.
@@ -199,7 +244,13 @@ impl Publishing {
             let age = cx.net.duration(timeouts::BACKLOG_EXPIRY);
             self.publisher.refuse_older(&mut cx.net, age);
         }
-        if let Some(lost) = spread.take_overdue(&cx.net) {
+        let mut lost = spread.take_overdue(&cx.net).map(|it| (it.round, it.sequence));
+        if spread.take_hubs_failure() {
+            // To learn of a loss from its sealed round would cost a call the whole stall once more.
+            let is_in_doubt = |it: &(Round, u16)| replica.window().proof(it.0).is_none();
+            lost = self.publisher.in_flight().find(is_in_doubt);
+        }
+        if let Some(lost) = lost {
             self.publisher.repeat_from(&mut cx.net, lost, expiry);
         }
         if self.publisher.waits_for().is_some() && may_publish {
@@ -218,8 +269,11 @@ impl Publishing {
         let is_overdue = ended.is_some_and(|end| net.now > end + stable_age + 2 * patience);
         // A throttle's allowances and turns are for single rounds, and a fuller one would look like a flood.
         let may_stride = window.next().joins_votes && !spread.flood_guard().is_throttled(ledger);
+        // Its own slack shows a change first, but may be that of its machine alone.
+        let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
+        let slack = net.slack().clamp(net.slack.usual, most);
         let pace = Pace {
-            slack_rounds: net.slack().div_duration_f64(net.round),
+            slack_rounds: slack.div_duration_f64(net.round),
             is_overdue,
             bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
             most_bytes: f64::from(may_stride) * 2.0 * ledger.limits.capacity_per_round as f64,
@@ -286,9 +340,13 @@ impl Publishing {
         if cannot_wait && net.now.since(cx.progress.last()) < net.round {
             clock = clock.min((replica.window().last(), u8::MAX));
         }
+        // Fewer parcels spare those who check them, so a peer that alone is short of time gains nothing by a pause.
+        // Nor does one with a backlog, which fills its parcels anyway.
+        let may_save = net.slack.is_general(net.round) && !self.publisher.has_backlog();
+        let pause = net.cpu_lag.turns(4) * may_save.into();
         if let Some(stamp @ (round, _)) = self.publisher.due(clock, grace, stride)
             && spread.gossip().time_to_publish(net, 0) < net.round * MAX_BACKLOG_ROUNDS
-            && net.now.since(self.stamped) >= net.cpu_lag.turns(4)
+            && net.now.since(self.stamped) >= pause
             && net.now >= self.publisher.resume_at
             && (round <= links.open_elsewhere() || cannot_wait)
             && let Some(slot) = replica.slot(cx.me, round)

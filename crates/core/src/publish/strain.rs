@@ -39,14 +39,17 @@ impl Strain {
     /// reaches this peer. All are in bytes a second.
     pub fn review(&mut self, net: &Net, stream: f64, capacity: f64) -> f64 {
         let relieved = (STRAINED_SHARE * capacity).max(LEAST_BYTES_PER_S).min(capacity);
-        let is_queueing = net.uplink.downlink_queue > LONG_QUEUE && stream > LEAST_LOAD * relieved;
+        // What waits for the processor looks the same, and passes with the burst that caused it.
+        let queue = net.uplink.downlink_queue.saturating_sub(net.cpu_lag.turns(4));
+        let is_queueing = queue > LONG_QUEUE && stream > LEAST_LOAD * relieved;
         self.queueing_rounds = if is_queueing { self.queueing_rounds.saturating_add(1) } else { 0 };
         self.relief_rounds = match self.queueing_rounds {
             QUEUEING_ROUNDS.. => RELIEF_ROUNDS,
             _ => self.relief_rounds.saturating_sub(1),
         };
         let alive = net.neighbours.iter().map(|&id| &net[id]).filter(|link| link.alive);
-        let mut flags = alive.map(|link| link.heartbeat.flags);
+        let mut flags =
+            alive.filter(|link| !link.score.has_forged()).map(|link| link.heartbeat.flags);
         self.is_heard = flags.clone().any(|it| it.strained);
         let is_asked = self.is_own() || self.is_heard || flags.any(|it| it.hears_strain);
         if is_asked { relieved } else { capacity }

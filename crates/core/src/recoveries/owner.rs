@@ -1,4 +1,4 @@
-//! The owner's business at a peer: roll calls, revocations, and certificates that are dated ahead.
+//! The owner's business at a peer: roll calls, revocations, amendments, and certificates that are dated ahead.
 
 use std::time::Duration;
 
@@ -12,10 +12,10 @@ use crate::net::poll::Poll;
 use crate::params::FULL_MESH;
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
-use crate::types::{Cause, Date, PeerId, Revocation, Roll, Time};
+use crate::types::{Cause, Date, PeerId, Roll, Time};
 use crate::wire::Presence;
 
-const MAX_REVOCATIONS: usize = 64;
+const MAX_COMMANDS: usize = 64;
 /// A roll call waits for a longer history that a peer claims, unless none of it has come for this long.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 /// How long the status tells of an application that was dated ahead.
@@ -34,7 +34,7 @@ pub(crate) struct OwnerTasks {
     /// The last roll call's result.
     roll: Option<Roll>,
     /// Published again now and then, until the ledger has them.
-    revocations: Vec<Revocation>,
+    commands: Vec<Change>,
     publish_at: Time,
     /// What this machine's wall clock says, if the driver has one.
     today: Option<Date>,
@@ -108,12 +108,12 @@ impl OwnerTasks {
         self.fetched = now;
     }
 
-    /// Takes an authentic revocation to publish.
-    pub fn revoke(&mut self, revocation: Revocation) -> Result<(), Rejected> {
-        if self.revocations.len() == MAX_REVOCATIONS {
+    /// Takes an authentic revocation or amendment to publish.
+    pub fn publish(&mut self, command: Change) -> Result<(), Rejected> {
+        if self.commands.len() == MAX_COMMANDS {
             return Err(Rejected::NotLive);
         }
-        self.revocations.push(revocation);
+        self.commands.push(command);
         self.publish_at = Time(0);
         Ok(())
     }
@@ -152,7 +152,7 @@ impl OwnerTasks {
         }
     }
 
-    /// Calls the roll if that is due, and returns the revocations to publish again until they are sealed.
+    /// Calls the roll if that is due, and returns the commands to publish again until they are sealed.
     pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         let net = &cx.net;
         // Where everyone is linked to everyone, it costs little to know at all times who is missing.
@@ -163,12 +163,16 @@ impl OwnerTasks {
         {
             (self.roll_call, self.called) = (Some(roll_call::begin(ledger, cx.me)), net.now);
         }
-        self.revocations.retain(|revocation| !ledger.gate.has_revoked(revocation));
-        if self.revocations.is_empty() || net.now < self.publish_at {
+        self.commands.retain(|command| match command {
+            Change::Revoke(revocation) => !ledger.gate.has_revoked(revocation),
+            Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
+            _ => false,
+        });
+        if self.commands.is_empty() || net.now < self.publish_at {
             return Vec::new();
         }
         self.publish_at = net.now + net.time_to_seal();
-        self.revocations.iter().map(|&it| Change::Revoke(Box::new(it))).collect()
+        self.commands.clone()
     }
 
     /// Takes an answer to the roll call. One who is ahead is asked for its history.

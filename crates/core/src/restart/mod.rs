@@ -13,6 +13,7 @@ use self::outrun::{HeldRounds, Outrun};
 use self::resealed::Resealed;
 use crate::chain::block::Block;
 use crate::chain::change::Abdication;
+use crate::chain::ledger::Ledger;
 use crate::chain::sum::Sum;
 use crate::context::Context;
 use crate::council::fence::Fence;
@@ -22,7 +23,7 @@ use crate::net::Net;
 use crate::replica::Replica;
 use crate::store::record::{NoteKind, Record, Votes};
 use crate::types::codec::{pack, prefix};
-use crate::types::{Round, Time, World};
+use crate::types::{Round, Time};
 use crate::vote::Memory;
 
 pub(crate) struct Restart {
@@ -53,8 +54,8 @@ pub(crate) enum Forgetful {
 
 /// A lone seat that is blank stops the world. An owner that has chosen to bear rollbacks lets it
 /// go on from as much as it can fetch.
-fn heeds_forgotten_votes(world: &World, seats: usize) -> bool {
-    seats > 1 || world.council.rollbacks.is_none_or(|borne| borne == 0)
+fn heeds_forgotten_votes(ledger: &Ledger, seats: usize) -> bool {
+    seats > 1 || ledger.succession.settings().rollbacks.is_none_or(|borne| borne == 0)
 }
 
 impl Restart {
@@ -168,12 +169,7 @@ impl Restart {
 
     /// Looks at a checked certificate. A vote is synced before it is sent, so a log that lacks one of
     /// the votes in it is an old copy. Past the fence, so is the memory of this run.
-    pub fn find_forgotten_vote(
-        &self,
-        cx: &Context,
-        replica: &Replica,
-        certificate: &Sum,
-    ) -> Option<Forgetful> {
+    pub fn find_forgotten_vote(&self, replica: &Replica, certificate: &Sum) -> Option<Forgetful> {
         let statement = certificate.statement;
         let is_forgotten = |&round: &Round| {
             let Some(seat) = replica.window().open(round).and_then(|it| it.seat.as_ref()) else {
@@ -182,7 +178,7 @@ impl Restart {
             let seats = replica.ledger().term(round).council.len();
             let signers = || certificate.signers.unpack(seats).unwrap_or_default();
             self.fence.memory(round) != Memory::Blank
-                && heeds_forgotten_votes(&cx.world, seats)
+                && heeds_forgotten_votes(replica.ledger(), seats)
                 && !seat.may_have_sent(statement.attempt, statement.step)
                 && signers().iter().any(|it| it.seat == seat.number)
         };
@@ -207,8 +203,8 @@ impl Restart {
     }
 
     /// Others are past all that the log has, in a council of so many seats.
-    pub fn doubt_log(&mut self, cx: &mut Context, seats: usize) {
-        if heeds_forgotten_votes(&cx.world, seats) && !self.fence.is_blank() {
+    pub fn doubt_log(&mut self, cx: &mut Context, ledger: &Ledger, seats: usize) {
+        if heeds_forgotten_votes(ledger, seats) && !self.fence.is_blank() {
             self.on_forgotten_vote(cx);
         }
     }

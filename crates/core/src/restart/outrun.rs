@@ -156,7 +156,7 @@ impl Restart {
         if let Some(outrun) = self.outrun.as_mut().filter(|it| is_backed && !it.is_backed) {
             outrun.is_backed = true;
             // Those who are ahead may be out of reach at the next start.
-            self.doubt_log(cx, 1);
+            self.doubt_log(cx, ledger, 1);
         }
         let term = ledger.term(ledger.head + 1);
         let proven = self.outrun.filter(|it| it.lapses.is_none()).map(|it| it.head);
@@ -179,7 +179,7 @@ impl Restart {
                 return is_forged;
             }
             self.outrun = Some(Outrun { head: round, lapses: None, is_backed: true });
-            self.doubt_log(cx, 1);
+            self.doubt_log(cx, ledger, 1);
         }
         false
     }

@@ -123,7 +123,7 @@ impl Restart {
         }
     }
 
-    /// If this is a second proof for one of those rounds, shows it to the round's other seats, and returns the
+    /// If this is a second proof for one of those rounds, shows both to the round's other seats, and returns the
     /// members that signed both.
     pub fn on_rival(
         &self,
@@ -152,7 +152,8 @@ impl Restart {
         }
         let others = (0..council.len() as u16).map(|seat| council.id(seat));
         for seat in others.filter(|&it| it != cx.me) {
-            cx.net.send_message(seat, ledger.roster.address(seat), Message::Rival(rival.clone()));
+            let both = [Message::Rival(rival.clone()), Message::Proof(own.sum().clone())];
+            cx.net.send_messages(seat, ledger.roster.address(seat), both.into_iter());
         }
         Some(equivocators(council, [own, rival]))
     }

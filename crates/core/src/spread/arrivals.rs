@@ -12,10 +12,11 @@ use bytes::Bytes;
 use super::Spread;
 use crate::chain::parcel::{Header, Parcel, ParcelId};
 use crate::context::Context;
+use crate::gossip::tree;
 use crate::net::link::LinkId;
 use crate::replica::Replica;
 use crate::sync::catchup::Catchup;
-use crate::types::{PeerId, Round};
+use crate::types::{PeerId, Round, Time};
 
 /// This many frames do not wait for the tick. It also bounds what one forgery makes us check twice.
 const MAX_WAITING: usize = 64;
@@ -23,14 +24,14 @@ const MAX_WAITING: usize = 64;
 /// Frames in the order in which they came.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    frames: Vec<(LinkId, Arrival)>,
+    frames: Vec<Arrival>,
     parcels: Vec<u8>,
 }
 
 enum Arrival {
-    /// Where its parcel is in `parcels`.
-    Ball(Range<usize>),
-    Have(Round, Vec<ParcelId>),
+    /// Its sender, and where its parcel is in `parcels`.
+    Ball((PeerId, Option<LinkId>), Range<usize>),
+    Have(LinkId, Round, Vec<ParcelId>),
 }
 
 impl Spread {
@@ -38,13 +39,19 @@ impl Spread {
         &mut self,
         cx: &mut Context,
         state: (&mut Replica, &Catchup),
-        from: LinkId,
+        sender: (PeerId, Option<LinkId>),
         parcel: &[u8],
     ) {
-        cx.net[from].balls = cx.net[from].balls.saturating_add(1);
+        if let Some(from) = sender.1.filter(|&id| cx.net[id].parent)
+            && let Ok(Header { round, name, .. }) = Header::peek(parcel)
+        {
+            let ended = state.0.window().open(round).map_or(Some(Time(0)), |open| open.ended);
+            let at_feeders = ended.filter(|_| name.is_ordinary()).map(|it| it + cx.timing.farthest);
+            tree::note_push(&mut cx.net, from, at_feeders);
+        }
         let start = self.arrivals.parcels.len();
         self.arrivals.parcels.extend_from_slice(parcel);
-        self.queue(cx, state, from, Arrival::Ball(start..start + parcel.len()));
+        self.queue(cx, state, Arrival::Ball(sender, start..start + parcel.len()));
     }
 
     /// An announcement waits too, or it would have us ask for a parcel that is waiting.
@@ -58,18 +65,13 @@ impl Spread {
     ) {
         self.gossip.ingress.on_have(from, round, &names);
         if let Some(link) = link {
-            self.queue(cx, state, link, Arrival::Have(round, names));
+            cx.net[link].names = cx.net[link].names.saturating_add(names.len());
+            self.queue(cx, state, Arrival::Have(link, round, names));
         }
     }
 
-    fn queue(
-        &mut self,
-        cx: &mut Context,
-        state: (&mut Replica, &Catchup),
-        from: LinkId,
-        arrival: Arrival,
-    ) {
-        self.arrivals.frames.push((from, arrival));
+    fn queue(&mut self, cx: &mut Context, state: (&mut Replica, &Catchup), arrival: Arrival) {
+        self.arrivals.frames.push(arrival);
         if self.arrivals.frames.len() >= MAX_WAITING {
             self.on_arrivals(cx, state);
         }
@@ -80,14 +82,13 @@ impl Spread {
     pub fn on_arrivals(&mut self, cx: &mut Context, (replica, catchup): (&mut Replica, &Catchup)) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
         let authentic = arrivals.check_together(cx, replica);
-        for (from, arrival) in arrivals.frames.drain(..) {
+        for arrival in arrivals.frames.drain(..) {
             match arrival {
-                Arrival::Ball(at) => {
-                    let sender = (cx.net[from].peer, Some(from));
+                Arrival::Ball(sender, at) => {
                     self.on_ball(cx, replica, sender, (0, &arrivals.parcels[at]), &authentic);
                 }
                 Arrival::Have(..) if catchup.relies_on_replay(&cx.net, replica) => {}
-                Arrival::Have(round, names) => self.on_have(cx, replica, from, round, &names),
+                Arrival::Have(from, round, names) => self.on_have(cx, replica, from, round, &names),
             }
         }
         arrivals.parcels.clear();
@@ -105,8 +106,8 @@ impl Arrivals {
         if cx.shared.remembers() {
             return new;
         }
-        for (_, arrival) in &self.frames {
-            if let Arrival::Ball(at) = arrival
+        for arrival in &self.frames {
+            if let Arrival::Ball(_, at) = arrival
                 && let bytes = &self.parcels[at.clone()]
                 && let Ok(Header { round, name, .. }) = Header::peek(bytes)
                 && replica

@@ -93,6 +93,11 @@ impl Spread {
         self.proximity.on_neighbours(net, ledger, me, from, peers);
     }
 
+    /// Takes a warning that the stream has multiplied.
+    pub fn on_surge(&mut self, net: &mut Net, world: (&Ledger, &Hubs), from: PeerId, rate: u8) {
+        self.gossip.surge.on_warning(net, world, from, rate);
+    }
+
     /// Looks for a flood in the open rounds. Returns whether seats may differ on whose parcels are barred.
     pub fn watch(
         &mut self,
@@ -115,9 +120,19 @@ impl Spread {
         self.gossip.send_own(net, (ledger, hubs));
     }
 
+    /// Pushes new parcels to this peer's children, and asks its parent for what was lost. Call this in every tick.
+    pub fn tend_tree(&mut self, net: &mut Net) {
+        self.gossip.tree.tick(net);
+    }
+
     /// The first of those parcels that no hub has acknowledged in time.
     pub fn take_overdue(&mut self, net: &Net) -> Option<Header> {
         self.gossip.ingress.overdue(net)
+    }
+
+    /// Whether the hubs that took its parcels in flight have just been found to be failing.
+    pub fn take_hubs_failure(&mut self) -> bool {
+        std::mem::take(&mut self.gossip.ingress.has_just_failed)
     }
 
     /// The hubs have failed this peer, so it gossips its parcels itself for a while.

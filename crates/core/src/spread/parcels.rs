@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::gossip::pool::Novelty;
 use crate::gossip::push::{Ball, Gossip};
 use crate::net::link::LinkId;
-use crate::net::pacer::{ANSWER_BACKLOG, SPARE_BACKLOG};
+use crate::net::pacer::{ANSWER_BACKLOG, PACKET_OVERHEAD_BYTES, SPARE_BACKLOG};
 use crate::order::draft;
 use crate::order::suggestion::{attempt_of, suggesters};
 use crate::params;
@@ -23,6 +23,9 @@ use crate::wire::Frame;
 
 /// How often one peer may have a forged parcel checked.
 pub(super) const FORGERY_COST: Duration = Duration::from_millis(100);
+
+/// A link that asks for a parcel is taken to depend on asking for this many rounds.
+const PULLING_ROUNDS: u32 = 2;
 
 /// The peer that sent a frame, and the link to it if there is one.
 type Sender = (PeerId, Option<LinkId>);
@@ -186,7 +189,7 @@ impl Spread {
             }
             let ball = Ball { parcel, reach, members: ledger.roster.listed() };
             let is_feeder = ledger.term(round).council.is_feeder(cx.me);
-            self.gossip.tree.feed(net, (parcel, is_feeder), open.pool.holders(name));
+            self.gossip.tree.feed(parcel, is_feeder);
             self.gossip.relay(net, ball, first_hand, open.pool.holders(name));
         }
     }
@@ -245,7 +248,24 @@ impl Spread {
             let reach = self.gossip.reach_to_repair(from, parcel, replica.ledger().roster.listed());
             net.post(from, &Frame::Ball(reach as u32, &parcel.bytes));
         }
-        net[from].urgent = true;
+        (net[from].urgent, net[from].pulls_until) = (true, net.now + net.round * PULLING_ROUNDS);
         cx.tick_soon();
+    }
+
+    pub fn on_batch(&mut self, cx: &mut Context, from: LinkId, number: u16) {
+        self.gossip.tree.on_batch(&cx.net, from, number);
+        cx.tick_soon();
+    }
+
+    /// Sends a child a batch again, at once.
+    pub fn on_resend(&self, cx: &mut Context, from: LinkId, number: u16) {
+        let (child, net) = (cx.net[from].peer, &mut cx.net);
+        if let Some(batch) = self.gossip.tree.children.sent(from, number)
+            && cx.rate_limits.urgent.grant(net, child, batch.bytes + PACKET_OVERHEAD_BYTES)
+            && net.backlog() < ANSWER_BACKLOG
+        {
+            batch.post(net, from, number);
+            net.flush(from);
+        }
     }
 }

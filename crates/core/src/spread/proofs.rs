@@ -15,11 +15,9 @@ use crate::sync::catchup::Catchup;
 use crate::types::{PeerId, Round};
 use crate::wire::{Frame, Message};
 
-/// A proof that came from a hub goes to only this many listeners, since most have it from their own.
-const PROOF_ECHOES: usize = 2;
-
 impl Spread {
-    /// Pushes the proofs whose sets are now here: to near listeners, and to a few links anywhere.
+    /// Pushes the proofs whose sets are now here: to its children and, unless most peers have them from their own
+    /// hubs, to near listeners and a few links anywhere.
     pub fn push_proofs(&self, cx: &mut Context, replica: &mut Replica) {
         let net = &mut cx.net;
         let is_leaf = net.is_leaf;
@@ -35,14 +33,15 @@ impl Spread {
             };
             let lacks =
                 |&id: &LinkId| net.get(id).is_some_and(|it| it.alive) && !open.is_held_by(net, id);
-            let mut targets = Vec::from_iter(self.gossip.listeners().iter().copied().filter(lacks));
-            let others =
-                net.neighbours.iter().copied().filter(|id| lacks(id) && !targets.contains(id));
-            let others = Vec::from_iter(others);
-            if open.is_from_hub {
-                targets = net.rng.choose_multiple(targets, PROOF_ECHOES);
+            let mut targets = Vec::from_iter(net.places().filter(|id| lacks(id) && net[*id].child));
+            if !open.is_from_hub {
+                let listeners = self.gossip.listeners().iter().copied();
+                targets.extend(listeners.filter(|id| lacks(id) && !net[*id].child));
+                let others =
+                    net.neighbours.iter().copied().filter(|id| lacks(id) && !targets.contains(id));
+                let others = Vec::from_iter(others);
+                targets.extend(net.rng.choose_multiple(others, PROOF_PUSHES));
             }
-            targets.extend(net.rng.choose_multiple(others, PROOF_PUSHES));
             let frame = Frame::Message(Message::Proof(proof.sum().clone()));
             for id in targets.into_iter().filter(|_| !is_leaf) {
                 net.post(id, &frame);

@@ -13,6 +13,7 @@ use crate::chain::proof::Proof;
 use crate::store::record::{DecodeError, Note, NoteKind};
 use crate::types::{Hash, PeerId, Position, Round};
 
+/// After this comes a byte for each client's event, which says whether it counted.
 #[derive(Serialize, Deserialize)]
 struct Abridged {
     round: Round,
@@ -82,20 +83,22 @@ impl Note {
                 .collect(),
             proof: block.proof.clone(),
         };
-        postcard::to_io(&abridged, out).expect("blocks always encode into memory");
+        postcard::to_io(&abridged, &mut *out).expect("blocks always encode into memory");
+        out.extend(block.counted.iter().skip(abridged.parcels.len()).map(|&it| u8::from(it)));
     }
 
     /// The block that `abridge` wrote as exactly these bytes.
     pub fn restore(&self, bytes: &[u8]) -> Result<Block, DecodeError> {
-        let Ok((abridged, [])) = postcard::take_from_bytes::<Abridged>(bytes) else {
+        let Ok((abridged, verdicts)) = postcard::take_from_bytes::<Abridged>(bytes) else {
             return Err(DecodeError);
         };
         let parcel = |(entry, counted)| match entry {
             Entry::Noted(place) => Some((self.parcels().get(place)?.clone(), counted)),
             Entry::Whole(parcel) => Some((parcel, counted)),
         };
-        let parcels: Option<(Vec<_>, _)> = abridged.parcels.into_iter().map(parcel).collect();
-        let (parcels, counted) = parcels.ok_or(DecodeError)?;
+        let parcels: Option<(Vec<_>, Vec<_>)> = abridged.parcels.into_iter().map(parcel).collect();
+        let (parcels, mut counted) = parcels.ok_or(DecodeError)?;
+        counted.extend(verdicts.iter().map(|&it| it == 1));
         let set = ParcelSet::from(parcels);
         if *set.hash() != abridged.set {
             return Err(DecodeError);

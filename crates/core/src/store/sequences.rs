@@ -22,14 +22,6 @@ const ALWAYS_KEPT: usize = 1 << 10;
 /// Hashes that differ by no more than this are of one run. The numbers between may have been refused.
 const NEAR: u64 = 1 << 16;
 
-/// The run and the number of a numbered key. Each number has one spelling.
-pub(crate) fn parse(key: &[u8]) -> Option<(&[u8], u64)> {
-    let (run, digits) = str::from_utf8(key).ok()?.strip_prefix("seq.")?.split_once('.')?;
-    let number = digits.parse().ok().filter(|it: &u64| it.to_string() == digits)?;
-    let is_run = run.len() == 32 && run.bytes().all(|it| it.is_ascii_hexdigit());
-    is_run.then_some((&key[..key.len() - digits.len()], number))
-}
-
 /// The hashes that would be of the same run as this one.
 pub(crate) fn around(key: u64) -> std::ops::RangeInclusive<u64> {
     key.saturating_sub(NEAR)..=key.saturating_add(NEAR)
@@ -188,16 +180,17 @@ impl Sequences {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::chain::keys::numbered;
     use crate::types::Timestamp;
 
     #[test]
     fn only_one_spelling_makes_a_key_numbered() {
         let run = "seq.0123456789abcdef0123456789abcdef.";
-        assert_eq!(parse(format!("{run}17").as_bytes()), Some((run.as_bytes(), 17)));
+        assert_eq!(numbered(format!("{run}17").as_bytes()), Some((run.as_bytes(), 17)));
         for rest in ["", "017", "+17", "17 ", "1.7", "18446744073709551616"] {
-            assert_eq!(parse(format!("{run}{rest}").as_bytes()), None, "{rest}");
+            assert_eq!(numbered(format!("{run}{rest}").as_bytes()), None, "{rest}");
         }
-        assert_eq!(parse(b"seq.trades.17"), None);
+        assert_eq!(numbered(b"seq.trades.17"), None);
     }
 
     /// Three runs take turns at random. They skip numbers, and send some of those later.

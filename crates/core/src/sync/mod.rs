@@ -3,20 +3,26 @@
 //! Rounds are fetched from anyone and believed on their proofs. Only a peer that cannot follow the
 //! proofs, because it is new or nobody retains its next round, has to trust someone.
 //!
-//! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`trust`] says whom it believes,
-//!   [`witnesses`] asks them, [`quiet`] steps over stretches with no events, and [`bootstrap`] finds peers to ask.
-//! - [`vetting`] has a newcomer's witnesses confirm what small councils of the past have proved.
+//! - [`catchup`] drives that, with [`rounds`] and [`checkpoint`]. [`quiet`] steps over stretches with no events, and
+//!   [`bootstrap`] finds peers to ask.
+//! - [`rule`] says what it believes. For a skip, [`witnesses`] asks for the word that [`trust`] counts, and
+//!   [`advisers`] chooses among the checkpoints that [`descents`] proves. [`vetting`] applies it to a replay.
+//!   [`audit`] has lasting contacts that were silent check the result later.
 //! - [`snapshot`] fetches the game's own state, by a hash that the ledger has sealed. [`comparison`] acts where it seals none.
 //! - [`fetch`] shares pieces out among servers. Each piece is a [`download`] from a [`server`].
 
+mod advisers;
+mod audit;
 pub(crate) mod bootstrap;
 pub(crate) mod catchup;
 mod checkpoint;
 pub(crate) mod comparison;
+mod descents;
 mod download;
 pub(crate) mod fetch;
 mod quiet;
 mod rounds;
+mod rule;
 pub(crate) mod server;
 pub(crate) mod snapshot;
 #[cfg(test)]

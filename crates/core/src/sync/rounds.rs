@@ -22,6 +22,9 @@ use crate::wire::Object;
 
 /// About how much is asked of a server at a time. It sends fewer rounds when they pass twice that.
 const PIECE_BYTES: u64 = 64 << 10;
+/// An asker of so many rounds takes them for quiet ones. If they overflow a piece, it is sent only about this much.
+/// It must ask for the rest in any case, and in a large world it can share that out once it knows their size.
+const MISJUDGED: (usize, u64) = (WINDOW as usize / 2, PIECE_BYTES / 4);
 pub(super) const MAX_SETS: u16 = 1024;
 /// What a round is taken to hold until one has shown it.
 const FIRST_ROUND_BYTES: u64 = 32 << 10;
@@ -55,12 +58,21 @@ fn size<'a>(parcels: impl Iterator<Item = &'a ServedParcel>) -> u64 {
 }
 
 /// What a server sends for consecutive blocks from `from`; nothing if there are none.
-pub(super) fn pack_sets(shared: &Shared, from: Round, records: &[Record]) -> Option<Bytes> {
+pub(super) fn pack_sets(
+    shared: &Shared,
+    from: Round,
+    records: &[Record],
+    is_one_of_many: bool,
+) -> Option<Bytes> {
     let (mut rounds, mut bytes, mut name) = (Vec::new(), 0, blake3::Hasher::new());
     let mut last_proof = None;
-    for record in records {
-        let Record::Block(block) = record else { break };
-        if bytes >= 2 * PIECE_BYTES || block.round() != from + rounds.len() as u64 {
+    let blocks =
+        records.iter().map_while(|it| if let Record::Block(it) = it { Some(it) } else { None });
+    let asked = blocks.clone().flat_map(|it| it.set.parcels()).map(|it| it.bytes.len() as u64);
+    let is_misjudged = records.len() >= MISJUDGED.0 && asked.sum::<u64>() >= 2 * PIECE_BYTES;
+    let enough = if is_misjudged && is_one_of_many { MISJUDGED.1 } else { 2 * PIECE_BYTES };
+    for block in blocks {
+        if bytes >= enough || block.round() != from + rounds.len() as u64 {
             break;
         }
         let parcels =

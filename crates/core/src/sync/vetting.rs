@@ -2,37 +2,35 @@
 //!
 //! A proof is as good as the council that signed it. A small council that has ended may since have come to
 //! be all liars, and the first was the founder alone. So a newcomer applies the rounds of small councils to
-//! a copy of its ledger, and delivers them once a majority of *all* its witnesses has named the same
-//! [`Mark`] there or later. If a majority names another, it drops them, and tries one server at a time.
+//! a copy of its ledger, and asks others for their [`Mark`]s there or later. It delivers the rounds once [the
+//! rule](super::rule) believes them. If the rule believes other marks, it drops them, and tries one server at a time.
 //!
 //! Witnesses answer from memory. If it can fetch or hold no more, it has them look in their logs too. What most
 //! neither remember nor retain is never delivered, and becomes part of a `lost` gap.
 //!
-//! That ends when it has reached the council that a majority of them says is sitting.
+//! That ends when it has reached the council that the rule believes to be sitting.
 //!
 //! A member that is restarted does the same if it has lasting contacts and no seat, so that no vote waits for it.
 //! One that has a seat, or whose head has long stood still, *rechecks*: it does the same, but never waits long.
 //!
-//! The witnesses are its first [`Panel`], or a later one if that fails it. It waits for them as long as it
-//! takes, unless that could stop the world: see [`Standing`].
-//!
-//! If all panels are gone, a witness's *last word* stands in for it: the newest mark that it had when it was
-//! asked for that, or when it issued the ticket. From there the peer follows proofs alone, unless one seat could
-//! make those, or the owner has listed peers that promise to stay.
+//! Any other peer waits as long as it takes, unless that could stop the world.
+
+mod review;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::chain::block::chained;
+use crate::chain::council::Council;
 use crate::chain::ledger::Ledger;
 use crate::chain::marks::Mark;
-use crate::chain::parcel::ParcelSet;
 use crate::chain::proof::Sealed;
+use crate::gossip::neighbours::votes;
 use crate::net::Net;
 use crate::params::WINDOW;
 use crate::sync::bootstrap::{Backoff, Bootstrap};
 use crate::sync::fetch::Source;
-use crate::sync::trust::{Origin, Roots};
+use crate::sync::rule::Rule;
 use crate::types::codec::{pack, prefix};
 use crate::types::{Cause, CheckpointId, Contact, Hash, HistoryId, PeerId, Round, Scheme, Time};
 use crate::wire::{MarkAnswer, MarkQuestion, Message};
@@ -56,6 +54,8 @@ const TURN: Duration = Duration::from_secs(5);
 const MOST_ROUNDS: usize = 1 << 15;
 /// It holds this much, and this many rounds of the world's capacity: several times what lies between checkpoints.
 const MOST_BYTES: (u64, u64) = (32 << 20, 16 * WINDOW);
+/// How many voters are asked besides the peers that its roots name.
+const MAX_UNNAMED: usize = 4;
 
 /// A round whose proof holds.
 pub(super) struct Held {
@@ -78,6 +78,10 @@ struct Run {
     marks: VecDeque<Mark>,
     /// The chain after each round, which is what a witness finds in its log.
     chains: VecDeque<Hash>,
+    /// The council of each round.
+    councils: VecDeque<Arc<Council>>,
+    /// The names of the trustees that its rounds have drawn.
+    trustees: VecDeque<Mark>,
     /// It could once grow no further, so witnesses are asked to look in their logs.
     is_stuck: bool,
 }
@@ -103,7 +107,11 @@ impl Run {
     /// Whether a mark is of this history, if it is of a round that is held.
     fn has(&self, mark: Mark) -> Option<bool> {
         let place = usize::try_from(mark.round.0.checked_sub(self.first().0)?).ok()?;
-        Some(*self.chains.get(place)? == mark.hash || self.marks.contains(&mark))
+        Some(
+            *self.chains.get(place)? == mark.hash
+                || self.marks.contains(&mark)
+                || self.trustees.contains(&mark),
+        )
     }
 }
 
@@ -112,44 +120,17 @@ type Topic = (Round, Option<Round>);
 /// The first question, which brings a witness's last word.
 const NEWEST: Topic = (Round(u64::MAX), None);
 
-/// Witnesses of which a majority is believed, the most trusted first.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Panel {
-    #[default]
-    Lasting,
-    /// The contacts, if there are no lasting ones or the player gave a checkpoint too.
-    Contacts,
-    /// The first contact that came with a checkpoint. In a ticket that is the issuer, who chose the checkpoint.
-    Issuer,
-}
-
-impl Panel {
-    const ALL: [Self; 3] = [Self::Lasting, Self::Contacts, Self::Issuer];
-
-    fn has(self, (roots, own): (&Roots, Standing), peer: PeerId) -> bool {
-        let (is_peer, has_ticket) = (|it: &Contact| it.id == peer, roots.checkpoint.is_some());
-        match self {
-            Self::Lasting => roots.lasting_contacts.iter().any(is_peer),
-            Self::Contacts => {
-                (has_ticket || roots.lasting_contacts.is_empty())
-                    && roots.contacts.iter().any(is_peer)
-            }
-            Self::Issuer => {
-                let is_own = own.is_issuer || (own.has_noted_contacts && roots.mark.is_none());
-                has_ticket && !is_own && roots.contacts.first().is_some_and(is_peer)
-            }
-        }
-    }
-}
-
-/// What one witness has said.
+/// What one peer has said.
 struct Witness {
     id: PeerId,
-    /// Whether it is in each [`Panel`].
-    panels: [bool; 3],
+    /// It is one of those of which a majority is enough.
+    is_counted: bool,
+    /// Since when it has been answering.
+    since: Time,
     heard: Option<Time>,
     /// The mark that it has named in answer to the latest question.
     answer: Option<Mark>,
+    /// The newest mark that it had when it was first asked. That stands if it goes.
     last_word: Option<Mark>,
     /// A whole run of which it neither remembers a mark nor retains the first round.
     lacks: Option<Topic>,
@@ -162,8 +143,18 @@ struct Witness {
 }
 
 impl Witness {
+    fn new((id, is_counted): (PeerId, bool)) -> Self {
+        let (since, heard, answer, last_word, lacks, settled, agrees, denies) = Default::default();
+        Self { id, is_counted, since, heard, answer, last_word, lacks, settled, agrees, denies }
+    }
+
     fn is_fresh(&self, now: Time) -> bool {
         self.heard.is_some_and(|then| now.since(then) < ANSWER_LIFE)
+    }
+
+    /// Whether it answers, and does not know itself to be behind.
+    fn is_ready(&self, now: Time) -> bool {
+        self.is_fresh(now) && self.settled.is_some()
     }
 
     /// Takes its mark. Returns whether that is of a round that is held.
@@ -183,23 +174,8 @@ fn may_be_misled(own: &Ledger, me: PeerId) -> bool {
         && own.councils().any(|it| it.seat_of(me).is_none() || it.thresholds().quorum() < it.len())
 }
 
-/// What the world may need of a peer. One that may be needed goes on with proofs alone once it has lost
-/// patience, since its witnesses may be gone for good, or be waiting for it.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Standing {
-    /// It has a vote key.
-    pub can_vote: bool,
-    /// It is a lasting contact itself.
-    pub is_lasting: bool,
-    /// It is its own first contact, as in a ticket that it has issued.
-    pub is_issuer: bool,
-    /// Its contacts are members that it noted before it lost its log, so nobody chose the first.
-    pub has_noted_contacts: bool,
-}
-
 #[derive(Default)]
 pub(super) struct Vetting {
-    pub standing: Standing,
     is_over: bool,
     /// The peer is a member that has been restarted, and that has no seat.
     pub is_returning: bool,
@@ -210,14 +186,15 @@ pub(super) struct Vetting {
     /// It is a lasting contact that has been restarted, and that no vote waits for.
     counts_itself: bool,
     witnesses: Vec<Witness>,
-    /// The witnesses that count.
-    panel: Panel,
-    /// The first panel has once been silent for too long.
+    /// Most of those that count have once been silent for too long.
     was_late: bool,
-    /// No panel can answer, so last words count.
-    is_deserted: bool,
-    /// The last panel that has confirmed nothing for too long, and when that was.
-    passed: Option<(Panel, Time)>,
+    /// They are silent or confirm nothing, so it looks for other peers and for signatures.
+    is_wanting: bool,
+    /// They answer, or those do who speak for the ticket.
+    is_answered: bool,
+    has_lasting_contacts: bool,
+    /// The last round of the run that may be delivered.
+    confirmed: Round,
     run: Option<Run>,
     /// The witnesses have vouched for the history up to this round, so no other proof for it means anything.
     pub vouched: Round,
@@ -225,8 +202,8 @@ pub(super) struct Vetting {
     pub is_contested: bool,
     /// Since a run was dropped: the one server to fetch from, if it is chosen, and until when.
     solo: Option<Option<(PeerId, Time)>>,
-    /// A checkpoint that proofs alone lead to, and since when.
-    proposed: Option<(CheckpointId, Time)>,
+    /// A checkpoint that proofs alone lead to, since when, and whether it is confirmed.
+    proposed: Option<(CheckpointId, Time, bool)>,
     /// When it first asked.
     began: Option<Time>,
     /// The peer's head, and since when it has waited there.
@@ -252,8 +229,7 @@ impl Vetting {
             // One that ended unasked would begin again with each datagram, and no certificate would ever count.
             && may_be_misled(own, me)
         {
-            let Self { standing, vouched, .. } = *self;
-            *self = Self { standing, vouched, is_recheck: true, ..Self::default() };
+            *self = Self { vouched: self.vouched, is_recheck: true, ..Self::default() };
         }
     }
 
@@ -268,43 +244,40 @@ impl Vetting {
     }
 
     pub fn is_witness(&self, peer: PeerId) -> bool {
-        self.members(self.panel).any(|it| it.id == peer)
+        self.witnesses.iter().any(|it| it.id == peer && (it.is_counted || self.is_wanting))
     }
 
-    fn members(&self, panel: Panel) -> impl Iterator<Item = &Witness> + Clone {
-        self.witnesses.iter().filter(move |it| it.panels[panel as usize])
+    /// Whether a newcomer or a returning guest goes on although most of its witnesses have been silent.
+    pub fn is_unwitnessed(&self) -> bool {
+        self.was_late && !self.is_recheck
     }
 
-    fn is_majority_of(&self, panel: Panel, counts: impl Fn(&Witness) -> bool) -> bool {
-        self.members(panel).filter(|it| counts(it)).count() >= self.majority(panel)
+    /// Whether it has a use for handovers.
+    pub fn wants_proof(&self) -> bool {
+        self.is_wanting && !self.is_over
     }
 
-    /// How many witnesses are a majority of a panel. A lasting contact is one of the list, and counts itself
+    /// Whether most of the witnesses that count are such. A lasting contact is one of the list, and counts itself
     /// once the others are late.
-    fn majority(&self, panel: Panel) -> usize {
-        let size = self.members(panel).count();
-        match panel == Panel::Lasting && self.counts_itself && self.was_late {
-            true => size.div_ceil(2).max(1),
-            false => size / 2 + 1,
-        }
-    }
-
-    fn is_majority(&self, counts: impl Fn(&Witness) -> bool) -> bool {
-        self.is_majority_of(self.panel, counts)
+    fn is_majority(&self, is_such: impl Fn(&Witness) -> bool) -> bool {
+        let all = self.witnesses.iter().filter(|it| it.is_counted);
+        let such = all.clone().filter(|it| is_such(it)).count();
+        such > 0 && 2 * such + usize::from(self.counts_itself && self.was_late) > all.count()
     }
 
     /// Whether the first round that is held may be delivered.
     pub fn can_release(&self) -> bool {
-        self.run
-            .as_ref()
-            .map(Run::first)
-            .is_some_and(|first| self.is_over || self.is_majority(|it| it.agrees >= first))
+        self.run.as_ref().is_some_and(|run| self.is_over || self.confirmed >= run.first())
     }
 
-    /// Whether rounds that are held may yet be delivered, so that a skip would lose them for nothing.
-    /// Only a witness's own word that it cannot confirm them counts against, however late that comes.
-    pub fn has_hope(&self) -> bool {
-        let may_confirm = |run: &Run| self.is_majority(|it| it.lacks != Some(run.whole()));
+    /// Whether rounds that are held may yet be delivered, so that a skip would lose them for nothing. A witness's
+    /// silence counts against only once other peers have long been answering in vain.
+    pub fn has_hope(&self, now: Time) -> bool {
+        let waited = self.progress.map(|it| now.since(it.1).min(self.words(now, |_| false).waited));
+        let is_in_vain = !self.is_majority(|it| it.is_fresh(now)) && waited > Some(PATIENCE.1);
+        let may_confirm = |run: &Run| {
+            !(run.is_stuck && is_in_vain) && self.is_majority(|it| it.lacks != Some(run.whole()))
+        };
         self.can_release() || self.run.as_ref().is_some_and(may_confirm)
     }
 
@@ -316,10 +289,12 @@ impl Vetting {
     /// Takes the round after the tip.
     pub fn hold(&mut self, own: &Ledger, held: Held, scheme: Scheme) {
         let run = self.run.get_or_insert_with(|| {
-            let (rounds, bytes, marks, chains, is_stuck) = Default::default();
-            Run { rounds, bytes, tip: own.clone(), marks, chains, is_stuck }
+            let (rounds, bytes, marks, chains, councils, trustees, is_stuck) = Default::default();
+            Run { rounds, bytes, tip: own.clone(), marks, chains, councils, trustees, is_stuck }
         });
+        run.councils.push_back(run.tip.term(run.tip.head + 1).council.clone());
         run.tip.apply(held.round.set.clone(), scheme);
+        run.trustees.extend(run.tip.trusteeship.drawn_in(run.tip.head).map(|it| it.mark()));
         run.marks.extend(Mark::of(&run.tip));
         run.chains.push_back(run.tip.chain);
         run.bytes += held.bytes();
@@ -336,6 +311,8 @@ impl Vetting {
         let held = run.rounds.pop_front()?;
         run.bytes -= held.bytes();
         run.chains.pop_front();
+        run.councils.pop_front();
+        run.trustees.pop_front_if(|it| it.round <= first);
         run.marks.pop_front_if(|it| it.round <= first);
         self.run.take_if(|run| run.rounds.is_empty());
         self.solo = None;
@@ -343,7 +320,7 @@ impl Vetting {
     }
 
     fn forget_run(&mut self) {
-        (self.run, self.is_contested) = (None, false);
+        (self.run, self.is_contested, self.confirmed) = (None, false, Round(0));
         self.witnesses.iter_mut().for_each(|it| (it.agrees, it.denies) = (Round(0), false));
     }
 
@@ -389,13 +366,8 @@ impl Vetting {
     /// Whether the peer may step to a checkpoint that its council has proved, or none if that is open.
     pub fn confirms(&mut self, now: Time, own: &Ledger, id: CheckpointId) -> Option<bool> {
         self.proposed.take_if(|it| it.0 != id);
-        // The round after it is empty, and is the first that a log has after a hole.
-        let next = chained(&id.hash, &ParcelSet::from(Vec::new()));
-        let marks = [(id.round, id.hash), (id.round + 1, next)];
-        let (_, since) = *self.proposed.get_or_insert((id, now));
-        let allows =
-            |it: &Witness| it.answer.is_some_and(|it| marks.contains(&(it.round, it.hash)));
-        if !self.is_wary(own) || self.is_majority(allows) {
+        let (_, since, is_confirmed) = *self.proposed.get_or_insert((id, now, false));
+        if !self.is_wary(own) || is_confirmed {
             return Some(true);
         }
         (now.since(since) > TURN).then_some(false)
@@ -414,7 +386,7 @@ impl Vetting {
             true => Cause::LastingContactsDisagree,
             false => Cause::LastingContactsSilent,
         };
-        match self.is_majority(|it| it.is_fresh(now)) {
+        match self.is_answered {
             false => (waited > PATIENCE.0).then_some(Cause::LastingContactsSilent),
             true => (waited > PATIENCE.1).then_some(cause),
         }
@@ -424,145 +396,10 @@ impl Vetting {
     pub fn obstacle(&self, now: Time) -> Option<Cause> {
         let cause = self.delay(now).filter(|_| self.is_strict && !self.is_over)?;
         Some(match cause {
-            Cause::LastingContactsSilent if self.panel != Panel::Lasting => Cause::ContactsSilent,
-            _ if self.panel != Panel::Lasting => Cause::ContactsDisagree,
+            Cause::LastingContactsSilent if !self.has_lasting_contacts => Cause::ContactsSilent,
+            _ if !self.has_lasting_contacts => Cause::ContactsDisagree,
             _ => cause,
         })
-    }
-
-    /// Whether it waits for its witnesses however long they are silent.
-    fn must_wait(
-        &self,
-        (roots, origin): (&Roots, Option<Origin>),
-        me: PeerId,
-        own: &Ledger,
-        is_new: bool,
-    ) -> bool {
-        let has_lost_its_log = is_new && origin.is_some_and(|it| it.noted.is_some());
-        let is_voter = own.roster.find(me).is_some_and(|it| it.1.vote_key.is_some());
-        let may_sit = self.standing.can_vote && (is_voter || has_lost_its_log);
-        match roots.lasting_contacts[..] {
-            [_, ..] if is_new && roots.checkpoint.is_none() => true,
-            _ if !is_new && roots.lists_only_host(origin) => false,
-            _ => !may_sit,
-        }
-    }
-
-    /// Turns to a later panel while that can answer, and the earlier ones are silent or confirm nothing.
-    fn choose_panel(&mut self, now: Time) {
-        let Some((_, since)) = self.progress else { return };
-        let first = Panel::ALL.into_iter().find(|&it| self.members(it).next().is_some());
-        let first = first.unwrap_or(Panel::Contacts);
-        let is_ready = |it: &Witness| it.is_fresh(now) && it.settled.is_some();
-        let ready = Panel::ALL.map(|it| self.is_majority_of(it, is_ready).then_some(it));
-        self.was_late |= ready[first as usize].is_none() && now.since(since) > PATIENCE.0;
-        if ready[self.panel as usize].is_some()
-            && now.since(self.passed.map_or(since, |it| it.1.max(since))) > PATIENCE.1
-        {
-            self.passed = Some((self.panel, now));
-        }
-        self.is_deserted = self.was_late && ready == [None; 3];
-        // The smallest, since those who are left of a larger one may be liars that confirm nothing.
-        let has_spoken = |&it: &Panel| self.is_majority_of(it, |it| it.last_word.is_some());
-        let departed = Panel::ALL.into_iter().rfind(has_spoken).filter(|_| self.is_deserted);
-        let mut ready =
-            ready.into_iter().flatten().filter(|_| self.was_late || self.passed.is_some());
-        let next = ready.clone().find(|&it| Some(it) > self.passed.map(|it| it.0));
-        self.panel = next.or(ready.next()).or(departed).unwrap_or(first);
-    }
-
-    /// Whether its witnesses have gone and it has reached their last words. Only a council of the present, or a
-    /// later one, can then mislead it. A lone seat's does not do, since one liar would be enough.
-    fn has_outlived_witnesses(&self, own: &Ledger) -> bool {
-        self.is_deserted
-            && self.is_majority(|it| it.last_word.is_some_and(|it| it.round <= own.head))
-            && own.councils().all(|it| it.len() > 1)
-    }
-
-    /// Follows the roots, and ends the vetting when that is due. Returns whether the run is to be dropped.
-    /// `is_refused` says that servers lack the round after the run.
-    pub fn review(
-        &mut self,
-        now: Time,
-        (roots, origin): (&Roots, Option<Origin>),
-        (me, own): (PeerId, Option<&Ledger>),
-        (is_new, is_refused): (bool, bool),
-    ) -> bool {
-        if self.is_over {
-            return false;
-        }
-        let has_lasting = !roots.lasting_contacts.is_empty();
-        let standing = self.standing;
-        let listed = roots
-            .vetters()
-            .map(|it| (it.id, Panel::ALL.map(|panel| panel.has((roots, standing), it.id))));
-        if !listed.clone().eq(self.witnesses.iter().map(|it| (it.id, it.panels))) {
-            let (heard, answer, last_word, lacks, settled, agrees, denies) = Default::default();
-            let witness = |(id, panels)| Witness {
-                id,
-                panels,
-                heard,
-                answer,
-                last_word,
-                lacks,
-                settled,
-                agrees,
-                denies,
-            };
-            (self.witnesses, self.progress) = (listed.map(witness).collect(), None);
-            (self.was_late, self.passed) = Default::default();
-        }
-        self.is_recheck &= !is_new
-            && roots.lists_contacts_that_stay(origin)
-            && own.is_some_and(|own| may_be_misled(own, me));
-        if !(is_new || self.is_recheck || (self.is_returning && has_lasting)) {
-            self.is_over = true;
-            return self.run.is_some();
-        }
-        let Some(own) = own.filter(|own| self.is_wary(own)) else {
-            self.progress = None;
-            return false;
-        };
-        self.is_strict = !self.is_recheck && self.must_wait((roots, origin), me, own, is_new);
-        self.counts_itself = self.is_strict && self.standing.is_lasting && !is_new;
-        self.follow(own);
-        let stride = if self.is_recheck { RECHECK_ROUNDS } else { 1 };
-        self.progress =
-            self.progress.filter(|it| own.head < it.0 + stride).or(Some((own.head, now)));
-        if self.can_release() {
-            return false;
-        }
-        for issuer in self.witnesses.iter_mut().filter(|it| it.panels[Panel::Issuer as usize]) {
-            issuer.last_word = issuer.last_word.filter(|_| issuer.heard.is_some()).or(roots.mark);
-        }
-        self.choose_panel(now);
-        if let Some(run) = self.run.as_ref().filter(|_| self.is_deserted) {
-            for witness in &mut self.witnesses {
-                witness.last_word.into_iter().for_each(|mark| _ = witness.judge(run, mark));
-            }
-        }
-        let fresh = self.members(self.panel).filter(|it| it.is_fresh(now));
-        let mut settled = Vec::from_iter(fresh.filter_map(|it| it.settled));
-        settled.sort_unstable();
-        let reached = settled.get(self.majority(self.panel) - 1).filter(|&&it| it <= own.head);
-        let is_refuted = self.is_majority(|it| it.denies);
-        if let Some(&round) = reached {
-            (self.vouched, self.is_over) = (self.vouched.max(round), true);
-            return is_refuted;
-        }
-        let may_all_go = !roots.lists_contacts_that_stay(origin);
-        // Lasting contacts that come back together know that they are behind, and would wait for each other.
-        let is_awaited = self.counts_itself && self.is_majority(|it| it.is_fresh(now));
-        let may_go_on =
-            !self.is_strict || is_awaited || (may_all_go && self.has_outlived_witnesses(own));
-        if may_go_on && (self.witnesses.is_empty() || self.delay(now).is_some()) {
-            self.is_over = true;
-            return self.witnesses.iter().any(|it| it.denies);
-        }
-        if let Some(run) = &mut self.run {
-            run.is_stuck |= is_refused || run.is_full();
-        }
-        is_refuted
     }
 
     fn nonce(&self, witness: PeerId) -> u64 {
@@ -570,7 +407,7 @@ impl Vetting {
     }
 
     /// Asks the witnesses about the last mark that it holds, if that is new or they are due again.
-    pub fn ask(&mut self, net: &mut Net, roots: &Roots, own: Option<&Ledger>, way: &Bootstrap) {
+    pub fn ask(&mut self, net: &mut Net, rule: Rule, own: Option<&Ledger>, way: &Bootstrap) {
         if self.is_over || own.is_some_and(|own| !self.is_wary(own)) {
             return;
         }
@@ -582,15 +419,30 @@ impl Vetting {
             true => Some(run.whole()),
             false => Some((run.last_mark()?, None)),
         });
-        let of_step = self.proposed.map(|(id, _)| (id.round + 1, Some(id.round + 1)));
+        let of_step = self.proposed.map(|(id, ..)| (id.round + 1, Some(id.round + 1)));
         let topic = of_step.or(of_run).unwrap_or(self.asked.0);
         if topic != self.asked.0 && net.now >= self.asked.1 {
             (self.asked, self.backoff) = ((topic, net.now + LEAST_PAUSE), Backoff::default());
         }
+        if let Some(own) = own.filter(|_| self.is_wanting) {
+            let unnamed = self.witnesses.iter().filter(|it| !rule.roots.names(it.id));
+            let room = MAX_UNNAMED.saturating_sub(unnamed.count());
+            let voters = way
+                .answers
+                .iter()
+                .map(|it| it.0.id)
+                .filter(|&it| votes(own, it) && !self.is_witness(it));
+            for id in Vec::from_iter(voters.take(room)) {
+                self.witnesses.push(Witness::new((id, false)));
+                self.backoff = Backoff::default();
+            }
+        }
         if !self.backoff.is_due(net.now) {
             return;
         }
-        for (witness, contact) in self.witnesses.iter().zip(roots.vetters()) {
+        for witness in &self.witnesses {
+            let given = rule.roots.named().find(|it| it.id == witness.id);
+            let contact = given.unwrap_or(Contact::unresolved(witness.id));
             let (asker, nonce) = (way.me.id, self.nonce(witness.id));
             let (round, from) = self.asked.0;
             let question = MarkQuestion { asker, witness: witness.id, nonce, round, from };
@@ -613,6 +465,9 @@ impl Vetting {
         if history < latest || !question.witness.signed(&answer.statement(world), &answer.signature)
         {
             return;
+        }
+        if !witness.is_ready(now) {
+            witness.since = now;
         }
         (witness.heard, witness.settled) = (Some(now), witness.settled.max(settled));
         let topic = (question.round, question.from);

@@ -4,23 +4,26 @@ use super::Voting;
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Header;
 use crate::context::{Context, REPLY_COST};
+use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
-use crate::order::draft;
-use crate::order::draft::Report;
+use crate::order::draft::{Waits, has_not_come};
 use crate::params;
 use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
 use crate::types::{PeerId, Time};
-use crate::wire::{Frame, ListPart, Message, Ping, Pong};
+use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
+
+/// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
+const BUSY_ROUNDS: u64 = 5;
 
 impl Voting {
-    /// Gives up a hub's work if this peer is too short of processor time for it. Others then take it for a
-    /// dead hub, which they can do without, where a slow one sets their pace. If most peers are short of
+    /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
+    /// where a slow one sets their pace. If most peers are short of
     /// time, doing without hubs would only cost them more. Call this once a round.
-    pub fn review_role(&mut self, cx: &Context, replica: &Replica) {
+    pub fn review_role(&mut self, cx: &mut Context, replica: &Replica) {
         let ledger = replica.ledger();
         let net = &cx.net;
         let has_time = |link: &&Link| link.heard.is_some() && !link.heartbeat.flags.short_of_time;
@@ -30,6 +33,30 @@ impl Voting {
             && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
         {
             self.resigned_until = net.now + net.duration(timeouts::RESIGN);
+        }
+        let has_resigned = self.has_resigned(cx);
+        self.exchange.hubs.set_resigned(&mut cx.net, ledger, has_resigned);
+    }
+
+    /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of
+    /// the vote may take. Hubs that are only late go on sending some. Call this once a round.
+    pub fn look_for_silence(&mut self, cx: &Context, replica: &mut Replica) {
+        let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
+        let (ledger, _, window) = replica.split();
+        let awaited = window.next_awaited().filter(|it| it.proof.is_none());
+        let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
+        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
+        // A round that has no draft is voted on only when the wait for one is over.
+        let least = net.duration(timeouts::MUTE_HUBS);
+        let voted = cx.timing.stable_age + least * u32::from(open.draft().is_none());
+        let since = open.ended.map_or(net.now, |end| self.certified.max(end + voted));
+        if net.now.since(since) > cx.timing.patience.max(least)
+            && !net.is_sluggish()
+            && !net.is_swamped()
+            && self.exchange.hubs.on_silence()
+        {
+            self.exchange.call_relief(net);
+            window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
         }
     }
 
@@ -76,12 +103,14 @@ impl Voting {
         {
             return;
         }
-        if cx.net.now > replica.clock().end_of(round) + params::cutoff(cx.net.round) {
+        let open = replica.window().open(round);
+        if open.is_some_and(|it| cx.net.now > it.cutoff(&cx.net, replica.clock())) {
             cx.net.counters.dropped_over_limit += 1;
             return Spread::turn_away(replica, from.0, header, bytes);
         }
         let hubs = usize::from(share.1).max(LEAST_COPIES);
         let reach = replica.ledger().roster.listed().div_ceil(params::GOSSIPED_ONE_IN * hubs);
+        let reach = if cx.net.uplink.is_overdrawn() { 0 } else { reach };
         spread.on_ball(cx, replica, from, (reach as u32, bytes), &[]);
         if let Some(open) = replica.open_mut(round)
             && let Some(parcel) = open.pool.spreadable(name).filter(|it| it.bytes == bytes)
@@ -90,7 +119,7 @@ impl Voting {
         {
             cx.net.counters.admitted_parcels += 1;
             let acknowledgement = [Frame::Have(round, vec![name])];
-            cx.net.send_frames((from.0, None), Some(Class::Vote), acknowledgement);
+            cx.net.send_frames((from.0, None), Some(Class::Timed), acknowledgement);
         }
     }
 
@@ -111,47 +140,76 @@ impl Voting {
         {
             // Only the names of members are short enough for the parts of a draft.
             report.parcels.retain(|(name, _)| ledger.roster.active(name.slot, round).is_some());
-            if let Some(late) = open.admissions.missed_by(cx.net.now, &report) {
-                self.exchange.hubs.on_late_report(&cx.net, late);
+            let (hubs, council) = (&mut self.exchange.hubs, &ledger.term(round).council);
+            let is_echo = report.kind == ReportKind::Echo;
+            let is_doubted = hubs.is_doubted(cx.net.now, council, (from, is_echo));
+            if let Some(late) =
+                open.admissions.missed_by(cx.net.now, &report).filter(|_| !is_doubted)
+            {
+                hubs.on_late_report(&cx.net, late);
             }
-            self.exchange.hubs.on_report(from, round);
-            let is_doubted = self.exchange.hubs.is_doubted(cx.net.now, from);
+            if !is_echo {
+                hubs.on_report(from, round);
+            }
             open.admissions.on_report(from, is_doubted, report);
+            if open.admissions.has_heard_nearly_all(council) {
+                cx.ticks.by(cx.net.now);
+            }
             cx.ticks.note_traffic(&cx.net);
         }
     }
 
     /// Sends the reports and the drafts that are due.
-    pub fn report_and_draft(&self, cx: &mut Context, replica: &mut Replica) {
+    pub fn report_and_draft(&mut self, cx: &mut Context, replica: &mut Replica) {
         let (ledger, clock, window) = replica.split();
         let net = &mut cx.net;
         let hubs = &self.exchange.hubs;
+        let (current, stride) = (clock.read(net.now).0, net.stride.rounds());
+        if current <= self.busy_round + BUSY_ROUNDS * stride
+            && current.0.is_multiple_of(stride)
+            && let Some(open) = window.open_mut(current)
+        {
+            open.admissions.is_awaited = ledger.term(current).council.is_hub(cx.me);
+        }
+        // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
+        let mut is_held = false;
         for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
             let council = &ledger.term(open.round).council;
-            open.admissions.share(net, (ledger, hubs), council);
-            let cutoff = clock.end_of(open.round) + params::cutoff(net.round);
+            let cutoff = open.cutoff(net, clock);
+            // The round waits for its last parcel, so the earlier ones can wait for company.
+            if net.now >= cutoff || open.admissions.sharing.is_full() {
+                open.admissions.sharing.pass(net, (ledger, hubs), open.round);
+            }
             if net.now < cutoff {
                 cx.ticks.by(cutoff);
                 continue;
             }
             open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
-            let waits = draft::waits(net, hubs, council);
-            if let Some((echo, draft)) = waits.filter(|&(_, draft)| net.now < cutoff + draft) {
-                let is_time = net.now >= cutoff + echo;
-                if is_time {
-                    open.admissions.echo(net, (ledger, hubs), open.round);
+            let waits = Waits::of(net, hubs, council);
+            if let Some(waits) = waits {
+                let due = cutoff + open.admissions.due(hubs, council, waits);
+                let echo = due.min(cutoff + waits.echo);
+                if net.now >= echo.min(cutoff + waits.near) {
+                    open.admissions.make_up(net, (ledger, hubs), open.round);
                 }
-                cx.ticks.by(cutoff + if is_time { draft } else { echo });
-                continue;
+                if net.now >= echo {
+                    open.admissions.echo(net, (ledger, hubs), &open.pool);
+                }
+                if net.now < due {
+                    cx.ticks.by(if net.now < echo { echo } else { due });
+                    continue;
+                }
+                let overdue = net.now.since(cutoff + waits.longest());
+                is_held |=
+                    open.admissions.awaits_reports((net, hubs), (open.round, council), overdue);
+                if is_held {
+                    continue;
+                }
             }
-            let last_chance = |(_, draft)| cutoff + draft + net.duration(timeouts::LATE_REPORTS);
-            if waits.is_some_and(|it| net.now < last_chance(it))
-                && open.admissions.awaits_reports(hubs, (open.round, council))
-            {
-                continue;
+            if open.admissions.is_busy(council) {
+                self.busy_round = open.round;
             }
-            let parts = open.admissions.draft(net.now, (open.round, &open.pool), net.rng.u32(..));
-            // A hub that hears few of the others would only mislead its seats.
+            let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
@@ -161,8 +219,26 @@ impl Voting {
         }
     }
 
+    /// Has its seats give up a draft whose set they will never have, and doubts whoever caused that.
+    pub(super) fn look_for_phantoms(&mut self, cx: &Context, replica: &mut Replica) {
+        let (now, window) = (cx.net.now, replica.split().2);
+        let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
+        for open in
+            window.rounds_mut().filter(|it| it.is_stable(now, age) && !it.pool.awaits_parent)
+        {
+            let phantoms = open.admissions.take_phantoms(&open.pool);
+            if !phantoms.is_empty() && open.proof.is_none() {
+                self.exchange.give_up_draft(now, open.round);
+                for hub in open.admissions.false_reporters(|it| phantoms.binary_search(&it).is_ok())
+                {
+                    self.exchange.hubs.doubt(now + cx.net.time_to_seal(), hub);
+                }
+            }
+        }
+    }
+
     /// Takes a part of a draft, if it is from the hub that this seat has chosen.
-    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: ListPart) {
+    pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: DraftPart) {
         if replica.is_hub(from, part.round)
             && self.exchange.hubs.is_relied_on(from)
             && let Some(open) = replica.open_mut(part.round)
@@ -187,6 +263,8 @@ impl Voting {
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
-        open.admissions.false_reporters(&open.pool).for_each(|hub| hubs.doubt(cx.net.now, hub));
+        let never_came = |parcel| has_not_come(&open.pool, parcel);
+        let until = cx.net.now + cx.net.duration(timeouts::DOUBT_REPORTS);
+        open.admissions.false_reporters(never_came).for_each(|hub| hubs.doubt(until, hub));
     }
 }

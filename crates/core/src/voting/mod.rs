@@ -13,7 +13,7 @@ use crate::council::exchange::Exchange;
 use crate::council::fence::Fence;
 use crate::net::Net;
 use crate::net::hubs::Hubs;
-use crate::net::pacer::ANSWER_BACKLOG;
+use crate::net::pacer::{ANSWER_BACKLOG, SPARE_BACKLOG};
 use crate::order::ballot::{self, Ballot};
 use crate::order::round::OpenRound;
 use crate::params::{FOLLOW_ROUNDS, WINDOW};
@@ -24,6 +24,8 @@ use crate::store::record::Votes;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
+use crate::vote::Attempt;
+use crate::wire::Message;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
 const ROUNDS_BEGUN_PER_TICK: usize = 2;
@@ -35,6 +37,9 @@ const CLOCK_SLACK_ROUNDS: u64 = 1;
 /// The second number is for a sluggish world.
 const QUEUED_PATIENCE: [u32; 2] = [2, 4];
 
+/// A vote that seems lost is repeated after this part of a seat's patience (journal 1206).
+const LOST_VOTE_PARTS: u32 = 3;
+
 pub(crate) struct Voting {
     exchange: Exchange,
     /// When it last learnt of a certificate.
@@ -43,6 +48,8 @@ pub(crate) struct Voting {
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
     resigned_until: Time,
+    /// The latest round in which most hubs had parcels to report.
+    busy_round: Round,
 }
 
 /// What a sum that was sent as a certificate turns out to be.
@@ -62,6 +69,7 @@ impl Voting {
             certified: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
+            busy_round: Round(0),
         }
     }
 
@@ -92,9 +100,7 @@ impl Voting {
             self.exchange.on_backlog(&cx.net, cx.net.now.since(ended));
         }
         // With a quarter of the world out of reach a quorum has few votes to spare.
-        let silent = cx.net.witnesses().filter(|link| !link.alive).count();
-        self.exchange.is_wary =
-            cx.timing.is_hurried(&cx.net) || 4 * silent > cx.net.witnesses().count();
+        self.exchange.is_wary = cx.timing.is_hurried(&cx.net) || cx.net.silent_share() > 0.25;
         self.exchange.review(&mut cx.net, ledger, busy, |round| Some(unsealed(round)?.attempt()));
         spread.review_ingress(cx, replica, &self.exchange.hubs);
         // Decompressing all of a council's keys for its first proof would hold that up by 60 ms.
@@ -114,6 +120,10 @@ impl Voting {
         (spread, restart): (&mut Spread, &mut Restart),
         catchup: &Catchup,
     ) {
+        self.look_for_phantoms(cx, replica);
+        for split in self.exchange.take_splits(cx.net.now) {
+            self.on_split(cx, replica, cx.me, split);
+        }
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
         let head_elsewhere = replica.head_elsewhere();
@@ -153,7 +163,8 @@ impl Voting {
 
         // Votes cannot be shed, so a seat whose uplink is behind begins no further round. If a quorum
         // does so, the window fills, and the world's clock waits.
-        let mut room = if net.backlog() < ANSWER_BACKLOG { ROUNDS_BEGUN_PER_TICK } else { 0 };
+        let most = ROUNDS_BEGUN_PER_TICK * net.rounds_per_turn();
+        let mut room = if net.backlog() < ANSWER_BACKLOG { most } else { 0 };
         let first = window.next_awaited().map_or(ledger.head + 1, |it| it.round);
         let mut riders = Vec::new();
         for round in (ledger.head.0 + 1..=last_active.0).map(Round) {
@@ -174,15 +185,8 @@ impl Voting {
                 .map(|it| it.round);
             let timing = timing.for_round(is_quiet);
             let open = window.open_mut(round).expect("the round is in the window");
-            // Rounds wait for seats, so those ask elsewhere sooner.
-            let slack = if open.seat.is_some() { net.round / 4 } else { net.round };
-            // What a parent has pushed may still be in the modem.
-            let slack = slack + net.inbound_queue() + net.slack() * 2;
-            let pushed_by = spread
-                .gossip()
-                .tree
-                .lag_if_fed(net)
-                .map(|lag| clock.end_of(round) + timing.farthest + lag + slack);
+            let patience = spread.gossip().tree.patience(net).filter(|_| trusts_hubs);
+            let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
             open.pool.awaits_replay = relies_on_replay;
@@ -202,7 +206,8 @@ impl Voting {
                 if let Some(carrier) = carrier.filter(|_| open.attempt() == 0) {
                     riders.push((round, carrier));
                 } else if open.attempt() > 0 || room > 0 || round <= first || is_quiet {
-                    let has_begun = open.prevote(net, ledger, timing, unsettled);
+                    let leading = || self.exchange.front_runner(&ledger.term(round).council, round);
+                    let has_begun = open.prevote(net, ledger, timing, unsettled, leading);
                     room -= usize::from(has_begun).min(room);
                 }
                 for parcel in open.suggest(net, (ledger, &cx.identity), timing, unsettled) {
@@ -242,6 +247,11 @@ impl Voting {
         let mut votes = Vec::new();
         let is_silent =
             net.now.since(self.certified) > net.time_to_seal().max(2 * cx.timing.patience);
+        // A hub that has fallen silent has no queue, and will tell of no split.
+        let may_queue =
+            net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
+        let has_room = net.backlog() < SPARE_BACKLOG
+            && !(net.is_swamped() || net.is_sluggish() || net.cpu_lag.is_felt());
         let first = window.first_carried();
         for round in (ledger.head.0 + 1..=window.last_voted().0).map(Round) {
             let patience = cx.timing.for_round(window.is_quiet(round)).patience;
@@ -253,7 +263,7 @@ impl Voting {
             // As in TCP's RACK, a vote has failed if a later one has been answered, or if none is.
             // Otherwise it is waiting its turn, and a timeout or a repeat would lengthen the queue.
             let step = usize::from(seat.voter().has_precommitted());
-            let is_queued = net.has_hubs
+            let is_queued = may_queue
                 && self.latest_certified[step] <= round
                 && net.now.since(self.certified) < patience;
             let times = QUEUED_PATIENCE[usize::from(net.is_sluggish())];
@@ -265,6 +275,13 @@ impl Voting {
             // And while no round gets a certificate, the first vote's repeats do to find a quorum again.
             if round > first && (net.backlog() > patience / 2 || is_silent) {
                 continue;
+            }
+            // Where a quorum has no votes to spare, one that is lost holds up the world, so its timeout does not
+            // put its repeat off. With no hubs to queue at, a later round's proof shows the loss.
+            if has_room {
+                let seems_lost =
+                    if net.has_hubs { !may_queue } else { self.latest_certified[1] > round };
+                seat.resend_early(net.now, patience / if seems_lost { LOST_VOTE_PARTS } else { 1 });
             }
             // A stall that outlasted its cause would turn a peer that is live into one that holds.
             // One that is only behind would fill its downlink with the answers.
@@ -300,7 +317,7 @@ impl Voting {
             let anchor = ledger.term(round).anchor;
             let statement = Statement { round, span, attempt, step, digest, anchor };
             // Memory only improves from one round to the next, so the first round speaks for all.
-            let memory = fence.memory_in(round, cx.world.council);
+            let memory = fence.memory_in(round, ledger.doubts_logs());
             let signer = Signer { memory, times: 1, seat };
             let vote = cx.notary.sign(secret, statement, signer);
             self.exchange.send_vote(net, ledger, seat, vote, resends);
@@ -364,7 +381,14 @@ impl Voting {
     }
 
     /// Takes another collector's sum.
-    pub fn on_sum(&mut self, cx: &Context, replica: &Replica, from: PeerId, sum: Arc<Sum>) {
+    pub fn on_sum(
+        &mut self,
+        cx: &Context,
+        replica: &Replica,
+        from: PeerId,
+        sum: Arc<Sum>,
+        is_checked: bool,
+    ) {
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let latest = clock.read(cx.net.now).0 + CLOCK_SLACK_ROUNDS;
         // A large council's sums take much room. In a small one, a seat whose clock is behind needs them.
@@ -373,7 +397,39 @@ impl Voting {
         };
         let open = window.open(sum.statement.round).filter(may_hold);
         if let Some(open) = open.filter(|open| open.seat.is_some() && open.proof.is_none()) {
-            self.exchange.on_sum(ledger, (from, open.attempt()), sum);
+            self.exchange.on_sum((&cx.net, ledger), (from, open.attempt()), sum, is_checked);
+        }
+    }
+
+    /// Takes another collector's word that it has met a forgery.
+    pub fn on_check_sums(&mut self, cx: &mut Context, ledger: &Ledger, from: PeerId) {
+        if ledger.councils().any(|it| it.seat_of(from).is_some()) {
+            self.exchange.be_careful(cx.net.now);
+        }
+    }
+
+    /// Has this seat give an attempt up at once, on the word of its hub. The rounds that rode with it are split too.
+    pub fn on_split(
+        &self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: PeerId,
+        (round, attempt): (Round, Attempt),
+    ) {
+        let (ledger, _, window) = replica.split();
+        if window.open(round).is_some()
+            && (from == cx.me
+                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
+        {
+            let rides = |it: &Round| {
+                attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
+            };
+            let riders = Vec::from_iter(window.rounds().map(|it| it.round).filter(rides));
+            for round in riders.into_iter().chain([round]) {
+                let seat = window.open_mut(round).and_then(|open| open.seat.as_mut());
+                seat.into_iter().for_each(|seat| seat.on_split(attempt));
+            }
+            cx.ticks.by(cx.net.now);
         }
     }
 
@@ -429,6 +485,8 @@ impl Voting {
                 Heard::News
             }
             (Verdict::Certificate, Some((_, own))) => {
+                // A peer that has stopped answers nobody, so the sender would never see the other proof.
+                net.send_message(from, None, Message::Proof(own.sum().clone()));
                 Heard::Fork(equivocators(&term.council, [own, sum]))
             }
             (Verdict::OtherHistory, _) => Heard::Fork(Vec::new()),

@@ -215,7 +215,7 @@ impl Deserializer<'static> for &mut Walk<'_> {
 
     serde::forward_to_deserialize_any! {
         <V: Visitor<'static>>
-        i8 i16 i32 i64 i128 f32 f64 char str string unit unit_struct map identifier ignored_any
+        i8 i16 i32 i64 i128 f32 f64 char str unit unit_struct map identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value, Error> {
@@ -246,6 +246,10 @@ impl Deserializer<'static> for &mut Walk<'_> {
     }
 
     fn deserialize_byte_buf<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_bytes(visitor)
+    }
+
+    fn deserialize_string<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
         self.deserialize_bytes(visitor)
     }
 

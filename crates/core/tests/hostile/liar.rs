@@ -144,7 +144,7 @@ impl Liar {
                 signed = self.sign_parcel(bytes);
                 *bytes = signed.as_ref().map_or(bytes, |it| &it.bytes);
             }
-            Frame::Message(Message::Vote { vote, .. } | Message::Sum(vote))
+            Frame::Message(Message::Vote { vote, .. } | Message::Sum { sum: vote, .. })
                 if self.forge.rng.bool() =>
             {
                 *vote = self.sign_vote(peer, vote).map_or(vote.clone(), Into::into);

@@ -36,18 +36,27 @@ fn of_the_vote() -> Vec<Message> {
     let list = ListPart { round: ROUND, digest, salt: 77, part: 1, parts: 3, entries };
     vec![
         Message::Vote { vote: sum(), again: true },
-        Message::Sum(sum()),
+        Message::Sum { sum: sum(), is_checked: true },
         Message::Certificate(sum()),
         Message::Proof(sum()),
         Message::AskProofs(ROUND, 0b101),
         Message::Ping(Ping { nonce: 9, subscribes: true, seeks_ms: Some(40) }),
-        Message::Pong(Pong { nonce: 9, uplink: 167, subscribers: 12, referrals: [[1, 2]; 6] }),
+        Message::Pong(Pong {
+            nonce: 9,
+            uplink: 167,
+            subscribers: 12,
+            slowness_ms: 5,
+            referrals: [[1, 2]; 6],
+        }),
         Message::AskList(ROUND, digest, 77),
-        Message::List(list.clone()),
+        Message::List(list),
         Message::Submit((1, 5), Bytes::from_static(b"parcel")),
-        Message::Admitted(ROUND, vec![(NAME, [8; 32])]),
-        Message::Tardy(ROUND, vec![(NAME, [8; 32])]),
-        Message::Draft(list),
+        Message::Admitted(Report::of(ROUND, vec![(NAME, [8; 32])])),
+        Message::CheckSums,
+        Message::Split(ROUND, 1),
+        Message::Surge(170),
+        Message::Gateway("a.example:1".into()),
+        Message::Draft(DraftPart { round: ROUND, digest, count: 300, names: vec![NAME] }),
         Message::Resealed(ROUND, vec![(1, 70_000)]),
         Message::Rival(sum()),
     ]
@@ -71,8 +80,7 @@ fn of_catching_up() -> Vec<Message> {
         Message::Missing(Object::Snapshot([8; 8], 1)),
         Message::AskWitness(Box::new(asked)),
         Message::Testimony(Box::new((asked, id, SIGNATURE))),
-        Message::AskSeat(9),
-        Message::Seat(VoteSignature([[7; 16]; 3])),
+        Message::Missing(Object::Handovers(ROUND)),
         Message::AskMark(Box::new(question)),
         Message::Mark(Box::new(MarkAnswer {
             question,
@@ -104,6 +112,17 @@ fn of_the_roster() -> Vec<Message> {
     ]
 }
 
+fn of_topics() -> Vec<Message> {
+    // A round's end, a tip, no snapshot, and the round of the trustees.
+    let end = [9, 41, 8, 8, 8, 8, 7, 1];
+    let head = [&end[..], &end, &[6; 24], &[0, 2]].concat();
+    let signed = |by: &[u8]| [&head, by, &[7; 48]].concat();
+    vec![
+        Message::HeadVote(postcard::from_bytes(&signed(&[5])).unwrap()),
+        Message::SignedHead(postcard::from_bytes(&signed(&[1, 0b101])).unwrap()),
+    ]
+}
+
 fn packed_by_hand() -> Vec<Frame<'static>> {
     let heartbeat = Heartbeat {
         flags: Flags { needs_you: true, busy: true, leaving: true, ..Flags::default() },
@@ -118,12 +137,15 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         mean_uplink: 174,
         lag: 3,
         least_uplink: 150,
+        delay: 9,
     };
     vec![
         Frame::Heartbeat(heartbeat),
         Frame::Ball(200, b"parcel"),
         Frame::Have(ROUND, vec![NAME]),
         Frame::Want(ROUND, vec![NAME]),
+        Frame::Batch(300),
+        Frame::Resend(300),
         Frame::Probe(1, 4),
         Frame::ProbeAck(1, 0x1234),
     ]
@@ -131,7 +153,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
 
 #[test]
 fn each_frame_has_the_bytes_that_are_listed_for_it() {
-    let messages = [of_the_vote(), of_catching_up(), of_the_roster()].concat();
+    let messages = [of_the_vote(), of_catching_up(), of_the_roster(), of_topics()].concat();
     let mut listing = String::new();
     for frame in packed_by_hand().into_iter().chain(messages.into_iter().map(Frame::Message)) {
         let mut bytes = Vec::new();

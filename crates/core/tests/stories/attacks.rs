@@ -57,7 +57,8 @@ fn a_vote_from_the_history_that_the_owner_gave_up_cannot_stop_the_recovered_worl
     let old_seat = u16::from(identity(HOST).id() > identity(LIAR).id());
     // A vote does not sign its seat's number, and the host is now a whole council.
     let as_certificate = |frame| {
-        let Ok(Frame::Message(Message::Vote { vote, .. } | Message::Sum(vote))) = frame else {
+        let Ok(Frame::Message(Message::Vote { vote, .. } | Message::Sum { sum: vote, .. })) = frame
+        else {
             return None;
         };
         let [signer] = vote.signers.unpack(2).ok()?[..] else { return None };

@@ -71,7 +71,7 @@ fn cause(village: &mut Village) -> Cause {
 fn just_mended() -> Village {
     let mut village = Village::of(5);
     village.forger = Some(Box::new(|_, _, frame| {
-        if let Frame::Message(Message::Vote { .. } | Message::Sum(_)) = frame {
+        if let Frame::Message(Message::Vote { .. } | Message::Sum { .. }) = frame {
             *frame = Frame::Have(Round(0), Vec::new());
         }
     }));
@@ -180,4 +180,31 @@ fn known_issue_a_call_that_is_stamped_again_just_before_a_short_stall_takes_over
     let house = &village.houses[0];
     let has_ended = house.answers.contains_key(&ticket) || house.expired != Some(Vec::new());
     assert!(has_ended, "the call hangs");
+}
+
+/// The bytes a second that are accepted from a game that keeps 32 large calls open, among three peers in
+/// rounds of 10 ms that get a turn only so often.
+fn throughput_in_short_rounds(turn_ms: u64) -> usize {
+    let mut village = Village::with_settings(3, |it| {
+        it.world.round_ms = 10;
+        (it.world.publisher_bytes_per_s, it.world.capacity_bytes_per_s) = (4_000_000, 8_000_000);
+    });
+    village.houses[0].expired = Some(Vec::new());
+    village.houses.iter_mut().for_each(|house| house.turn_ms = Some(turn_ms));
+    village.run(3.0);
+    let mut taken = 0;
+    for _ in 0..1000 {
+        let house = &village.houses[0];
+        let room = 32 + house.answers.len() + house.expired.as_ref().unwrap().len() - taken;
+        taken += (0..room).map_while(|_| village.publish(0, vec![7; 16 << 10]).ok()).count();
+        village.run(0.01);
+    }
+    village.assert_one_world(0..3);
+    (village.houses[0].events.len() << 14) / 10
+}
+
+#[test]
+fn waits_for_a_core_that_outlast_a_round_do_not_choke_large_events() {
+    let [idle, busy] = [1, 30].map(throughput_in_short_rounds);
+    assert!(idle > 1_000_000 && busy > 500_000, "{idle} and {busy} bytes a second");
 }

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use murmuration_core::wire::{
-    Application, Change, Frame, Header, Item, Message, Parcel, ParcelId, SUGGESTION_INDEX, Slot,
+    Application, Change, Frame, Header, Item, Message, Parcel, ParcelId, Report, SUGGESTION_INDEX,
+    Slot,
 };
 use murmuration_core::{Config, Contact, Peer, Record, Roots, Round, Scheme, Shared, Time};
 
@@ -97,7 +98,7 @@ fn a_hubs_report_of_long_names_does_not_overflow_the_other_hubs_drafts() {
     let round = village.with(hubs[0], |peer, now| peer.bearings(now)).unwrap().round + 1;
     let names = (0..182).map(|it| (ParcelId { slot: Slot(u32::MAX - it), index: 200 }, [0; 32]));
     for part in Vec::from_iter(names).chunks(26) {
-        let report = Frame::Message(Message::Admitted(round, part.to_vec()));
+        let report = Frame::Message(Message::Admitted(Report::of(round, part.to_vec())));
         hubs[1..].iter().for_each(|&hub| tell(&mut village, hubs[0], hub, &report));
     }
     village.run(3.0);

@@ -15,7 +15,7 @@ fn statements(datagram: &[u8]) -> impl Iterator<Item = Statement> {
     Frame::parse(datagram).filter_map(|frame| match frame.ok()? {
         Frame::Message(
             Message::Vote { vote: sum, .. }
-            | Message::Sum(sum)
+            | Message::Sum { sum, .. }
             | Message::Certificate(sum)
             | Message::Proof(sum),
         ) => Some(sum.statement),
@@ -122,15 +122,18 @@ mod delays_alone_never_split_the_vote {
 #[test]
 fn councils_hand_over_and_a_peer_that_was_away_follows_the_handovers() {
     let mut village = sampled(20, 5);
-    let (mut councils, mut story) = (BTreeSet::new(), Vec::new());
+    let (mut councils, mut story) = (Vec::new(), Vec::new());
     village.cut_power(19);
     for tick in 1..=240 {
         assert!(village.accepts(0, "tick"));
         story.push("tick");
         village.run(0.3);
-        councils.insert(sitting(&mut village, 0));
+        councils.push(sitting(&mut village, 0));
+        councils.dedup();
         assert!(councils.len() > tick / 20, "only {} councils in {tick} ticks", councils.len());
     }
+    // Thirteen fair draws repeat a council once in 150 times, and two once in about 50,000.
+    assert!(BTreeSet::from_iter(&councils).len() + 1 >= councils.len(), "councils repeat");
     // Thirteen fair draws seat no more than 15 of 19 members once in 11,000 times.
     let seen = BTreeSet::from_iter(councils.into_iter().flatten());
     assert!(seen.len() > 15, "only {} members ever sat", seen.len());

@@ -2,7 +2,7 @@
 
 use murmuration_core::vote::Digest;
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId,
+    DraftPart, Flags, Frame, Header, Heartbeat, Item, Message, Parcel, ParcelId,
 };
 use murmuration_core::{Round, Status};
 
@@ -75,10 +75,9 @@ fn seconds_to_pass_a_draft(twofold: usize) -> Option<usize> {
     let hashes = Vec::from_iter(drafted.iter().map(|parcel| parcel.hash));
     let (digest, chunks) =
         (Digest(blake3::hash(hashes.as_flattened()).into()), drafted.chunks(100));
-    let parts = chunks.len() as u8;
-    for (some, part) in chunks.zip(0..) {
-        let entries = some.iter().map(|it| (it.header.name, it.version(1))).collect();
-        let part = ListPart { round, digest, salt: 1, part, parts, entries };
+    for some in chunks {
+        let names = some.iter().map(|it| it.header.name).collect();
+        let part = DraftPart { round, digest, count: drafted.len() as u16, names };
         for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {
             tell(&mut village, hub, seat, &Frame::Message(Message::Draft(part.clone())));
         }

@@ -2,6 +2,7 @@
 
 use murmuration_core::{Cause, CheckpointId, Phase, Record};
 
+use crate::old_tickets::withhold_handovers;
 use crate::steps::{BOB, HOST, assert_gets_on, lost_gaps, pass_checkpoint, status};
 use crate::village::{Village, identity};
 
@@ -124,8 +125,9 @@ fn a_newcomer_skips_on_the_word_of_its_lone_contact_and_the_founder() {
 }
 
 #[test]
-fn without_the_founder_a_newcomer_replays_from_the_founding() {
+fn with_neither_the_founder_nor_handovers_a_newcomer_replays_from_the_founding() {
     let mut village = with_a_long_history();
+    withhold_handovers(&mut village);
     village.cut_power(HOST);
     let newcomer = join(&mut village, BOB);
     assert_gets_on(&mut village, newcomer, BOB, 40.0);
@@ -133,14 +135,15 @@ fn without_the_founder_a_newcomer_replays_from_the_founding() {
 }
 
 #[test]
-fn without_the_founder_a_member_that_lost_its_log_starts_where_it_noted_or_else_at_the_founding() {
+fn without_the_founder_a_member_that_lost_its_log_starts_where_handovers_lead_or_else_at_the_founding()
+ {
     for is_served in [true, false] {
         let mut village = Village::of(5);
-        let mut noted = (0..5).map(|_| pass_checkpoint(&mut village, BOB)).last().unwrap();
+        let noted = (0..5).map(|_| pass_checkpoint(&mut village, BOB)).last().unwrap();
         if is_served {
             village.houses.iter_mut().for_each(|house| house.retains_from = noted.round + 1);
         } else {
-            noted.round = noted.round + 1;
+            withhold_handovers(&mut village);
         }
         village.cut_power(HOST);
         village.swap_disk(CAT, Vec::new());
@@ -153,11 +156,20 @@ fn without_the_founder_a_member_that_lost_its_log_starts_where_it_noted_or_else_
 }
 
 #[test]
-#[should_panic(expected = "it needed a second contact")]
-fn known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away() {
+fn a_newcomer_with_one_contact_joins_past_retention_while_the_founder_is_away() {
+    assert!(!needs_a_second_contact(|_| {}));
+}
+
+#[test]
+fn with_no_handovers_it_asks_for_a_second_contact() {
+    assert!(needs_a_second_contact(withhold_handovers));
+}
+
+fn needs_a_second_contact(prepare: fn(&mut Village)) -> bool {
     let mut village = Village::of(4);
     village.outlive_retention(BOB);
     village.cut_power(HOST);
+    prepare(&mut village);
     let newcomer = join(&mut village, BOB);
     village.run(10.0);
     let waits = (0..20).all(|_| {
@@ -167,7 +179,7 @@ fn known_issue_a_newcomer_with_one_contact_joins_past_retention_while_the_founde
     village.more_contacts = vec![CAT];
     village.renew_roots(newcomer, BOB);
     assert_gets_on(&mut village, newcomer, BOB, 15.0);
-    assert!(!waits, "it needed a second contact");
+    waits
 }
 
 /// A replay from the founding proves only that the founder's key led there.

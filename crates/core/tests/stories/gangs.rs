@@ -142,7 +142,7 @@ fn sums_sent(heckles: bool) -> usize {
     let seen = Rc::new(RefCell::new((0, None)));
     let noted = seen.clone();
     village.forger = Some(Box::new(move |from, _, frame| {
-        if let (VICTIM, Frame::Message(Message::Sum(sum))) = (from, frame) {
+        if let (VICTIM, Frame::Message(Message::Sum { sum, .. })) = (from, frame) {
             let count = noted.borrow().0;
             *noted.borrow_mut() = (count + 1, Some(sum.statement));
         }

@@ -63,7 +63,7 @@ fn a_seat_that_gets_one_proof_of_a_quiet_batch_before_it_has_noted_its_locks_sti
     village.forger = Some(Box::new(move |from, to, frame| {
         let Frame::Message(message) = frame else { return };
         let (is_certificate, sum) = match message {
-            Message::Vote { vote: sum, .. } | Message::Sum(sum) => (false, sum),
+            Message::Vote { vote: sum, .. } | Message::Sum { sum, .. } => (false, sum),
             Message::Certificate(sum) | Message::Proof(sum) => (true, sum),
             _ => return,
         };

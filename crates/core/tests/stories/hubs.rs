@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
-    SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
+    DraftPart, Flags, Frame, Header, Heartbeat, Item, ListPart, Message, Parcel, ParcelId, Ping,
+    Report, SUGGESTION_INDEX, Signer, Signers, Slot, Span, Statement, Sum,
 };
 use murmuration_core::{Round, Status};
 
@@ -62,8 +62,7 @@ fn sign(village: &mut Village, liar: usize, (round, index): (Round, u32), piece:
 /// Has all the hubs draft a set of one parcel, before their own peers can draft another.
 fn draft(village: &mut Village, hubs: &[usize], parcel: &Parcel) {
     let (round, digest) = (parcel.header.round, Digest(blake3::hash(&parcel.hash).into()));
-    let entries = vec![(parcel.header.name, parcel.version(1))];
-    let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+    let part = DraftPart { round, digest, count: 1, names: vec![parcel.header.name] };
     for (&hub, seat) in hubs.iter().flat_map(|hub| (0..SIZE).map(move |seat| (hub, seat))) {
         tell(village, hub, seat, &Frame::Message(Message::Draft(part.clone())));
     }
@@ -253,7 +252,12 @@ fn a_seat_holds_no_sums_from_other_crews_or_for_rounds_to_come() {
                 let statement =
                     Statement { round, span: Span::ONE, step, digest, ..vote.statement };
                 let sum = Sum { statement, signers: signers.clone(), ..Sum::clone(&vote) };
-                tell(&mut village, liar, to, &Frame::Message(Message::Sum(sum.into())));
+                tell(
+                    &mut village,
+                    liar,
+                    to,
+                    &Frame::Message(Message::Sum { sum: sum.into(), is_checked: true }),
+                );
             }
         });
         allocated.bytes_current
@@ -325,8 +329,7 @@ fn false_drafts_count_against_the_hub_that_sent_them() {
     let seat = first_honest(&hubs);
     let (liar, now) = (hub_of(&mut village, seat), round_under_way(&mut village));
     for round in (1..24).map(|later| now + later) {
-        let (digest, entries) = (Digest([1; 32]), Vec::new());
-        let part = ListPart { round, digest, salt: 1, part: 0, parts: 1, entries };
+        let part = DraftPart { round, digest: Digest([1; 32]), count: 0, names: Vec::new() };
         tell(&mut village, liar, seat, &Frame::Message(Message::Draft(part)));
     }
     let choices = overhear(&mut village, move |from, frame| {
@@ -344,22 +347,24 @@ fn a_hub_cannot_keep_filling_the_drafts_with_parcels_that_do_not_exist() {
     let (mut village, hubs) = town();
     village.houses[SIZE - 1].expired = Some(Vec::new());
     let drafted = overhear(&mut village, |_, frame| match frame {
-        Frame::Message(Message::Draft(part)) => Some((part.round, part.parts)),
+        Frame::Message(Message::Draft(part)) => Some((part.round, part.count)),
         _ => None,
     });
     let lie = |village: &mut Village| {
         let round = round_under_way(village);
         let phantom = |it: u32| (ParcelId { slot: Slot(it % 64), index: 1 + it / 64 }, [0xbd; 32]);
         for some in Vec::from_iter((0..2000).map(phantom)).chunks(26) {
-            let report = Frame::Message(Message::Admitted(round, some.to_vec()));
+            let report = Frame::Message(Message::Admitted(Report::of(round, some.to_vec())));
             hubs[1..].iter().for_each(|&hub| tell(village, hubs[0], hub, &report));
         }
     };
     keep_busy(&mut village, 40, lie);
-    assert!(drafted.take().iter().any(|(_, _, (_, parts))| *parts > 10), "the lie works at first");
+    assert!(drafted.take().iter().any(|(_, _, (_, count))| *count > 960), "the lie works at first");
     keep_busy(&mut village, 20, lie);
-    // A doubted hub may add 104 names, and a part has 96.
-    assert!(drafted.take().iter().map(|(_, _, (_, parts))| *parts).max().is_some_and(|it| it <= 2));
+    // A doubted hub may add 104 names.
+    assert!(
+        drafted.take().iter().map(|(_, _, (_, count))| *count).max().is_some_and(|it| it <= 192)
+    );
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn a_newcomers_only_contact_cannot_give_it_a_history_under_another_name() {
 }
 
 #[test]
-fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
+fn a_member_whose_world_has_all_changed_and_shows_no_handovers_asks_for_a_checkpoint() {
     let mut village = Village::of(3);
     village.cut_power(2);
     let newcomer = village.add(0);
@@ -112,6 +112,7 @@ fn a_member_whose_world_has_all_changed_says_that_it_needs_a_checkpoint() {
         village.run(0.3);
     }
     village.houses[newcomer].retains_from = Round(300);
+    crate::old_tickets::withhold_handovers(&mut village);
     village.start(2, newcomer);
     village.run(30.0);
     let status = village.with(2, |peer, now| peer.status(now));

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use murmuration_core::Round;
-use murmuration_core::vote::Digest;
-use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Slot};
+use murmuration_core::vote::{Digest, Step};
+use murmuration_core::wire::{Frame, Header, Message, Parcel, ParcelId, Ping, Report, Slot};
 
 use crate::forgery::{hand_over, hello, make_up, round_under_way, tell};
 use crate::village::{Village, identity};
@@ -126,7 +127,7 @@ fn one_hub_that_reports_2048_false_names_does_not_multiply_what_the_others_send(
         if std::mem::replace(&mut last, round) != round {
             for (&hub, some) in hubs.iter().flat_map(|it| names.chunks(26).map(move |of| (it, of)))
             {
-                let report = Message::Admitted(round, some.to_vec());
+                let report = Message::Admitted(Report::of(round, some.to_vec()));
                 tell(village, hubs[0], hub, &Frame::Message(report));
             }
         }
@@ -208,8 +209,98 @@ fn one_hub_that_reports_long_names_cannot_make_the_others_overflow_a_datagram() 
     let name = |it: u32| (ParcelId { slot: Slot(u32::MAX - it), index: 200 }, [7; 32]);
     let (names, round) = (Vec::from_iter((0..180).map(name)), round_under_way(&mut village, 0));
     for (&hub, some) in hubs.iter().flat_map(|it| names.chunks(26).map(move |of| (it, of))) {
-        tell(&mut village, hubs[0], hub, &Frame::Message(Message::Admitted(round, some.to_vec())));
+        tell(
+            &mut village,
+            hubs[0],
+            hub,
+            &Frame::Message(Message::Admitted(Report::of(round, some.to_vec()))),
+        );
     }
     village.run(1.0);
     assert_eq!(emptied.take(), 0);
+}
+
+/// The hubs nearest a publisher drop its parcels, and one of them acknowledges each.
+#[test]
+fn one_acknowledgement_from_hubs_that_drop_every_parcel_does_not_keep_a_publisher_from_gossiping() {
+    let (mut village, _, others) = town();
+    let (publisher, dropped) = (others[0], Rc::new(RefCell::new(Vec::new())));
+    let noted = dropped.clone();
+    village.forger = Some(Box::new(move |_, to, frame| {
+        if let Frame::Message(Message::Submit((place, _), bytes)) = frame {
+            noted.borrow_mut().extend((*place == 0).then(|| (to, Header::peek(bytes).unwrap())));
+            *frame = Frame::Have(Round(0), Vec::new());
+        }
+    }));
+    mean_wait(&mut village, publisher, |village| {
+        for (hub, header) in dropped.take() {
+            tell(village, hub, publisher, &Frame::Have(header.round, vec![header.name]));
+        }
+    });
+}
+
+/// A seat signs falsely, and gives that vote to every hub. Half of the peers are far away.
+/// Returns the wait for an event, in ms.
+fn wait_after_one_false_vote(forges: bool, step: Step) -> u64 {
+    let (mut village, hubs, others) = town();
+    village
+        .far
+        .extend(hubs.iter().chain(&others).step_by(2).map(|&it| (it, Duration::from_millis(50))));
+    village.run(10.0);
+    let (liar, vote) = (others[1], Rc::new(RefCell::new(Vec::new())));
+    let noted = vote.clone();
+    village.forger = Some(Box::new(move |from, _, frame| {
+        if let Frame::Message(Message::Vote { vote, .. }) = frame
+            && (from, vote.statement.step, forges) == (liar, step, true)
+        {
+            let signature = postcard::from_bytes(&[&[7][..], &[0; 47]].concat()).unwrap();
+            std::sync::Arc::make_mut(vote).signature = signature;
+            noted.borrow_mut().push(vote.clone());
+        }
+    }));
+    let began = village.now;
+    let ticket = village.publish(others[0], "a trade").unwrap();
+    while !village.houses[others[0]].answers.contains_key(&ticket) {
+        village.run(0.001);
+        for (vote, &hub) in vote.take().iter().flat_map(|it| hubs.iter().map(move |hub| (it, hub)))
+        {
+            tell(
+                &mut village,
+                liar,
+                hub,
+                &Frame::Message(Message::Vote { vote: vote.clone(), again: false }),
+            );
+        }
+    }
+    village.now.since(began).as_millis() as u64
+}
+
+#[test]
+fn a_false_vote_at_every_hub_costs_little_more_than_a_round_trip() {
+    let usual = wait_after_one_false_vote(false, Step::Prevote);
+    for step in [Step::Prevote, Step::Precommit] {
+        let slowed = wait_after_one_false_vote(true, step);
+        assert!(slowed < usual + 300, "{slowed} ms, and {usual} without the liar");
+    }
+}
+
+/// It reports a false hash, and then hands over a parcel of that name.
+#[test]
+fn a_hub_that_reports_a_false_version_is_doubted() {
+    let (mut village, hubs, others) = town();
+    let (usual, liar) = (mean_wait(&mut village, others[0], |_| {}), identity(hubs[0]));
+    let slot = village.with(0, |peer, _| peer.slot_of(liar.id())).unwrap();
+    let (name, mut last) = (ParcelId { slot, index: 0 }, Round(0));
+    let slowed = mean_wait(&mut village, others[0], |village| {
+        let round = round_under_way(village, hubs[0]);
+        if std::mem::replace(&mut last, round) != round {
+            let report =
+                Frame::Message(Message::Admitted(Report::of(round, vec![(name, [7; 32])])));
+            hubs[1..].iter().for_each(|&hub| tell(village, hubs[0], hub, &report));
+            let header = Header { round: round - 1, name, sequence: 9, fraction: 0 };
+            let parcel = Parcel::sign(&village.world.id(), &liar, header, &[]);
+            hand_over(village, hubs[0], &hubs[1..], &parcel);
+        }
+    });
+    assert!(slowed < usual * 3 / 2, "{slowed} ms, and {usual} without the liar");
 }

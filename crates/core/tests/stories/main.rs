@@ -11,9 +11,11 @@
 //! | Nothing is slipped in late, or skipped quietly | `an_event_that_misses_its_round_is_stamped_again_ahead_of_its_successors`, `history_past_retention_is_one_explicit_gap` |
 //! | A restarted peer resumes where it was | `an_accepted_event_survives_a_power_cut_everywhere_and_the_loss_of_its_publisher` |
 
+mod amendments;
 mod attacks;
 mod bounds;
 mod calls;
+mod clients;
 mod costs;
 mod council;
 mod crowds;
@@ -39,6 +41,7 @@ mod liars;
 mod lying_hubs;
 mod old_copies;
 mod old_councils;
+mod old_tickets;
 mod overruled;
 mod owner;
 mod presence;
@@ -55,10 +58,13 @@ mod spans;
 mod splits;
 mod steps;
 mod surrounded;
+mod tentative;
 mod trailing;
+mod updates;
 mod versions;
 mod village;
 mod waiting;
+mod weeks;
 
 use murmuration_core::{Gap, MAX_PAYLOAD_BYTES, Phase, Position, Record, Refused, Round};
 use village::{House, Village};

@@ -1143,7 +1143,7 @@ fn seats_that_are_paused_while_they_hold_rounds_do_not_vote_in_them_when_they_wa
     village.run(31.0);
     village.houses.iter_mut().zip(paused).for_each(|(house, peer)| house.peer = peer);
     village.forger = Some(Box::new(move |from, _, frame| {
-        if let (..9, Frame::Message(Message::Sum(vote))) = (from, frame) {
+        if let (..9, Frame::Message(Message::Sum { sum: vote, .. })) = (from, frame) {
             assert!(vote.statement.round > sealed, "a second vote in a round that it holds");
         }
     }));

@@ -6,6 +6,7 @@ use murmuration_core::wire::{Frame, Message, Object};
 use murmuration_core::{Cause, Gap, Phase, Record, Round};
 
 use crate::forgery::tell;
+use crate::old_tickets::issue_ticket;
 use crate::steps::{
     STRETCH, assert_gets_on, forget_checkpoints, lost_gaps, recover, run_to, status,
 };
@@ -467,9 +468,11 @@ fn players_that_quit_after_most_lasting_contacts() -> Village {
 
 /// They cannot tell this from the story in which two past seats lie, and the lasting contacts are only late.
 #[test]
-#[should_panic(expected = "[LastingContactsSilent, LastingContactsSilent]")]
+#[should_panic(expected = "[LastingContactsSilent, Publishing]")]
 fn known_issue_players_that_have_quit_come_back_while_most_lasting_contacts_are_gone() {
     let mut village = players_that_quit_after_most_lasting_contacts();
+    // Silent lasting contacts have a minute to object.
+    village.run(45.0);
     assert_eq!([2, 5].map(|index| status(&mut village, index).cause), [Cause::Publishing; 2]);
 }
 
@@ -592,14 +595,6 @@ fn known_issue_a_lying_founder_that_issued_the_ticket_misleads_while_lasting_con
     assert_finds_the_true_history(&mut village, newcomer);
 }
 
-/// Gives `holder` the checkpoint and the mark of a ticket that `issuer` makes now.
-fn issue_ticket(village: &mut Village, issuer: usize, holder: usize) {
-    let (checkpoint, mark) =
-        village.with(issuer, |peer, _| (peer.newcomers_checkpoint(Round(0)), peer.present_mark()));
-    village.trusts.insert(holder, checkpoint.unwrap());
-    village.marks.insert(holder, mark.unwrap());
-}
-
 #[test]
 fn two_silent_machines_do_not_keep_the_holder_of_a_ticket_out() {
     let mut village = Village::of(5);
@@ -615,6 +610,25 @@ fn two_silent_machines_do_not_keep_the_holder_of_a_ticket_out() {
 
 /// The liar's history goes past the ticket's mark, or ends before it.
 #[test]
+fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_nobody_else_answers() {
+    for age in [0.0, 200.0] {
+        let (mut village, old) = grown_world(&[]);
+        village.run(age);
+        issue_ticket(&mut village, 2, 5);
+        let mut village = turn_liar((village, old), |_| false);
+        village.more_contacts = vec![3, LIAR];
+        let newcomer = village.add(2);
+        village.isolate(&HONEST);
+        village.run(30.0);
+        assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
+        village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+        village.run(20.0);
+        assert_finds_the_true_history(&mut village, newcomer);
+    }
+}
+
+/// Its witnesses serve history, and confirm nothing. Peer 4 is not one of them.
+#[test]
 fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_no_witness_answers() {
     for age in [0.0, 200.0] {
         let (mut village, old) = grown_world(&[]);
@@ -627,6 +641,12 @@ fn the_mark_of_a_ticket_keeps_a_lying_founder_out_when_no_witness_answers() {
         village.run(30.0);
         assert_eq!(village.story(newcomer), [""; 0], "it believed what nobody had confirmed");
         village.cut.retain(|&(from, to)| from != newcomer && to != newcomer);
+        censor(&mut village, |_| false);
+        village.forger = Some(Box::new(|from, _, frame| {
+            if from != 4 && matches!(frame, Frame::Message(Message::Mark(_))) {
+                *frame = Frame::Have(Round(0), Vec::new());
+            }
+        }));
         village.run(20.0);
         assert_finds_the_true_history(&mut village, newcomer);
     }
@@ -643,7 +663,7 @@ fn a_mark_from_the_founders_time_alone_does_not_end_the_wait() {
     HONEST.iter().for_each(|_| _ = village.add(LIAR));
     village.settle();
     assert!(village.accepts(HONEST[0], "true"));
-    let mut village = turn_liar((village, old), is_about_marks);
+    let mut village = turn_liar((village, old), |_| false);
     village.more_contacts = vec![LIAR];
     let newcomer = village.add(GUEST);
     village.run(40.0);
@@ -747,7 +767,7 @@ fn mislead_after_the_ticket(lasting_contacts: &[usize]) {
     village.settle();
     village.lasting_contacts = lasting_contacts.to_vec();
     assert!(village.accepts(HONEST[0], "true"));
-    let mut village = turn_liar((village, old), is_about_marks);
+    let mut village = turn_liar((village, old), |_| false);
     village.more_contacts = vec![LIAR];
     let newcomer = village.add(GUEST);
     village.isolate(&HONEST);
@@ -763,14 +783,12 @@ fn a_mark_does_not_end_the_wait_for_lasting_contacts_that_the_owner_has_listed()
 /// Nothing tells this from a world in which all others have left for good.
 #[test]
 #[should_panic(expected = "made up")]
-fn known_issue_a_seat_that_was_alone_since_the_ticket_misleads_while_no_witness_answers() {
+fn known_issue_a_seat_that_was_alone_since_the_ticket_misleads_while_nobody_else_answers() {
     mislead_after_the_ticket(&[]);
 }
 
-/// Only a witness can confirm a step over a quiet stretch.
 #[test]
-#[should_panic(expected = "it is Holding")]
-fn known_issue_a_ticket_works_with_no_witness_although_logs_have_a_hole_before_its_mark() {
+fn a_ticket_works_with_one_contact_left_although_logs_have_a_hole_before_its_mark() {
     let mut village = Village::of(3);
     run_to(&mut village, 2, 2 * STRETCH + 200);
     let hole = Round(STRETCH + 1)..Round(2 * STRETCH + 1);

@@ -12,14 +12,14 @@ use murmuration_core::{
 
 use crate::village::{Village, identity};
 
-const OWNER: usize = 255;
+pub const OWNER: usize = 255;
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn members(village: &mut Village, index: usize) -> usize {
+pub fn members(village: &mut Village, index: usize) -> usize {
     village.with(index, |peer, now| peer.status(now).members)
 }
 
-fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
+pub fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duration) {
     let (owner, player) = (identity(OWNER), identity(index).id());
     let certificate =
         Certificate::sign(&village.world, &owner, player, Date(issued_s * 1000), life);
@@ -197,17 +197,34 @@ fn known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops() {
     assert_ne!(village.phase(1), Phase::Diverged, "it needs a repair");
 }
 
-#[test]
-#[should_panic(expected = "nobody can join")]
-fn known_issue_nobody_joins_after_a_recovery_that_left_out_most_lasting_contacts() {
+/// Which of a newcomer and so many `returning` lasting contacts get in, after a recovery that left out all three.
+fn who_joins_after_a_recovery(returning: usize, lose_logs: bool) -> Vec<bool> {
     let mut village = Village::of(4).listing(&[1, 2, 3]);
-    (1..4).for_each(|index| village.swap_disk(index, Vec::new()));
+    let founding = village.houses[0].disk[0].founding().unwrap();
+    (1..4).for_each(|index| village.cut_power(index));
+    (1..4).filter(|_| lose_logs).for_each(|index| village.swap_disk(index, Vec::new()));
     recover(&mut village, 0);
     village.houses[0].retains_from = village.pass_checkpoint(0).round + 1;
-    (1..4).for_each(|index| village.start(index, 0));
-    let newcomer = village.add(0);
+    (1..=returning).for_each(|index| village.start(index, 0));
+    let all = Vec::from_iter((1..=returning).chain([village.add(0)]));
+    for &index in &all {
+        village.with(index, |peer, _| peer.expect_founding(founding, Some(identity(0).id())));
+    }
     village.run(60.0);
-    assert_eq!(village.phase(newcomer), Phase::Live, "nobody can join");
+    all.into_iter().map(|index| village.phase(index) == Phase::Live).collect()
+}
+
+#[test]
+fn all_get_in_after_a_recovery_that_left_out_the_lasting_contacts_once_most_of_those_say_so() {
+    for lose_logs in [true, false] {
+        assert_eq!(who_joins_after_a_recovery(3, lose_logs), [true; 4]);
+        assert_eq!(who_joins_after_a_recovery(2, lose_logs), [true; 3]);
+    }
+}
+
+#[test]
+fn a_recovered_peer_does_not_stand_in_for_lasting_contacts_that_are_only_silent() {
+    assert_eq!(who_joins_after_a_recovery(1, true), [false; 2]);
 }
 
 #[test]

@@ -318,8 +318,7 @@ fn an_old_ticket_works_although_the_lasting_contacts_are_reached_only_through_ot
 
 /// Nothing is dropped here. The one member that is left has skipped, as newcomers do.
 #[test]
-#[should_panic(expected = "give it a checkpoint to trust")]
-fn known_issue_a_host_returns_to_a_guest_who_joined_later_and_skipped() {
+fn a_host_returns_to_a_guest_who_joined_later_and_skipped() {
     let mut village = Village::of(2).listing(&[HOST]);
     village.with(HOST, Peer::leave);
     village.run(10.0);

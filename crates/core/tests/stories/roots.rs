@@ -3,6 +3,7 @@
 use murmuration_core::wire::{Change, Frame, Message};
 use murmuration_core::{CheckpointId, Gap, MAX_PAYLOAD_BYTES, Peer, Phase, Record, Round};
 
+use crate::old_tickets::withhold_handovers;
 use crate::owner::recover;
 use crate::village::Village;
 
@@ -126,7 +127,7 @@ fn an_old_invitation_works_although_its_inviter_and_its_checkpoint_are_gone() {
 }
 
 /// Peer 3 is away past retention. Two of the three seats that it knows have left since, and have come back
-/// with new vote keys.
+/// with new vote keys. Nobody shows it a handover.
 fn with_a_member_that_has_no_root() -> Village {
     let mut village = Village::of(4);
     village.cut_power(3);
@@ -138,6 +139,7 @@ fn with_a_member_that_has_no_root() -> Village {
         village.settle();
     }
     village.outlive_retention(0);
+    withhold_handovers(&mut village);
     village.start(3, 0);
     village
 }
@@ -161,12 +163,9 @@ fn a_member_with_no_root_waits_and_takes_one_while_it_runs() {
 }
 
 #[test]
-fn a_member_returns_on_the_word_of_most_of_its_contacts_and_the_one_seat_that_is_left() {
+fn a_member_returns_by_the_handovers_although_most_of_its_council_have_new_keys() {
     let mut village = with_a_member_that_has_no_root();
-    village.run(30.0);
-    village.more_contacts = vec![1, 2];
-    village.renew_roots(3, 0);
-    village.run(25.0);
+    village.forger = None;
     village.assert_skipped_once(3, 0);
 }
 

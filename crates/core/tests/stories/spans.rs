@@ -29,7 +29,7 @@ fn overheard_world() -> (Village, Heard) {
     let noted = heard.clone();
     village.forger = Some(Box::new(move |from, to, frame| {
         if let Frame::Message(
-            it @ (Message::Sum(_) | Message::Certificate(_) | Message::Proof(_)),
+            it @ (Message::Sum { .. } | Message::Certificate(_) | Message::Proof(_)),
         ) = frame
         {
             noted.borrow_mut().push((from, to, it.clone()));
@@ -132,7 +132,9 @@ fn seats_that_join_different_rounds_still_seal_them_within_the_deadline() {
     village.run(1.0);
     assert_all_have(&village, &["behind it"]);
     let ends = BTreeSet::from_iter(heard.borrow().iter().filter_map(|it| match &it.2 {
-        Message::Sum(sum) if sum.statement.round == round - 3 => Some(sum.statement.last_round()),
+        Message::Sum { sum, .. } if sum.statement.round == round - 3 => {
+            Some(sum.statement.last_round())
+        }
         _ => None,
     }));
     assert!(ends.len() > 1, "the seats joined the same rounds: {ends:?}");
@@ -174,7 +176,7 @@ fn a_seat_that_votes_for_every_span_has_few_of_them_passed_on() {
     }
     village.run(0.2);
     let passed_on = BTreeSet::from_iter(heard.borrow().iter().filter_map(|it| match &it.2 {
-        Message::Sum(sum) if sum.statement.digest == digest => Some(sum.statement),
+        Message::Sum { sum, .. } if sum.statement.digest == digest => Some(sum.statement),
         _ => None,
     }));
     // An honest seat has one vote that begins in a round and goes further, and repeats that round by round.
@@ -193,8 +195,11 @@ fn a_vote_whose_rounds_reach_past_the_window_does_no_harm() {
     let statement = Statement { round, span: Span::of(2).unwrap(), ..seen };
     let vote =
         Arc::new(village.with(hubs[1], |it, _| it.sign_vote(statement, Memory::Sure)).unwrap());
-    for message in [Message::Sum, Message::Certificate, |vote| Message::Vote { vote, again: true }]
-    {
+    for message in [
+        |sum| Message::Sum { sum, is_checked: true },
+        Message::Certificate,
+        |vote| Message::Vote { vote, again: true },
+    ] {
         tell(&mut village, hubs[1], hubs[0], &Frame::Message(message(vote.clone())));
     }
     assert!(village.accepts(hubs[0], "after"));

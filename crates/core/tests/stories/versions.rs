@@ -8,8 +8,8 @@ use std::time::Duration;
 use murmuration_core::Round;
 use murmuration_core::vote::{Digest, Memory, Step};
 use murmuration_core::wire::{
-    Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Message, Parcel, ParcelId, Slot,
-    Span, Statement,
+    Change, Flags, Frame, HELLO_INDEX, Header, Heartbeat, Item, Message, Parcel, ParcelId, Report,
+    Slot, Span, Statement,
 };
 
 use crate::forgery::{hand_over, hello, round_under_way, tell};
@@ -275,7 +275,7 @@ fn rounds_emptied((size, count): (usize, usize), rounds: u64, offers: bool) -> u
                 tell(&mut village, stranger, to, &Frame::Have(round, vec![name]));
             }
             for &hub in &hubs {
-                let report = Message::Admitted(round, vec![(name, [7; 32])]);
+                let report = Message::Admitted(Report::of(round, vec![(name, [7; 32])]));
                 tell(&mut village, hubs[0], hub, &Frame::Message(report));
             }
             round = round + 1;

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_core::topics::SignedHead;
 use murmuration_core::wire::{Frame, Line, Mark};
 use murmuration_core::{
-    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LogIndex, Output, Peer,
-    PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared, Snapshot, Ticket,
-    Time, VoteSecret, Watermark, World,
+    Certificate, CheckpointId, Config, Contact, Event, Gap, Identity, LedgerVersion, LogIndex,
+    Output, Peer, PeerId, Phase, Read, Receipt, Record, Refused, Roots, Round, Scheme, Shared,
+    Snapshot, Ticket, Time, VoteSecret, Watermark, World,
 };
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -22,6 +24,8 @@ pub struct House {
     /// What is synced.
     pub disk: Vec<Record>,
     unsynced: Vec<Record>,
+    /// What it keeps beside the log.
+    pub handovers: BTreeMap<Round, Bytes>,
     appended: u64,
     sync_at: Option<Time>,
     /// Its syncs hang.
@@ -34,6 +38,7 @@ pub struct House {
     /// Nor are those of these rounds, as if retention had dropped them for having no events.
     pub holes: Vec<Range<Round>>,
     pub events: Vec<Event>,
+    pub heads: Vec<Arc<SignedHead>>,
     pub gaps: Vec<Gap>,
     pub answers: BTreeMap<Ticket, Option<Receipt>>,
     /// The calls that were refused after they had been taken, if the story allows for that.
@@ -69,6 +74,8 @@ pub struct Village {
     pub trusts: BTreeMap<usize, CheckpointId>,
     /// The mark that comes with that.
     pub marks: BTreeMap<usize, Mark>,
+    /// The period of trust has passed since then.
+    pub is_expired: bool,
     /// The peers that the world file lists as lasting contacts.
     pub lasting_contacts: Vec<usize>,
     /// Pairs of a sender and a receiver whose datagrams are lost.
@@ -85,6 +92,8 @@ pub struct Village {
     pub more_contacts: Vec<usize>,
     /// Gives the peers other vote keys than their own, for a history that somebody has made up.
     pub counterfeit: bool,
+    /// The peers that next start as a later release.
+    pub updated: BTreeSet<usize>,
     /// The peers that have no vote key.
     pub followers: BTreeSet<usize>,
     /// The peers whose vote keys were lost or erased, and that have made new ones.
@@ -134,6 +143,7 @@ impl Village {
             certificates: BTreeMap::new(),
             trusts: BTreeMap::new(),
             marks: BTreeMap::new(),
+            is_expired: false,
             lasting_contacts: Vec::new(),
             cut: BTreeSet::new(),
             censor: None,
@@ -142,6 +152,7 @@ impl Village {
             tapped: Vec::new(),
             more_contacts: Vec::new(),
             counterfeit: false,
+            updated: BTreeSet::new(),
             followers: BTreeSet::new(),
             rekeyed: BTreeSet::new(),
             moved: BTreeSet::new(),
@@ -162,13 +173,23 @@ impl Village {
     /// A world that was founded with all its peers, on strong lines. Beyond 64 peers it has hubs that
     /// draft and trees that feed. The `seed` draws the hubs.
     pub fn on_strong_lines(size: usize, seed: u8, prepare: impl FnOnce(&mut Self)) -> Self {
+        Self::founded((LedgerVersion::NEWEST, Line::Strong), size, seed, prepare)
+    }
+
+    /// The same, in any version and on any lines.
+    pub fn founded(
+        (version, line): (LedgerVersion, Line),
+        size: usize,
+        seed: u8,
+        prepare: impl FnOnce(&mut Self),
+    ) -> Self {
         let mut village = Self::with_settings(0, prepare);
         let founder = |index| {
             let key = Scheme::Insecure.key(identity(index).vote_secret().expect("it votes"));
-            (contact(index, &village.moved), key, Line::Strong)
+            (contact(index, &village.moved), key, line)
         };
         let founders = Vec::from_iter((0..size).map(founder));
-        let disks = Peer::genesis(&village.world, &founders, [seed; 32]);
+        let disks = Peer::genesis_in(version, &village.world, &founders, [seed; 32]);
         village.houses.extend(disks.into_iter().map(|disk| House { disk, ..House::default() }));
         village.addresses.extend((0..size).map(|index| (identity(index).id(), index)));
         village.serial = 1;
@@ -218,14 +239,17 @@ impl Village {
         };
         let recovered = house.disk[last.unwrap_or(0)..].iter().map(reread).collect();
         let seed = [self.serial.to_le_bytes(); 4].concat().try_into().expect("32 bytes");
-        house.peer = Some(
-            Peer::simulated(config, self.shared.clone(), recovered, seed, now).expect("it starts"),
-        );
+        let start = if self.updated.contains(&index) { Peer::updated } else { Peer::simulated };
+        house.peer =
+            Some(start(config, self.shared.clone(), recovered, seed, now).expect("it starts"));
         if let (Some(peer), Some(watermark)) = (&mut house.peer, house.watermark.take()) {
             peer.check_log(watermark);
         }
         // Certificates in these stories are issued at about second 1,000.
         house.peer.iter_mut().for_each(|peer| peer.set_date(murmuration_core::Date(1_000_000)));
+        if let Some(peer) = &mut house.peer {
+            house.handovers.values().for_each(|it| peer.recall_handover(it));
+        }
         (house.appended, house.left) = (0, false);
         house.answers.clear();
         self.drain(index);
@@ -236,6 +260,7 @@ impl Village {
         let contact = |&it: &usize| contact(it, &self.moved);
         Roots {
             nearby: Vec::new(),
+            is_expired: self.is_expired,
             checkpoint: self.trusts.get(&index).copied(),
             mark: self.marks.get(&index).copied(),
             lasting_contacts: self.lasting_contacts.iter().map(contact).collect(),
@@ -344,7 +369,7 @@ impl Village {
             let mut peers = houses.filter_map(|(index, house)| Some((index, house.peer.as_ref()?)));
             let is_settled = |(index, peer): (usize, &Peer)| {
                 let status = peer.status(self.time_at(index));
-                let all_sit = status.members <= self.world.council.seats.into();
+                let all_sit = status.members <= peer.settings().seats.into();
                 status.phase == Phase::Live
                     && (status.council.seated || !all_sit || self.followers.contains(&index))
             };
@@ -400,6 +425,9 @@ impl Village {
     fn drain(&mut self, index: usize) {
         let now = self.time_at(index);
         let house = &mut self.houses[index];
+        if let Some(peer) = &mut house.peer {
+            house.handovers.extend(peer.take_handovers().0);
+        }
         while let Some(output) = house.peer.as_mut().and_then(Peer::poll_output) {
             match output {
                 Output::Send { to, route, mut datagram } => {
@@ -437,6 +465,7 @@ impl Village {
                     house.peer.as_mut().expect("it runs").handle_read(now, ticket, records);
                 }
                 Output::Deliver(block) => house.events.extend_from_slice(block.events()),
+                Output::SignedHead(head) => house.heads.push(head),
                 Output::Gap(gap) => house.gaps.push(gap),
                 Output::Accepted(ticket, receipt) => {
                     _ = house.answers.insert(ticket, Some(receipt))

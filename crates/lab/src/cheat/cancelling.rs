@@ -58,7 +58,7 @@ impl Cheater {
                 self.attack(
                     Cheat::CancelKeys,
                     &others,
-                    &[Frame::Message(Message::Sum(bait.into()))],
+                    &[Frame::Message(Message::Sum { sum: bait.into(), is_checked: true })],
                 );
             }
             let vote = Message::Vote { vote: vote.into(), again: turn == AGAIN };

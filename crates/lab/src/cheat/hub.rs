@@ -1,6 +1,6 @@
 //! What a cheater does in the roles that carry parcels: as a hub, and as a parent in a tree.
 
-use murmuration_core::wire::{Frame, Header, Heartbeat, Message, ParcelId};
+use murmuration_core::wire::{Frame, Header, Heartbeat, Message, ParcelId, Report};
 use murmuration_core::{PeerId, Round};
 
 use super::Cheater;
@@ -30,7 +30,7 @@ impl Cheater {
             let to_all = round.0.is_multiple_of(3);
             hubs.retain(|hub| (to_all || hub.0[1].is_multiple_of(2)) && *hub != me);
             let phantom = vec![(ParcelId { slot, index: 1 }, [0xbd; 32])];
-            let report = [Frame::Message(Message::Admitted(round, phantom))];
+            let report = [Frame::Message(Message::Admitted(Report::of(round, phantom)))];
             self.attack(Cheat::LieAsHub, &hubs, &report);
         }
     }

@@ -113,17 +113,20 @@ fn no_flood_keeps_honest_publishers_from_their_share() {
     });
 }
 
-/// About three seeds in eight show it.
+/// About one seed in six shows it.
 #[test]
 #[should_panic(expected = "honest events are slow")]
 fn known_issue_a_patient_flood_slows_a_small_world_whose_machines_run_games() {
-    for seed in 1..=12 {
+    let test = |seed| {
         let mut scenario = Scenario { seed, ..scenario(&[]) };
         scenario.cheaters.behaviours.push(Cheat::FloodPatiently);
         scenario.world.capacity_bytes_per_s = Some(200_000);
         let figures = simulate(&scenario, true).figures;
         assert_eq!((figures.violations, figures.misses), (0, 0));
-        assert!(figures.latency_ms.p99 <= 3000, "honest events are slow");
+        assert!(figures.latency_ms.p99 <= 3000, "honest events are slow on seed {seed}");
+    };
+    for first in (1..=48).step_by(8) {
+        rayon::scope(|all| (first..first + 8).for_each(|seed| all.spawn(move |_| test(seed))));
     }
 }
 

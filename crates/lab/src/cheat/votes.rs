@@ -46,7 +46,7 @@ impl Cheater {
     /// Takes what an honest peer says about a vote.
     pub(super) fn overhear_votes(&mut self, from: PeerId, message: &Message) {
         let (sum, is_certificate) = match message {
-            Message::Vote { vote: sum, .. } | Message::Sum(sum) => (sum, false),
+            Message::Vote { vote: sum, .. } | Message::Sum { sum, .. } => (sum, false),
             Message::Certificate(sum) | Message::Proof(sum) => (sum, true),
             _ => return,
         };
@@ -86,8 +86,13 @@ impl Cheater {
         let votes = [Step::Prevote, Step::Precommit].map(|step| Statement { step, ..theirs });
         let votes = votes.into_iter().filter(|_| theirs.step != Step::Timeout).chain([timeout]);
         let signed = votes.filter_map(|it| self.peer.sign_vote(it, Memory::Sure).map(Arc::new));
-        let wrap =
-            |vote| if collects { Message::Sum(vote) } else { Message::Vote { vote, again: false } };
+        let wrap = |vote| {
+            if collects {
+                Message::Sum { sum: vote, is_checked: true }
+            } else {
+                Message::Vote { vote, again: false }
+            }
+        };
         let frames = Vec::from_iter(signed.map(wrap).map(Frame::Message));
         self.attack(Cheat::LieVotes, &[to], &frames);
     }
@@ -130,7 +135,7 @@ impl Cheater {
     pub(super) fn abuse_seat(&mut self, mut message: Message) -> Option<Message> {
         let ways: &[Cheat] = match message {
             Message::Vote { .. } => &[Cheat::LieVotes, Cheat::SpoilSums, Cheat::Desert],
-            Message::Sum(_) => &[Cheat::SwallowVotes, Cheat::SpoilSums, Cheat::Desert],
+            Message::Sum { .. } => &[Cheat::SwallowVotes, Cheat::SpoilSums, Cheat::Desert],
             Message::Certificate(_) | Message::Pong(_) => &[Cheat::SwallowVotes],
             _ => return Some(message),
         };
@@ -138,7 +143,7 @@ impl Cheater {
         match (way, &mut message) {
             // It seems the best collector there is, and then passes nothing on.
             (_, Message::Pong(pong)) => (pong.uplink, pong.subscribers) = (AMPLE_UPLINK, 0),
-            (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum(sum)) => {
+            (Cheat::SpoilSums, Message::Vote { vote: sum, .. } | Message::Sum { sum, .. }) => {
                 // A well-formed signature, so that only checking the whole sum shows it up.
                 let other = Statement { digest: Digest([0xbd; 32]), ..sum.statement };
                 Arc::make_mut(sum).signature = self.peer.sign_vote(other, Memory::Sure)?.signature;
@@ -147,7 +152,7 @@ impl Cheater {
                 let other = Statement { digest: EMPTY, ..vote.statement };
                 *vote = self.peer.sign_vote(other, Memory::Sure)?.into();
             }
-            (Cheat::Desert, Message::Vote { vote: sum, .. } | Message::Sum(sum))
+            (Cheat::Desert, Message::Vote { vote: sum, .. } | Message::Sum { sum, .. })
                 if (sum.statement.round.0 + OPEN_ROUNDS / 4) % OPEN_ROUNDS >= OPEN_ROUNDS / 2 =>
             {
                 return Some(message);

@@ -7,6 +7,7 @@ use murmuration_core::{Position, Receipt};
 use super::worlds::World;
 use super::{Breach, Case, Violations};
 use crate::history::{CallRecord, History, Millis, Payload, Run, fingerprint, millis};
+use crate::schedule::is_clients;
 
 /// What is known of the events that were really broadcast.
 pub(super) struct Genuine {
@@ -76,12 +77,15 @@ fn check_origin(
     violations: &mut Violations,
 ) -> bool {
     let event = &case.history.events[index as usize];
-    let by_caller = |call: &CallRecord| {
+    let by_caller = |number, call: &CallRecord| {
+        if let Some(client) = case.audience.as_ref().and_then(|it| it.client_of(number)) {
+            return client.id() == event.id.broadcaster;
+        }
         let ids = &case.history.streams[call.peer as usize].ids;
         ids.contains(&event.id.broadcaster) || (ids.is_empty() && !case.history.complete)
     };
     let (breach, problem) = match (event.payload, case.calls[index as usize]) {
-        (Payload::Call(number), Some(call)) if by_caller(call) => {
+        (Payload::Call(number), Some(call)) if by_caller(number, call) => {
             if *outcomes.entry(number).or_insert(index) == index {
                 return true;
             }
@@ -132,7 +136,6 @@ fn fits(case: &Case, worlds: &[World], call: &CallRecord, index: u32, receipt: u
 /// Where calls may overtake each other on the way to the peer, only those that do not overlap have
 /// an order. Retried calls have none.
 fn check_publisher_order(case: &Case, outcomes: &HashMap<u32, u32>, violations: &mut Violations) {
-    let ordered = case.history.runner.ordered_calls;
     let mut events: Vec<_> = outcomes.iter().map(|(&number, &index)| (index, number)).collect();
     events.sort_unstable();
     // For each publisher, the latest-made call among its events so far.
@@ -142,7 +145,12 @@ fn check_publisher_order(case: &Case, outcomes: &HashMap<u32, u32>, violations: 
         if call.tries > 1 {
             continue;
         }
-        let latest = latest.entry(call.peer).or_insert((call.made, number));
+        // The modelled clients name no event that another must follow, so their calls may overtake.
+        let client = is_clients(&case.history.scenario, number)
+            .then(|| case.history.events[index as usize].id.broadcaster);
+        let member = client.is_none().then_some(call.peer);
+        let ordered = case.history.runner.ordered_calls && member.is_some();
+        let latest = latest.entry((member, client)).or_insert((call.made, number));
         let accepted_first = call.accepted.is_some_and(|(at, _)| at < latest.0);
         if accepted_first || (ordered && (call.made, number) < *latest) {
             violations.add(Breach::PublisherOrder, 1, || {

@@ -31,8 +31,8 @@ pub(super) struct Owed {
     worst_peer_p99: Millis,
     /// The pairs whose caller and receiver no fault strikes, and the latencies of those that came.
     unstruck: (u64, Histogram),
-    /// The slowest pair whose call found its peer live.
-    max_live: Millis,
+    /// The same, for the pairs whose call found its peer live.
+    live: (u64, Histogram),
 }
 
 /// When an accepted event was called for, and when it is overdue.
@@ -55,13 +55,13 @@ impl View<'_> {
         // Taken from the calls, so that an event that nobody delivered is still owed.
         let all: Vec<_> = self.case.history.calls.values().map(|call| self.debt(call)).collect();
         let of_peer = |&(peer, stream, life): &(PeerIx, &Stream, &Life)| {
-            let (mut owed, mut live_pairs) = (Owed::default(), 0u64);
+            let mut owed = Owed::default();
             let is_unstruck = |debt: &Debt| !(debt.struck || self.case.struck[peer as usize]);
             for span in healthy(life) {
                 for debt in all.iter().filter(|debt| debt.within(&span)) {
                     owed.pairs += 1;
                     owed.unstruck.0 += u64::from(is_unstruck(debt));
-                    live_pairs += u64::from(debt.live);
+                    owed.live.0 += u64::from(debt.live);
                 }
             }
             each_paid(stream, life, &by_event, |at, debt| {
@@ -72,13 +72,9 @@ impl View<'_> {
                     owed.unstruck.1.add(latency);
                 }
                 if debt.live {
-                    owed.max_live = owed.max_live.max(latency);
-                    live_pairs -= 1;
+                    owed.live.1.add(latency);
                 }
             });
-            if live_pairs > 0 {
-                owed.max_live = NEVER;
-            }
             owed.worst_peer_p99 = owed.quantile(0.99);
             owed
         };
@@ -151,8 +147,9 @@ impl Owed {
     pub fn latency(&self) -> Latency {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| self.quantile(q));
         let unstruck_p99 = self.unstruck.1.quantile(0.99, self.unstruck.0);
-        let Self { worst_peer_p99, max_live, .. } = *self;
-        Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live }
+        let [live_p99, max_live] = [0.99, 1.0].map(|q| self.live.1.quantile(q, self.live.0));
+        let worst_peer_p99 = self.worst_peer_p99;
+        Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, live_p99, max_live }
     }
 
     /// Of all the pairs. One that was never delivered is later than any that was.
@@ -167,7 +164,7 @@ impl Owed {
             latencies: self.latencies.plus(other.latencies),
             worst_peer_p99: self.worst_peer_p99.max(other.worst_peer_p99),
             unstruck: (self.unstruck.0 + other.unstruck.0, self.unstruck.1.plus(other.unstruck.1)),
-            max_live: self.max_live.max(other.max_live),
+            live: (self.live.0 + other.live.0, self.live.1.plus(other.live.1)),
         }
     }
 }
@@ -177,21 +174,21 @@ impl Histogram {
         self.0.iter().sum()
     }
 
-    fn add(&mut self, value: Millis) {
+    pub fn add(&mut self, value: Millis) {
         if self.0.len() <= value as usize {
             self.0.resize(value as usize + 1, 0);
         }
         self.0[value as usize] += 1;
     }
 
-    fn plus(mut self, other: Self) -> Self {
+    pub fn plus(mut self, other: Self) -> Self {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours += theirs);
         self
     }
 
     /// The least value that this share of `all` are at or below, if that many were counted.
-    fn quantile(&self, share: f64, all: u64) -> Millis {
+    pub fn quantile(&self, share: f64, all: u64) -> Millis {
         let (rank, mut below) = ((all as f64 * share).ceil() as u64, 0);
         let reached = self.0.iter().position(|count| {
             below += count;

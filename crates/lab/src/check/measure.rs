@@ -41,6 +41,9 @@ impl<'a> View<'a> {
         let accepted = at_healthy().filter(|call| call.accepted.is_some()).count() as u64;
         let healthy_calls = at_healthy().count() as u64;
         let unrefused = at_healthy().filter(|call| call.accepted.is_some() && call.refusals == 0);
+        let refusals = || at_healthy().filter(|it| it.refusals > 0).map(|it| it.refused_after);
+        let round = self.case.history.scenario.world.round_ms();
+        let slowly_refused = refusals().filter(|&after| after > round).count();
         let owed = self.owed();
         Figures {
             calls: calls().count() as u64,
@@ -49,6 +52,9 @@ impl<'a> View<'a> {
             calls_at_healthy_peers: healthy_calls,
             accepted_share: accepted as f64 / healthy_calls.max(1) as f64,
             unrefused_share: unrefused.count() as f64 / healthy_calls.max(1) as f64,
+            accepted_per_s: accepted * 1000 / self.window.len().max(1) as u64,
+            slowly_refused_share: slowly_refused as f64 / refusals().count().max(1) as f64,
+            slowest_refusal_ms: refusals().max().unwrap_or(0).into(),
             hung_calls: calls().filter(|call| self.case.hung(call)).count() as u64,
             owed_pairs: owed.pairs,
             violations,
@@ -57,7 +63,8 @@ impl<'a> View<'a> {
             worlds,
             longest_stall_ms: self.longest_stall().into(),
             world_stopped_ms: self.longest_stop().into(),
-            slowest_join_ms: self.slowest_join().into(),
+            slowest_join_ms: self.join_time(100).into(),
+            join_p99_ms: self.join_time(99).into(),
             sort_skew_ms: self.sort_skew().into(),
             lost_gaps: self.count_while_healthy(|entry| match entry {
                 Entry::Gap(at, Gap::Lost { after, .. }) if after.0 > 0 => Some(*at),
@@ -68,6 +75,7 @@ impl<'a> View<'a> {
                 _ => None,
             }),
             latency_ms: owed.latency(),
+            clients: self.clients(owed.latency().p99),
             recovery: self.recovery(),
             upload: self.upload(),
             relays: self.relays(),
@@ -137,8 +145,8 @@ impl<'a> View<'a> {
         longest_wait(self.window.clone(), &calls, news.into_iter())
     }
 
-    /// From a newcomer's start to its first event, among those that went on to become healthy.
-    fn slowest_join(&self) -> Millis {
+    /// A percentile of the time from a newcomer's start to its first event, among those that went on to become healthy.
+    fn join_time(&self, percentile: usize) -> Millis {
         let join = |(_, stream, life): &(PeerIx, &Stream, &Life)| {
             let run = life.running.first().filter(|run| run.start > 0)?;
             let start = Some(millis(run.start)).filter(|start| self.window.contains(start))?;
@@ -146,7 +154,9 @@ impl<'a> View<'a> {
             let first = stream.arrivals.first().map_or(self.window.end, |arrival| arrival.at);
             Some(first.saturating_sub(start))
         };
-        self.peers.iter().filter_map(join).max().unwrap_or(0)
+        let mut times = Vec::from_iter(self.peers.iter().filter_map(join));
+        times.sort_unstable();
+        times[..(times.len() * percentile).div_ceil(100)].last().copied().unwrap_or(0)
     }
 
     /// The furthest that an accepted event sorts from those called at the same time: its call's

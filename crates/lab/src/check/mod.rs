@@ -4,10 +4,12 @@
 //! knows only who was healthy when.
 
 mod calls;
+mod clients;
 mod latency;
 mod lines;
 mod measure;
 mod recovery;
+mod sample;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -22,7 +24,7 @@ use crate::history::{CallRecord, History, Millis, Payload, Seen, Stream, millis}
 pub use crate::report::{Breach, Violations};
 use crate::report::{Figures, Group, Report, Verdict};
 use crate::scenario::{Pass, Scenario, Scope};
-use crate::schedule::{Life, PeerIx, Reach};
+use crate::schedule::{Audience, Life, PeerIx, Reach};
 use measure::View;
 
 /// A history, with what every part of the check needs to know of it.
@@ -34,6 +36,7 @@ struct Case<'a> {
     first_delivered: Vec<Option<Millis>>,
     /// For each peer, whether any fault ever strikes it.
     struck: Vec<bool>,
+    audience: Option<Audience>,
     /// 40 rounds.
     deadline: Millis,
     /// By how much two recorded times may be out.
@@ -47,6 +50,7 @@ pub fn judge(history: &History, scope: &Scope) -> Report {
     let worlds = worlds::worlds(&case, &mut violations);
     let genuine = calls::check(&case, &worlds, &mut violations);
     streams::check(&case, &genuine, &mut violations);
+    sample::check(&case, &mut violations);
 
     let total = violations.counts.values().sum();
     let mut measured: Vec<(Scope, Figures)> = Vec::new();
@@ -160,6 +164,7 @@ impl<'a> Case<'a> {
         Self {
             history,
             struck,
+            audience: Audience::of(&history.scenario),
             first_delivered: calls::first_deliveries(history),
             calls: history.events.iter().map(call).collect(),
             deadline: history.deadline(),
@@ -189,7 +194,9 @@ impl<'a> Case<'a> {
 
     /// Whether some try of a call had no definite answer for 40 rounds, at a healthy peer.
     fn hung(&self, call: &CallRecord) -> bool {
-        call.unanswered.iter().any(|&made| self.is_healthy(call.peer, made..made + self.deadline))
+        call.unanswered
+            .iter()
+            .any(|&(made, peer)| self.is_healthy(peer, made..made + self.deadline))
     }
 
     fn is_healthy(&self, peer: PeerIx, during: Range<Millis>) -> bool {

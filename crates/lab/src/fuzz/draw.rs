@@ -63,7 +63,7 @@ pub fn ambush(medley: Scenario, dice: &mut Dice) -> Scenario {
         seconds: 9.0,
         grow_s: None,
         load: Load { rate: 30.0, zipf: 0.0, ..Load::default() },
-        churn: Churn { per_minute: 0.0, ..Churn::default() },
+        churn: Churn { per_minute: 0.0, stale_contacts: 0, ..Churn::default() },
         faults,
         ..medley
     }
@@ -190,6 +190,7 @@ impl Dice {
             rolled_back: self.one_of([0.0, 0.0, 0.3]),
             empty: self.one_of([0.0, 0.0, 0.3]),
             new_address: self.one_of([0.0, 0.0, 0.5]),
+            stale_contacts: 0,
             ..Churn::default()
         }
     }

@@ -61,6 +61,9 @@ pub struct FuzzArgs {
     /// Have each world list this many lasting contacts, chosen among the peers that will keep their disks.
     #[arg(long, value_name = "N")]
     lasting_contacts: Option<u32>,
+    /// Give each newcomer an old ticket, with this many contacts that never answer and one that does.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1000))]
+    stale_contacts: Option<u32>,
     /// Pass over the seeds whose worlds are larger.
     #[arg(long, value_name = "N", default_value_t = 300)]
     max_peers: u32,
@@ -96,14 +99,16 @@ impl FuzzArgs {
         );
         let random = if self.old_disks { old_disks } else { scenario };
         let draw = |seed| {
-            let drawn = file.clone().map_or_else(|| random(seed), |it| Scenario { seed, ..it });
+            let mut drawn = file.clone().map_or_else(|| random(seed), |it| Scenario { seed, ..it });
+            drawn.churn.stale_contacts = self.stale_contacts.unwrap_or(drawn.churn.stale_contacts);
             let lasting_contacts = self.lasting_contacts.unwrap_or(drawn.lasting_contacts);
             Scenario { lasting_contacts, ..drawn }
         };
         let option = self.scenario.as_ref().map(|path| format!(" --scenario {}", path.display()));
         let option = option.or(self.old_disks.then(|| " --old-disks".into()));
         let listed = self.lasting_contacts.map(|count| format!(" --lasting-contacts {count}"));
-        let options = String::from_iter(option.into_iter().chain(listed));
+        let stale = self.stale_contacts.map(|count| format!(" --stale-contacts {count}"));
+        let options = String::from_iter(option.into_iter().chain(listed).chain(stale));
         let command = format!("murmuration-lab fuzz{options}");
         if let Some(seed) = self.seed {
             eprintln!("{}", toml::to_string(&draw(seed))?);

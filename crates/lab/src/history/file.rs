@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallRecord, History, Millis, Payload, Plan, Runner, Seen, Stream, hash};
 
-const MAGIC: &[u8] = b"murmuration history 5\n";
+const MAGIC: &[u8] = b"murmuration history 8\n";
 /// A page starts at each event whose call's number is a multiple of this.
 const PAGE_CALLS: u32 = 512;
 /// How many machines keep each page, so that it survives the loss of all but one of them.
@@ -54,7 +54,14 @@ enum PayloadRow {
 }
 
 /// Number and due time (since the last row's), when made and accepted (since due), and the rest.
-type CallRow = (u32, i32, i32, Option<(i32, [u8; 2])>, (u32, u32, u8, u8, [bool; 2]), Vec<Millis>);
+type CallRow = (
+    u32,
+    i32,
+    i32,
+    Option<(i32, [u8; 2])>,
+    (u32, u32, u8, (u8, u32), [bool; 2]),
+    Vec<(Millis, u32)>,
+);
 
 impl History {
     /// Writes one machine's history. The file is replaced whole or not at all.
@@ -243,7 +250,7 @@ fn pack_calls(calls: &BTreeMap<u32, CallRecord>) -> Vec<CallRow> {
         let (last_number, last_due) = std::mem::replace(&mut last, (number, due));
         let accepted = call.accepted.map(|(at, receipt)| (since(at, due), receipt.to_le_bytes()));
         let flags = [call.receipts_differ, call.found_not_live];
-        let rest = (call.peer, call.bytes, call.tries, call.refusals, flags);
+        let rest = (call.peer, call.bytes, call.tries, (call.refusals, call.refused_after), flags);
         let (step, lag) = (since(due, last_due), since(call.made, due));
         (number - last_number, step, lag, accepted, rest, call.unanswered.clone())
     };
@@ -257,8 +264,10 @@ fn unpack_calls(rows: &[CallRow]) -> BTreeMap<u32, CallRecord> {
         scheduled = scheduled.wrapping_add_signed(due_step);
         let after = |step| scheduled.wrapping_add_signed(step);
         let accepted = accepted.map(|(wait, receipt)| (after(wait), u16::from_le_bytes(receipt)));
-        let (made, (peer, bytes, tries, refusals, [receipts_differ, found_not_live])) =
-            (after(lag), rest);
+        let (
+            made,
+            (peer, bytes, tries, (refusals, refused_after), [receipts_differ, found_not_live]),
+        ) = (after(lag), rest);
         let record = CallRecord {
             peer,
             scheduled,
@@ -266,6 +275,7 @@ fn unpack_calls(rows: &[CallRow]) -> BTreeMap<u32, CallRecord> {
             bytes,
             tries,
             refusals,
+            refused_after,
             found_not_live,
             accepted,
             receipts_differ,

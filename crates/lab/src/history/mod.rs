@@ -19,7 +19,7 @@ use murmuration_core::{EventId, Gap, PeerId, Receipt};
 use serde::{Deserialize, Serialize};
 
 pub use outage::Outage;
-pub use recorder::{Batch, Observation, Recorder, What};
+pub use recorder::{Batch, ClientNews, Observation, Recorder, What};
 pub use usage::{Offset, Usage};
 
 use crate::link::OtherTally;
@@ -86,7 +86,7 @@ pub struct Runner {
 }
 
 /// A delivered event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seen {
     /// Its name and sort key.
     pub id: EventId,
@@ -118,14 +118,16 @@ pub struct CallRecord {
     pub tries: u8,
     /// How many tries were refused.
     pub refusals: u8,
+    /// How long after it was first made the first refusal came.
+    pub refused_after: Millis,
     /// Whether its first try was refused because the peer was not live.
     pub found_not_live: bool,
     /// When it was first accepted, and the [`fingerprint`] of the receipt.
     pub accepted: Option<(Millis, u16)>,
     /// Whether a later try was accepted with another receipt.
     pub receipts_differ: bool,
-    /// When each try was made that was neither accepted nor refused within 40 rounds.
-    pub unanswered: Vec<Millis>,
+    /// When and where each try was made that was neither accepted nor refused within 40 rounds.
+    pub unanswered: Vec<(Millis, PeerIx)>,
 }
 
 /// What one peer's client saw, across all its restarts.
@@ -141,6 +143,30 @@ pub struct Stream {
     pub uploads: Vec<Sent>,
     /// The seconds in which its line carried something for others, and what.
     pub meters: Vec<(usize, Meter)>,
+    /// The signed heads that it sent to clients.
+    pub served: Vec<Served>,
+    /// The clients of the sample that live beside it, by their numbers.
+    pub clients: BTreeMap<u32, ClientStream>,
+}
+
+/// What a client that runs the shipped code saw.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientStream {
+    /// The position after which it reads, and how long it took to get there from its link.
+    pub joined: Option<(u64, Millis)>,
+    /// When it read each event, and at what position.
+    pub events: Vec<(Millis, u64, Seen)>,
+    /// What it was sent in the second half of the load, with every header.
+    pub bytes: u64,
+}
+
+/// A signed head that a gateway sent to its clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    /// When they have it.
+    pub at: Millis,
+    /// The last position that it proves.
+    pub position: u32,
 }
 
 /// What left a peer's uplink.

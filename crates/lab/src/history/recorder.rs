@@ -7,11 +7,11 @@ use murmuration_core::{Block, Event, Gap, HistoryId, PeerId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Stream,
-    fingerprint, hash, millis,
+    Arrival, CallRecord, Entry, History, Millis, Payload, Plan, Run, Runner, Seen, Sent, Served,
+    Stream, fingerprint, hash, millis,
 };
 use crate::council::Council;
-use crate::schedule::{Answer, Call, Micros, PeerIx, SECOND, Schedule, call_of};
+use crate::schedule::{Answer, Audience, Call, Micros, PeerIx, SECOND, Schedule, call_of};
 
 /// Something that happened at one peer. Each peer's observations must be recorded in order.
 #[derive(Serialize, Deserialize)]
@@ -75,9 +75,34 @@ pub enum What {
         /// The one that the game goes back to. It is earlier if the log had skipped or dropped the branch.
         resumes: Position,
     },
+    /// The peer sent its clients a signed head.
+    Served {
+        /// How long that takes to reach them.
+        delay: Micros,
+        /// The last position that it proves.
+        position: Position,
+    },
+    /// Something happened to the client of the sample with this number.
+    Client(u32, ClientNews),
     /// The peer delivered a batch that many peers share. It is examined only once.
     #[serde(skip)] // It must stay last, or the others would be read under the wrong numbers.
     DeliveredShared(Arc<dyn Batch>),
+}
+
+/// What a client can observe.
+#[derive(Serialize, Deserialize)]
+pub enum ClientNews {
+    /// It has its first proof.
+    Joined {
+        /// The position after which it reads.
+        after: Position,
+        /// How long after it opened its link.
+        took: Micros,
+    },
+    /// It has read an event.
+    Read(Event),
+    /// It has been sent so many bytes.
+    Received(u64),
 }
 
 /// Events that are delivered together.
@@ -102,6 +127,7 @@ pub struct Recorder {
     /// When `batches` grows to this, those that nobody holds are dropped.
     sweep_at: usize,
     sittings: Vec<(Micros, Vec<Council>)>,
+    audience: Option<Audience>,
 }
 
 impl Recorder {
@@ -117,7 +143,14 @@ impl Recorder {
             streams: vec![Stream::default(); schedule.peers.len()],
         };
         let (indexes, batches, sittings) = Default::default();
-        Self { history, indexes, batches, sweep_at: 1024, sittings }
+        Self {
+            history,
+            indexes,
+            batches,
+            sweep_at: 1024,
+            sittings,
+            audience: Audience::of(&schedule.scenario),
+        }
     }
 
     /// Adds an observation.
@@ -147,6 +180,10 @@ impl Recorder {
                 stream.uploads[second].packets += sent.packets;
             }
             What::Metered(meter) => stream.meters.push((((at - 1) / SECOND) as usize, meter)),
+            What::Served { delay, position } => {
+                stream.served.push(Served { at: millis(at + delay), position: position.0 as u32 })
+            }
+            What::Client(client, news) => self.on_client((peer, client), at, news),
             What::Seated(councils) => self.sittings.push((at, councils)),
             What::Recovered { .. } | What::Repaired { .. } => {}
             What::Evicted => stream.entries.push(Entry::Evicted(now)),
@@ -184,7 +221,7 @@ impl Recorder {
             ..CallRecord::default()
         });
         record.tries += 1;
-        record.unanswered.push(now);
+        record.unanswered.push((now, call.peer));
     }
 
     fn answered(&mut self, call: u32, answer: Answer, now: Millis) {
@@ -196,13 +233,16 @@ impl Recorder {
                 let receipt = fingerprint(&receipt);
                 record.receipts_differ |=
                     record.accepted.get_or_insert((now, receipt)).1 != receipt;
-                record.unanswered.retain(|made| !in_time.contains(made));
+                record.unanswered.retain(|(made, _)| !in_time.contains(made));
             }
             // A refusal speaks for one try, and says nothing of an earlier one that is still open.
             Answer::Refused | Answer::NotLive => {
                 record.found_not_live |= answer == Answer::NotLive && record.tries == 1;
+                if record.refusals == 0 {
+                    record.refused_after = now.saturating_sub(record.made);
+                }
                 record.refusals += 1;
-                let latest = record.unanswered.iter().rposition(|made| in_time.contains(made));
+                let latest = record.unanswered.iter().rposition(|(made, _)| in_time.contains(made));
                 latest.map(|latest| record.unanswered.remove(latest));
             }
             Answer::Unknown => {}
@@ -223,17 +263,44 @@ impl Recorder {
         deliver(&mut self.history.streams[peer as usize], &self.batches[&address].1, now);
     }
 
+    fn on_client(&mut self, (peer, client): (PeerIx, u32), at: Micros, news: ClientNews) {
+        let seen =
+            if let ClientNews::Read(event) = &news { Some(self.identify(event)) } else { None };
+        let stream = self.history.streams[peer as usize].clients.entry(client).or_default();
+        let load = &self.history.plan.load;
+        match news {
+            ClientNews::Joined { after, took } => stream.joined = Some((after.0, millis(took))),
+            ClientNews::Read(event) => {
+                stream.events.extend(seen.map(|it| (millis(at), event.position.0, it)))
+            }
+            ClientNews::Received(bytes) => {
+                stream.bytes +=
+                    bytes * u64::from((load.start.midpoint(load.end)..load.end).contains(&at))
+            }
+        }
+    }
+
+    fn identify(&self, event: &Event) -> Seen {
+        let topic = |call| self.audience.as_ref().map(|it| Audience::name(it.topic_of(call)));
+        let payload = match call_of(self.history.scenario.seed, &event.payload) {
+            Some(number) if event.topic == topic(number) => Payload::Call(number),
+            _ => Payload::Other(hash(&event.payload)),
+        };
+        Seen { id: event.id, payload }
+    }
+
     fn examine(&mut self, events: &[Event]) -> Vec<Run> {
         let mut runs: Vec<Run> = Vec::new();
         for event in events {
-            let payload = match call_of(self.history.scenario.seed, &event.payload) {
-                Some(number) => Payload::Call(number),
-                None => Payload::Other(hash(&event.payload)),
-            };
-            let seen = Seen { id: event.id, payload };
-            let first = *self.indexes.entry(seen).or_insert_with(|| {
-                self.history.events.push(seen);
-                self.history.events.len() as u32 - 1
+            let seen = self.identify(event);
+            // Most streams go on as the first did, which saves a search.
+            let next = runs.last().map(|run| run.first + run.count);
+            let next = next.filter(|&it| self.history.events.get(it as usize) == Some(&seen));
+            let first = next.unwrap_or_else(|| {
+                *self.indexes.entry(seen).or_insert_with(|| {
+                    self.history.events.push(seen);
+                    self.history.events.len() as u32 - 1
+                })
             });
             let run = Run { first, position: event.position.0, count: 1 };
             if !runs.last_mut().is_some_and(|last| last.absorb(run)) {

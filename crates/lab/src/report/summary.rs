@@ -15,10 +15,10 @@ impl Report {
     /// The figures, each with a label.
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let figures = &self.figures;
-        let Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live } =
+        let Latency { p50, p99, p999, max, worst_peer_p99, unstruck_p99, live_p99, max_live } =
             figures.latency_ms;
-        let [p50, p99, p999, max, worst, unstruck, max_live] =
-            [p50, p99, p999, max, worst_peer_p99, unstruck_p99, max_live].map(shown);
+        let [p50, p99, p999, max, worst, unstruck, live, max_live] =
+            [p50, p99, p999, max, worst_peer_p99, unstruck_p99, live_p99, max_live].map(shown);
         let Upload { mean_ratio, p99_ratio, mean_kbit_s, p99_kbit_s, packets_s, .. } =
             figures.upload;
         let calls = format!(
@@ -35,6 +35,12 @@ impl Report {
             figures.unrefused_share * 100.0,
             figures.hung_calls
         );
+        let admission = format!(
+            "{} calls/s accepted; {:.1}% of the refusals took over a round, and the slowest {} ms",
+            figures.accepted_per_s,
+            figures.slowly_refused_share * 100.0,
+            figures.slowest_refusal_ms
+        );
         let misses = format!(
             "{} of {} owed pairs; {} never delivered, {} lost gaps",
             figures.misses, figures.owed_pairs, figures.never_delivered, figures.lost_gaps
@@ -49,10 +55,11 @@ impl Report {
             ("worlds", figures.worlds.to_string()),
             ("calls", calls),
             ("healthy calls", healthy_calls),
+            ("admission", admission),
             ("misses", misses),
             ("latency", format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")),
             ("unstruck", format!("p99 {unstruck} ms, from and to the peers that no fault strikes")),
-            ("found live", format!("max {max_live} ms")),
+            ("found live", format!("p99 {live}, max {max_live} ms")),
             ("worst peer", format!("p99 {worst} ms")),
             ("longest stall", format!("{} ms", figures.longest_stall_ms)),
             ("world stopped", format!("{} ms", figures.world_stopped_ms)),
@@ -71,6 +78,29 @@ impl Report {
                 "{contested_rounds} of {rounds} rounds; {restamped_events} events restamped"
             );
             rows.push(("contested", text));
+        }
+        let clients = figures.clients;
+        if clients.count > 0 {
+            let [p50, p99, max] = [clients.p50_ms, clients.p99_ms, clients.max_ms].map(shown);
+            let text = format!(
+                "{}; {} misses of {} owed pairs; p50 {p50}, p99 {p99}, max {max} ms",
+                clients.count, clients.misses, clients.owed_pairs
+            );
+            let sample = format!(
+                "{} owed pairs; p99 {} ms; at most {} kbit/s, and {} ms to join",
+                clients.sample_pairs,
+                shown(clients.sample_p99_ms),
+                clients.sample_kbit_s,
+                clients.sample_join_ms
+            );
+            rows.extend([("clients", text), ("their sample", sample)]);
+        } else if clients.sample_pairs > 0 {
+            let [p50, p99] = [clients.sample_p50_ms, clients.sample_p99_ms].map(shown);
+            let text = format!(
+                "{} misses of {} owed pairs; p50 {p50}, p99 {p99} ms; at most {} ms to join",
+                clients.misses, clients.sample_pairs, clients.sample_join_ms
+            );
+            rows.push(("clients", text));
         }
         let relays = figures.relays;
         if relays != Default::default() {

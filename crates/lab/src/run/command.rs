@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
+use super::screens::Screens;
 use super::{Run, rehearse};
 use crate::args::RunArgs;
 use crate::cheat::Gang;
@@ -19,6 +20,9 @@ pub struct SimArgs {
     /// Which protocol the peers run.
     #[arg(long, value_enum, default_value_t = Choice::Shipped)]
     protocol: Choice,
+    /// Measure how soon this many peers' games show others' events as tentative, and how many are withdrawn.
+    #[arg(long, value_name = "N")]
+    tentative: Option<u16>,
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
@@ -44,10 +48,14 @@ impl SimArgs {
         };
         let mut simulation = Simulation::new(&schedule, &self.options, protocol);
         let progress = Progress::new(schedule.scenario.name.clone(), schedule.end);
-        let run = Run::of(&mut simulation, |simulation| {
+        let mut screens = Screens::new(&schedule, self.tentative.unwrap_or(0));
+        let mut run = Run::of(&mut simulation, |simulation| {
             progress.set(simulation.now());
-            self.trace.advance(simulation)
+            let observations = self.trace.advance(simulation);
+            screens.follow(simulation, &observations);
+            observations
         });
+        run.history.runner.notes.extend(self.tentative.map(|_| screens.to_string()));
         drop(progress);
         let (simulated_s, real_s) = (simulation.now() as f64 / 1e6, began.elapsed().as_secs_f64());
         eprintln!("Simulated {simulated_s:.0} s in {real_s:.1} s.");

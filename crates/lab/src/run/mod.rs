@@ -2,6 +2,7 @@
 
 mod command;
 mod rehearsal;
+mod screens;
 
 pub use command::SimArgs;
 pub use rehearsal::rehearse;

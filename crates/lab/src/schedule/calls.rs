@@ -9,6 +9,7 @@ use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
+use super::audience::is_clients;
 use super::expand::pick;
 use super::{Action, Exit, Micros, PeerIx, SECOND, Schedule, Surge, micros, mix};
 
@@ -260,11 +261,14 @@ impl<'a> Calls<'a> {
         if now > first.at + RETRY_WINDOW {
             return None;
         }
-        if !self.running[peer] {
+        let again = Call { at: now, retry: true, patience: KEYED_BACKOFFS, fatal: None, ..first };
+        if is_clients(&self.schedule.scenario, first.number) {
+            return Some(Call { peer: self.publisher()?, ..again });
+        } else if !self.running[peer] {
             self.push(now + 5 * SECOND, Source::Retry(first));
             return None;
         }
-        Some(Call { at: now, retry: true, patience: KEYED_BACKOFFS, fatal: None, ..first })
+        Some(again)
     }
 }
 

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::expand::pick;
-use super::{Action, Disk, InForce, PeerIx, PeerPlan, Schedule, mix};
+use super::{Action, Disk, InForce, PeerIx, PeerPlan, Schedule, Step, mix};
 use crate::scenario::{Nat, Reach};
 
 pub(super) fn add_homes(schedule: &mut Schedule) {
@@ -18,7 +18,8 @@ pub(super) fn add_homes(schedule: &mut Schedule) {
     if let Some(nat) = schedule.scenario.network.nat {
         deal_routers(schedule, nat, &mut rng);
     }
-    if schedule.scenario.churn.stale_contacts > 0 {
+    let joins = |it: &Step| matches!(it.action, Action::Start { disk: Disk::Empty, .. });
+    if schedule.scenario.churn.stale_contacts > 0 && schedule.steps.iter().any(joins) {
         spoil_contacts(schedule, &mut rng);
     }
 }
@@ -60,6 +61,7 @@ fn spoil_contacts(schedule: &mut Schedule, rng: &mut impl Rng) {
         let (secret, example) = (rng.random(), schedule.peers[0].clone());
         schedule.peers.push(PeerPlan { secret, cheater: false, reach: Reach::Open, ..example });
     }
+    let is_alone = schedule.initial == 1;
     let (mut in_force, mut stopped) = (InForce::default(), BTreeSet::new());
     let mut started = vec![None; schedule.peers.len()];
     for step in &mut schedule.steps {
@@ -78,6 +80,8 @@ fn spoil_contacts(schedule: &mut Schedule, rng: &mut impl Rng) {
                     stale.shuffle(rng);
                     contacts.extend(stale.into_iter().chain(unborn.clone()).take(count));
                     contacts.shuffle(rng);
+                    // A ticket names its issuer first, and in a world of one that is the founder.
+                    contacts.sort_by_key(|&it| is_alone && it != 0);
                 }
             }
             _ => {}

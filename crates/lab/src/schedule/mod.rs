@@ -3,6 +3,7 @@
 //! A schedule depends on nothing else, so the simulator, the swarm and each machine of a swarm all
 //! work from the same one.
 
+mod audience;
 mod calls;
 mod conditions;
 mod expand;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use murmuration_core::wire::Line;
 use serde::{Deserialize, Serialize};
 
+pub use audience::{Audience, is_clients};
 pub use calls::{Answer, Call};
 pub use conditions::{Condition, Effect, InForce};
 pub use health::Life;

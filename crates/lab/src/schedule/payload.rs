@@ -9,18 +9,25 @@ use super::mix;
 use crate::units::MIN_PAYLOAD_BYTES;
 
 pub(super) fn payload(seed: u64, number: u32, bytes: usize) -> Bytes {
-    number.to_le_bytes().into_iter().chain(noise(seed, number, bytes)).take(bytes).collect()
+    number
+        .to_le_bytes()
+        .into_iter()
+        .chain(noise(seed, number, bytes).flatten())
+        .take(bytes)
+        .collect()
 }
 
 /// The number of the call that has this payload in the run with this seed, if any has.
 pub fn call_of(seed: u64, payload: &[u8]) -> Option<u32> {
     let (number, rest) = payload.split_first_chunk()?;
     let number = u32::from_le_bytes(*number);
-    let intact = rest.iter().zip(noise(seed, number, payload.len())).all(|(got, due)| *got == due);
+    let ((words, tail), mut noise) = (rest.as_chunks(), noise(seed, number, payload.len()));
+    let intact =
+        words.iter().all(|&word| noise.next() == Some(word)) && noise.next()?.starts_with(tail);
     (intact && payload.len() >= MIN_PAYLOAD_BYTES as usize).then_some(number)
 }
 
-fn noise(seed: u64, number: u32, bytes: usize) -> impl Iterator<Item = u8> {
+fn noise(seed: u64, number: u32, bytes: usize) -> impl Iterator<Item = [u8; 8]> {
     let start = mix(mix(seed) ^ (u64::from(number) << 32 | bytes as u64));
-    (0u64..).flat_map(move |word| mix(start.wrapping_add(word)).to_le_bytes())
+    (0u64..).map(move |word| mix(start.wrapping_add(word)).to_le_bytes())
 }

@@ -15,7 +15,8 @@ fn fault(at_s: u32, rest: &str) -> String {
 /// How many peers have each list of healthy spans, in seconds.
 fn health(schedule: &Schedule) -> Vec<(Vec<(u64, u64)>, usize)> {
     let mut counts = BTreeMap::new();
-    for life in schedule.lives() {
+    // Stale contacts may name peers that never run.
+    for life in schedule.lives().into_iter().filter(|it| !it.running.is_empty()) {
         let spans = life.healthy.iter().map(|span| (span.start / SECOND, span.end / SECOND));
         *counts.entry(spans.collect()).or_default() += 1;
     }
@@ -177,7 +178,11 @@ fn newcomers_and_skewed_clocks_get_their_grace() {
 
 #[test]
 fn dead_links_take_up_to_two_of_a_newcomers_three_contacts() {
-    let schedule = quiet(&(fault(0, "do.dead_links = 0.25") + &fault(1, "do.join = 500")));
+    let schedule = quiet(
+        &("churn.stale_contacts = 0\n".to_owned()
+            + &fault(0, "do.dead_links = 0.25")
+            + &fault(1, "do.join = 500")),
+    );
     let (mut in_force, mut counts) = (InForce::default(), [0; 4]);
     for step in &schedule.steps {
         in_force.apply(&step.action);

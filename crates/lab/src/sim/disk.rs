@@ -1,10 +1,11 @@
 //! A log in memory that syncs, loses and forgets records as one on a disk does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use murmuration_core::params::QUIET_BATCH;
-use murmuration_core::{LogIndex, Position, Read, Record, rewind};
+use murmuration_core::{LogIndex, Position, Read, Record, Round, rewind};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -22,6 +23,8 @@ pub struct Disk {
     pub sync_us: f64,
     /// Whether it may be repaired, and so needs its older checkpoints and notes whole.
     pub may_rewind: bool,
+    /// What the peer keeps beside its log.
+    pub handovers: BTreeMap<Round, Bytes>,
     /// Each record that has reached the medium, and when it did.
     durable: Vec<(Micros, Record)>,
     /// Appended and not yet durable. The first `syncing` are in the sync that is under way.
@@ -39,6 +42,7 @@ impl Disk {
         Self {
             sync_us: 0.0,
             may_rewind: false,
+            handovers: BTreeMap::new(),
             durable: records.into_iter().map(|record| (0, record)).collect(),
             pending: VecDeque::new(),
             syncing: 0,
@@ -124,6 +128,15 @@ impl Disk {
 
     pub fn erase(&mut self) {
         self.durable.clear();
+        self.handovers.clear();
+    }
+
+    pub fn oldest_checkpoint(&self) -> Round {
+        let round = |record: &Record| match record {
+            Record::Checkpoint(it) => Some(it.round()),
+            _ => None,
+        };
+        self.records().find_map(round).unwrap_or_default()
     }
 
     /// The durable records, oldest first.

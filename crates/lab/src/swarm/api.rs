@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use base64::prelude::*;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -16,10 +15,11 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use murmuration_core::{Event, Gap, Phase, Position, Receipt};
+use murmuration_core::{Phase, Position, Post, Receipt};
 use serde::Deserialize;
 use tokio::sync::watch;
 
+use super::lines::{Item, Lines};
 use super::peer::orders::Surroundings;
 use crate::history::{Answer, What};
 
@@ -34,20 +34,6 @@ pub struct Api {
     client: Client<HttpConnector, Full<Bytes>>,
     url: Arc<str>,
     authorization: Arc<str>,
-}
-
-/// A line of the stream, or a receipt.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Item<'a> {
-    r#type: &'a str,
-    reason: &'a str,
-    id: &'a str,
-    payload: &'a str,
-    position: Position,
-    after: Position,
-    through: Position,
-    count: u64,
 }
 
 /// What the harness reads of `/v1/status`.
@@ -102,10 +88,19 @@ impl Api {
         Ok(serde_json::from_slice(&body.to_bytes())?)
     }
 
+    /// Asks for a ticket.
+    pub async fn ticket(&self) -> anyhow::Result<String> {
+        let request = self.request(Method::GET, "ticket").body(Full::default())?;
+        let body = self.client.request(request).await?.into_body().collect().await?;
+        let answer: serde_json::Value = serde_json::from_slice(&body.to_bytes())?;
+        Ok(answer["ticket"].as_str().with_context(|| answer.to_string())?.into())
+    }
+
     /// Makes one call.
-    pub async fn publish(&self, payload: Bytes, key: Option<String>) -> Answer {
+    pub async fn publish(&self, Post { topic, payload }: Post, key: Option<String>) -> Answer {
         let call = async {
-            let mut request = self.request(Method::POST, "events");
+            let path = topic.map(|it| format!("events?topic={it}").replace(' ', "%20"));
+            let mut request = self.request(Method::POST, path.as_deref().unwrap_or("events"));
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }
@@ -132,6 +127,7 @@ impl Api {
     /// connection breaks. It ends only if the peer sends something that breaks the API's rules.
     pub async fn follow(
         self,
+        lines: Arc<Lines>,
         position: Arc<AtomicU64>,
         mut surroundings: watch::Receiver<Surroundings>,
         observe: impl Fn(What),
@@ -143,7 +139,7 @@ impl Api {
                     surroundings.wait_for(|now| !now.unread).await?;
                     unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
                     let whole = memchr::memrchr(b'\n', &unread).map_or(0, |end| end + 1);
-                    read_lines(std::str::from_utf8(&unread[..whole])?, &position, &observe)?;
+                    lines.read(&unread[..whole], &position, &observe)?;
                     unread.drain(..whole);
                 }
                 tokio::time::sleep(RECONNECT_PAUSE).await;
@@ -164,38 +160,4 @@ impl Api {
             tokio::time::sleep(RECONNECT_PAUSE).await;
         }
     }
-}
-
-fn read_lines(lines: &str, position: &AtomicU64, observe: &impl Fn(What)) -> anyhow::Result<()> {
-    let mut events = Vec::new();
-    let flush = |events: &mut Vec<Event>| {
-        if let Some(last) = events.last() {
-            position.store(last.position.0, Ordering::Relaxed);
-            observe(What::Delivered(std::mem::take(events)));
-        }
-    };
-    for line in lines.lines() {
-        let item: Item = serde_json::from_str(line).with_context(|| line.to_owned())?;
-        let Item { after, through, count, .. } = item;
-        match (item.r#type, item.reason) {
-            ("event", _) => events.push(Event {
-                position: item.position,
-                id: item.id.parse()?,
-                payload: BASE64_STANDARD.decode(item.payload)?.into(),
-            }),
-            ("gap", "late") => {
-                flush(&mut events);
-                observe(What::Gap(Gap::Late { after, count }));
-            }
-            ("gap", "lost") => {
-                flush(&mut events);
-                position.store(through.0, Ordering::Relaxed);
-                observe(What::Gap(Gap::Lost { after, through }));
-            }
-            ("gap", reason) => bail!("a gap for the reason {reason:?}"),
-            _ => {}
-        }
-    }
-    flush(&mut events);
-    Ok(())
 }

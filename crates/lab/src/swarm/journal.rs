@@ -111,8 +111,12 @@ mod tests {
 
     fn delivery(peer: PeerIx, payloads: &[&'static str]) -> Observation {
         let id = EventId { timestamp: Timestamp(1), broadcaster: PeerId([1; 32]), sequence: 0 };
-        let event =
-            |(n, &payload)| Event { position: Position(n), id, payload: Bytes::from(payload) };
+        let event = |(n, &payload)| Event {
+            position: Position(n),
+            id,
+            topic: None,
+            payload: Bytes::from(payload),
+        };
         Observation { peer, at: 7, what: What::Delivered((1..).zip(payloads).map(event).collect()) }
     }
 

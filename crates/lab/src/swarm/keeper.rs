@@ -203,8 +203,12 @@ impl Keeper {
         }
         let (stage, peer) = (self.stage.clone(), self.peer);
         let observe = move |what| stage.observe(peer, what);
-        let reader =
-            api.clone().follow(self.position.clone(), self.surroundings.subscribe(), observe);
+        let reader = api.clone().follow(
+            self.stage.lines.clone(),
+            self.position.clone(),
+            self.surroundings.subscribe(),
+            observe,
+        );
         running.client = Some((api, tokio::spawn(reader)));
     }
 
@@ -262,7 +266,7 @@ impl Keeper {
             let (round_ms, mut call) = (stage.schedule.scenario.world.round_ms(), call);
             // The channel closes when this process ends, and its game's pauses end with it.
             while !fatal.is_closed() {
-                let answer = api.publish(stage.schedule.payload(&call), call.key()).await;
+                let answer = api.publish(stage.post(&call), call.key()).await;
                 stage.observe(peer, What::Answered { call: call.number, answer });
                 if let (Some(how), Answer::Accepted(_)) = (call.fatal, answer) {
                     let _ = fatal.send(how); // The process may have ended some other way.

@@ -64,6 +64,12 @@ impl Layout {
         self.hosts[self.placement[peer as usize] as usize]
     }
 
+    /// The first peer of each machine that has any. That machine's clients are in its region.
+    pub fn first_peers(&self) -> impl Iterator<Item = PeerIx> {
+        let first = |machine| self.placement.iter().position(|&it| it == machine);
+        (0..self.hosts.len() as u32).filter_map(first).map(|it| it as PeerIx)
+    }
+
     /// Where the first machine tells the time.
     pub fn time_teller(&self) -> SocketAddr {
         SocketAddr::new(self.hosts[0], self.first_port)

@@ -3,7 +3,7 @@
 //! The `conductor` plays the schedule. Each peer has a `keeper`, which starts and kills its
 //! process and acts as its game through the public `api`. The `scribe` writes down what they see.
 //! The process is the shipped program, or the lab's own `peer` for faults of disks and clocks.
-//! Either way the `router` applies the scenario's network below QUIC, unless the real network is
+//! Either way the `router` applies the scenario's network below the sockets, unless the real network is
 //! shaped from outside.
 //!
 //! Each machine of a larger run does the same for its share of the peers; the `layout` and a
@@ -11,6 +11,7 @@
 
 mod api;
 mod backup;
+mod clients;
 mod clock;
 mod conductor;
 mod folders;
@@ -18,6 +19,7 @@ mod journal;
 mod keeper;
 mod layout;
 mod limits;
+mod lines;
 mod meter;
 mod monitor;
 mod namespace;
@@ -158,7 +160,14 @@ impl SwarmArgs {
     }
 
     fn settle(&self) -> anyhow::Result<Setting> {
-        let schedule = Schedule::new(&self.run.scenario()?);
+        let mut scenario = self.run.scenario()?;
+        anyhow::ensure!(
+            scenario.clients.is_none_or(|it| it.per_member == 0.0),
+            "only the simulator models clients; set `clients.per_member` to 0, and raise `clients.sample`"
+        );
+        // Real peers are given no tickets, without which stale contacts need lasting ones.
+        scenario.churn.stale_contacts *= u32::from(scenario.lasting_contacts > 0);
+        let schedule = Schedule::new(&scenario);
         let notes = limits::review(&schedule, self.program.is_some(), self.network)?;
         notes.iter().for_each(|note| eprintln!("swarm: {note}"));
         if let Some(program) = &self.program {

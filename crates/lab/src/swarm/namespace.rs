@@ -37,7 +37,8 @@ pub fn peer_at(address: Ipv4Addr) -> PeerIx {
 
 /// Moves this process into a new namespace, and returns the TUN device's `queues`, which do not
 /// block. Call it before any thread is started. Sockets that are open already stay outside.
-pub fn enter(mtu: u32, queues: usize) -> anyhow::Result<Vec<File>> {
+/// A socket with no address of its own, as a client's is, sends from `source`.
+pub fn enter(mtu: u32, queues: usize, source: Ipv4Addr) -> anyhow::Result<Vec<File>> {
     unshare().context("cannot create a network namespace")?;
     let queues = (0..queues).map(|_| open_queue()).collect::<io::Result<_>>();
     let queues = queues.context("cannot create a TUN device")?;
@@ -52,7 +53,7 @@ pub fn enter(mtu: u32, queues: usize) -> anyhow::Result<Vec<File>> {
         "link set lo up
          link set {DEVICE} mtu {mtu} txqueuelen {QUEUE_PACKETS} up
          route add local {SUBNET}/{PREFIX_BITS} dev lo
-         route add {SUBNET}/{PREFIX_BITS} dev {DEVICE} table 100
+         route add {SUBNET}/{PREFIX_BITS} dev {DEVICE} table 100 src {source}
          rule add preference 1 iif lo lookup 100
          rule add preference 2 lookup local
          rule delete preference 0"

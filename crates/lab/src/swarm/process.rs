@@ -22,6 +22,8 @@ pub struct Entry {
     pub through: Vec<Contact>,
     /// Whether it founds the world.
     pub founds: bool,
+    /// Whether it serves clients.
+    pub is_gateway: bool,
 }
 
 /// What a peer runs.
@@ -60,6 +62,7 @@ impl Process {
         command.arg("--world").arg(world).arg("--data").arg(data).args(["--api", "127.0.0.1:0"]);
         command.arg("--listen").arg(entry.contact.addr.to_string());
         command.args(entry.founds.then_some("--found"));
+        command.args(entry.is_gateway.then_some("--gateway"));
         for contact in &entry.through {
             command.arg("--join").arg(contact.to_string());
         }

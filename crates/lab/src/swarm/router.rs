@@ -1,8 +1,8 @@
 //! The scenario's network, applied to the IP packets that leave the peers' sockets.
 //!
 //! The router takes each packet from the `namespace`'s TUN device, asks the simulator's [`Link`]
-//! what becomes of it, holds it for that long, and hands it back to the kernel. So QUIC's
-//! handshakes and acknowledgements are delayed, lost and queued like everything else, and upload
+//! what becomes of it, holds it for that long, and hands it back to the kernel. So
+//! handshakes and signs of life are delayed, lost and queued like everything else, and upload
 //! is counted on the wire. A packet for another machine's peer goes through a UDP tunnel to the
 //! router there, which applies the downlink.
 //!
@@ -11,7 +11,7 @@
 //! for one tick less than the link says.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -82,6 +82,9 @@ struct Lane {
     queue: File,
     /// The socket to the other machines, and the port that they all use.
     tunnel: Option<Arc<(UdpSocket, u16)>>,
+    /// The packets on their way, by the millisecond in which they are due. One heap of them all is slow.
+    distant: BTreeMap<u64, Vec<Reverse<Held>>>,
+    /// Those whose millisecond has begun, or that wait in a downlink.
     held: BinaryHeap<Reverse<Held>>,
     serial: u64,
 }
@@ -103,12 +106,21 @@ impl Router {
     pub fn start(schedule: &Schedule, layout: &Layout) -> anyhow::Result<Arc<Self>> {
         let tunnel = layout.tunnel().map(open_tunnel).transpose()?.map(Arc::new);
         let lanes = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_LANE);
-        let queues = namespace::enter(schedule.scenario.network.mtu, lanes).context(
+        // After the peers comes one endpoint for each machine's clients.
+        let (count, own) = (
+            schedule.peers.len(),
+            layout.first_peers().take_while(|&it| !layout.is_local(it)).count(),
+        );
+        let source = namespace::address_of((count + own) as PeerIx);
+        let queues = namespace::enter(schedule.scenario.network.mtu, lanes, source).context(
             "the scenario's network is not available here; run as root, or do without it by \
              `--network outside`",
         )?;
-        let endpoint = |peer| {
-            let (site, line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
+        let endpoint = |(peer, is_clients)| {
+            let (site, mut line) = (schedule.site(peer), schedule.line(peer, &InForce::default()));
+            if is_clients {
+                (line.up_bits_per_s, line.down_bits_per_s) = (None, None);
+            }
             let link = Link::new(site, line, schedule.scenario.seed.rotate_right(16) ^ peer as u64);
             let place = if layout.is_local(peer) {
                 Place::Here(Box::new(Mutex::new(Access { link, latest: 0, sent: Sent::default() })))
@@ -117,20 +129,24 @@ impl Router {
             };
             Endpoint { site, place }
         };
+        let clients = layout.first_peers().map(|it| (it, true));
         let network = schedule.network();
         let shortest_us = network.round_trips_us.iter().flatten().min().map_or(0, |us| us / 2);
         let router = Arc::new(Self {
             network,
             tick_us: (shortest_us / TICKS_PER_HOP).clamp(SHORTEST_TICK_US, LONGEST_TICK_US),
-            peers: (0..schedule.peers.len() as PeerIx).map(endpoint).collect(),
+            peers: (0..count as PeerIx)
+                .map(|it| (it, false))
+                .chain(clients)
+                .map(endpoint)
+                .collect(),
             in_force: RwLock::default(),
             origin: Instant::now(),
             lateness: Mutex::default(),
         });
         for queue in queues {
-            let tunnel = tunnel.clone();
-            let lane =
-                Lane { router: router.clone(), queue, tunnel, held: BinaryHeap::new(), serial: 0 };
+            let (tunnel, (distant, held)) = (tunnel.clone(), Default::default());
+            let lane = Lane { router: router.clone(), queue, tunnel, distant, held, serial: 0 };
             std::thread::Builder::new().name("router".into()).spawn(move || {
                 // A lane that died quietly would look like a cut that nobody injected.
                 let outcome = std::panic::catch_unwind(move || lane.run());
@@ -146,7 +162,7 @@ impl Router {
     /// Applies the cuts and the faults of links that are now in force.
     pub fn set_conditions(&self, schedule: &Schedule, in_force: &InForce) {
         let mut current = self.in_force.write().expect("a panic in the router ends the process");
-        for peer in 0..self.peers.len() as PeerIx {
+        for peer in 0..schedule.peers.len() as PeerIx {
             let line = schedule.line(peer, in_force);
             if line != schedule.line(peer, &current)
                 && let Some(mut access) = self.access(peer)
@@ -268,12 +284,16 @@ impl Lane {
     fn hold(&mut self, due: Micros, to: PeerIx, packet: &[u8]) {
         self.serial += 1;
         let (serial, packet) = (self.serial, packet.into());
-        self.held.push(Reverse(Held { due, serial, to, received: false, packet }));
+        let held = Held { due, serial, to, received: false, packet };
+        self.distant.entry(due / 1000).or_default().push(Reverse(held));
     }
 
     /// Moves on every packet that is due.
     fn release(&mut self) -> io::Result<()> {
         let (now, mut lateness) = (self.router.now(), Lateness::default());
+        while let Some(soon) = self.distant.first_entry().filter(|it| *it.key() <= now / 1000) {
+            self.held.extend(soon.remove());
+        }
         while self.held.peek().is_some_and(|first| first.0.due <= now) {
             let Reverse(held) = self.held.pop().expect("there is a first");
             match &self.router.peers[held.to as usize].place {

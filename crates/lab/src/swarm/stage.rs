@@ -3,20 +3,24 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 
+use murmuration_core::Post;
 use tokio::sync::watch;
 
 use super::clock::Clock;
 use super::folders::Folders;
+use super::lines::Lines;
 use super::meter::Meter;
 use super::router::Router;
 use super::scribe::Dictation;
 use crate::history::{Observation, What};
-use crate::schedule::{Micros, PeerIx, Schedule};
+use crate::schedule::{Audience, Call, Micros, PeerIx, Schedule};
 
 /// One machine's part of a run.
 pub struct Stage {
     /// What is to happen.
     pub schedule: Schedule,
+    /// Its clients, if it has any.
+    pub audience: Option<Audience>,
     /// Where the files are.
     pub folders: Folders,
     /// This machine's index.
@@ -27,6 +31,8 @@ pub struct Stage {
     pub program: Option<PathBuf>,
     /// What applies the scenario's network, unless the network is shaped from outside.
     pub router: Option<Arc<Router>>,
+    /// What reads the peers' streams.
+    pub lines: Arc<Lines>,
     clock: OnceLock<Clock>,
     meter: Arc<Mutex<Meter>>,
     scribe: mpsc::Sender<Dictation>,
@@ -43,8 +49,20 @@ impl Stage {
         meter: Arc<Mutex<Meter>>,
         scribe: mpsc::Sender<Dictation>,
     ) -> Arc<Self> {
-        let (live, clock) = (watch::Sender::new(0), OnceLock::new());
-        Arc::new(Self { schedule, folders, machine, live, program, router, clock, meter, scribe })
+        let (live, lines, clock) = (watch::Sender::new(0), Arc::default(), OnceLock::new());
+        Arc::new(Self {
+            audience: Audience::of(&schedule.scenario),
+            schedule,
+            folders,
+            machine,
+            live,
+            program,
+            router,
+            lines,
+            clock,
+            meter,
+            scribe,
+        })
     }
 
     /// Fixes time zero, unless it is fixed already.
@@ -60,6 +78,12 @@ impl Stage {
     /// The time, which stands at zero until the run begins.
     pub fn now(&self) -> Micros {
         self.clock().map_or(0, Clock::now)
+    }
+
+    /// What a call publishes.
+    pub fn post(&self, call: &Call) -> Post {
+        let topic = self.audience.as_ref().map(|it| Audience::name(it.topic_of(call.number)));
+        Post { topic, payload: self.schedule.payload(call) }
     }
 
     /// The tally of what the run costs.

@@ -94,7 +94,12 @@ impl Ordering {
             assert!(Some(id) > self.frontier.last, "a stream never goes back");
             self.frontier = Frontier { position: self.frontier.position + 1, last: Some(id) };
             self.settle(id);
-            events.push(Event { position: self.frontier.position, id, payload: event.payload });
+            events.push(Event {
+                position: self.frontier.position,
+                id,
+                topic: None,
+                payload: event.payload,
+            });
         }
         events
     }

@@ -209,6 +209,7 @@ impl Node for Peer {
         let link = |peer: Contact| LinkStatus { peer: peer.id, round_trip: None, alive: true };
         Status {
             history: Default::default(),
+            ledger_version: Default::default(),
             stands_through: None,
             is_copy: false,
             phase,

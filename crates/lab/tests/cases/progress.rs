@@ -82,8 +82,7 @@ fn known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish() {
 }
 
 #[test]
-#[should_panic(expected = "Stuck")]
-fn known_issue_a_seat_whose_line_cannot_carry_its_votes_never_publishes_steadily() {
+fn a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily() {
     each_seed(1..12, |seed| assert_recover(vec![file("weak-seat", seed)]));
 }
 

@@ -73,7 +73,7 @@ const KNOWN: &[(&str, Case, &str)] = &[
     (
         "a busy publisher is refused while flooders keep the world full, though no call hangs",
         Sim("known/flooders", 60),
-        "accepted_share unrefused_share",
+        FIXED,
     ),
     (
         "a newcomer to overloaded lines may replay nothing until the load ends",

@@ -29,6 +29,7 @@ enum Query {
     Core(Ticket, Read),
     Reader(Cursor, oneshot::Sender<Result<Deliveries, Stopped>>),
     Checksum(Position, oneshot::Sender<Option<Result<Option<u32>, Stopped>>>),
+    Records(Read, oneshot::Sender<Vec<Record>>),
     Synced(oneshot::Sender<()>),
 }
 
@@ -76,6 +77,13 @@ impl DiskHandle {
 
     pub fn read(&self, ticket: Ticket, read: Read) {
         let _ = self.jobs.send(Job::Read(Query::Core(ticket, read)));
+    }
+
+    /// The same for a gateway, which waits its turn among the readers.
+    pub fn records(&self, read: Read) -> Pending<Vec<Record>> {
+        let (reply, records) = Pending::new(Vec::new());
+        let _ = self.jobs.send(Job::Read(Query::Records(read, reply)));
+        records
     }
 
     /// A batch of what follows `cursor`. Empty if nothing does, or if the log is closed.
@@ -166,6 +174,9 @@ fn serve(
             Some(Query::Checksum(position, reply)) => {
                 let checksum = log.look(|log| log.checksum_at(position))?;
                 drop(reply.send(Some(checksum.map_err(Stopped::unreadable))))
+            }
+            Some(Query::Records(read, reply)) => {
+                drop(reply.send(log.look(|log| log.read(read))?.unwrap_or_default()))
             }
             Some(Query::Synced(reply)) => drop(reply.send(())),
             None => {}

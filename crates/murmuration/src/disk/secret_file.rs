@@ -16,11 +16,7 @@ pub fn write_secret(path: &Path, contents: &[u8]) -> Result<(), FileError> {
 }
 
 /// The same, but it replaces an old file if `may_replace`. After a crash that is then the old or the new.
-pub(crate) fn write_whole(
-    path: &Path,
-    contents: &[u8],
-    may_replace: bool,
-) -> Result<(), FileError> {
+pub fn write_whole(path: &Path, contents: &[u8], may_replace: bool) -> Result<(), FileError> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
         // Temporary files are created with mode 0600.

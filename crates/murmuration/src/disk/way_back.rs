@@ -8,14 +8,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use murmuration_core::Record;
+use murmuration_core::{Date, Record};
 use tokio::time::Instant;
 
 use crate::disk::secret_file::write_whole;
 use crate::node::{State, world_name};
-use crate::{CheckpointId, NamedContact, Options, Phase};
+use crate::world::owner::today;
+use crate::world::ticket::is_expired;
+use crate::{CheckpointId, Mark, NamedContact, Options, Phase, lock};
 
-/// A line for the world and its founding, one for the checkpoint, and one for each member.
+/// A line for the world and its founding, one for the checkpoint, the date and the mark, and one for each member.
 pub(crate) const FILE: &str = "way-back";
 /// The checkpoint, the mark and the contacts that the player last gave at a start before the peer had joined.
 /// Then the world that they were for, and what `way-back` said at that time.
@@ -24,12 +26,42 @@ pub(crate) const GIVEN_FILE: &str = "way-in";
 /// only so often, since a busy world has a checkpoint every few seconds.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(60);
+/// It renews the date this long after that, although nothing else has changed.
+const DATE_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// Any one of so many members is enough to get back in.
+const NOTED_MEMBERS: usize = 16;
+
+struct Note {
+    checkpoint: CheckpointId,
+    date: Option<Date>,
+    mark: Option<Mark>,
+    contacts: Vec<NamedContact>,
+}
+
+impl Note {
+    fn read(options: &Options) -> Option<Self> {
+        let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
+        let mut lines = text.lines();
+        let own = world_name(&options.world.world, options.world.founding);
+        lines.next().filter(|it| it.starts_with(&own))?;
+        let mut words = lines.next()?.split(' ');
+        Some(Self {
+            checkpoint: words.next()?.parse().ok()?,
+            date: words.next().and_then(|it| it.parse().ok()).map(Date),
+            mark: words.next().and_then(|it| it.parse().ok()),
+            contacts: lines.map(str::parse).collect::<Result<_, _>>().ok()?,
+        })
+    }
+}
 
 /// Gives a peer that has not joined yet the roots of its earlier runs, where its player has given none.
 /// Returns the checkpoint that it noted before it lost its log, if it has.
 pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<CheckpointId> {
     let has_log = !log.iter().all(|it| matches!(it, Record::Note(_)));
     if has_log && log.iter().any(Record::shows_membership) {
+        // It goes by the later of its own trustees and its ticket's.
+        options.expired = (options.mark.is_none() || options.expired)
+            && Note::read(options).is_some_and(|it| is_expired(it.date));
         return None;
     }
     let path = options.data_dir.join(GIVEN_FILE);
@@ -44,19 +76,21 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
             // A peer that has rewritten `way-back` has got in with these roots, and knows better ones.
             is_of_world && (has_log || it.1 == way_back)
         });
-        is_current.then_some(roots)
+        let expired = postcard::from_bytes::<(&str, &[u8], bool)>(rest).is_ok_and(|it| it.2);
+        is_current.then_some((roots, expired))
     };
     // Only a host that is known to have founded its world looks for it.
     let founds = options.found && (options.world.founding.is_none() || options.world.is_guests());
     if options.join.is_empty() && options.trust.is_none() && (has_log || !founds) {
         match kept() {
-            Some(roots) => (options.trust, options.mark, options.join) = roots,
+            Some(it) => ((options.trust, options.mark, options.join), options.expired) = it,
             None if has_log => return None,
             None => {}
         }
         options.found &= options.join.is_empty();
     }
-    let given = ((options.trust, options.mark, &options.join), (&world, &way_back));
+    let given =
+        ((options.trust, options.mark, &options.join), (&world, &way_back, options.expired));
     let given = postcard::to_stdvec(&given).expect("plain data always encodes");
     let noted = take(options);
     if !options.join.is_empty()
@@ -70,12 +104,10 @@ pub(crate) fn recall(options: &mut Options, log: &[Record]) -> Option<Checkpoint
 /// Gives a peer that has lost its log what an earlier run kept, unless its player has said where to start.
 /// Returns the checkpoint in either case.
 fn take(options: &mut Options) -> Option<CheckpointId> {
-    let text = std::fs::read_to_string(options.data_dir.join(FILE)).ok()?;
-    let mut lines = text.lines();
-    let own = world_name(&options.world.world, options.world.founding);
-    lines.next().filter(|it| it.starts_with(&own))?;
-    let checkpoint = lines.next()?.parse().ok()?;
-    let contacts = lines.map(str::parse).collect::<Result<Vec<NamedContact>, _>>().ok()?;
+    let Note { checkpoint, date, mark, contacts } = Note::read(options)?;
+    if options.mark.is_none() && options.trust.is_none() {
+        (options.mark, options.expired) = (mark, is_expired(date));
+    }
     // A guest that is told to found is refused, since it never was the founder.
     if !(options.found && options.world.is_guests())
         && options.join.is_empty()
@@ -89,19 +121,24 @@ fn take(options: &mut Options) -> Option<CheckpointId> {
 
 /// Keeps the copy in `data_dir` up to date. While the peer hears from nobody, the last one stays.
 pub(crate) async fn keep(state: Arc<State>, data_dir: PathBuf) {
-    let (mut written, mut due) = ((None, Vec::new()), Instant::now());
+    let (mut written, mut due) = ((None, Vec::new(), None), Instant::now());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let way_in = state.way_in();
-        let is_due = way_in.1 != written.1 || (way_in != written && Instant::now() >= due);
+        let (checkpoint, members) = state.way_in(NOTED_MEMBERS);
+        let way_in = (checkpoint, members, lock(&state.peer).present_mark());
+        let is_due = (&way_in.1, way_in.2) != (&written.1, written.2)
+            || Instant::now() >= if way_in == written { due + DATE_EVERY } else { due };
         if let (Some(checkpoint), contacts @ [_, ..]) = (way_in.0, &way_in.1[..])
             && is_due
             && state.phase.borrow().0 == Phase::Live
         {
-            let world = state.world_name();
+            let (world, Date(date)) = (state.world_name(), today());
+            let mark = way_in.2.map(|it| it.to_string()).unwrap_or_default();
             let lines = contacts.iter().map(|it| format!("{it}\n"));
-            let (text, dir) =
-                (format!("{world}\n{checkpoint}\n{}", String::from_iter(lines)), data_dir.clone());
+            let (text, dir) = (
+                format!("{world}\n{checkpoint} {date} {mark}\n{}", String::from_iter(lines)),
+                data_dir.clone(),
+            );
             (written, due) = (way_in, Instant::now() + WRITE_EVERY);
             _ = tokio::task::spawn_blocking(move || write(&dir, &text)).await;
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::{Kind, Label};
 use super::{Log, spans_from};
 use crate::LogError;
-use crate::stream::bookmark::checksum_of_block;
+use crate::stream::bookmark::{checksum_of_block, checksum_of_prefix};
 
 /// The last position that was dropped from the start of a log. A reader there has missed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub(crate) struct Edge {
 }
 
 impl Log {
-    /// The checksum of a position above zero, if the log has its block or has just dropped that.
+    /// The checksum of a position above zero, if the log has its block or a checkpoint there, or has just dropped those.
     pub fn checksum_at(&mut self, position: Position) -> Result<Option<u32>, LogError> {
         self.settle()?;
         self.settled_checksum_at(position)
@@ -33,14 +33,28 @@ impl Log {
         if !self.last_asked.as_ref().is_some_and(|it| has_it(it.after(), it.through())) {
             let first = spans_from(&self.segments, |head| head.position < position).next();
             let Some((segment, span)) = first.filter(|(_, it)| it.delivers) else {
-                return Ok(None);
+                return self.checksum_in_checkpoint(position);
             };
             let mut wanted = |it: &Label, _| it.kind == Kind::Block && has_it(it.after, it.through);
             let found = segment.read(&mut *self.disk, span.bytes.clone(), &mut wanted)?.pop();
-            let Some(Record::Block(block)) = found else { return Ok(None) };
+            let Some(Record::Block(block)) = found else {
+                return self.checksum_in_checkpoint(position);
+            };
             self.last_asked = Some(block);
         }
         Ok(self.last_asked.as_deref().map(checksum_of_block))
+    }
+
+    /// A peer that has skipped to a position never had its block.
+    fn checksum_in_checkpoint(&mut self, position: Position) -> Result<Option<u32>, LogError> {
+        let Some(segment) = self.segments.iter().find(|it| it.start() == Some(position)) else {
+            return Ok(None);
+        };
+        let bytes = segment.checkpoints[0].bytes.clone();
+        Ok(match segment.read(&mut *self.disk, bytes, &mut |_, _| true)?.pop() {
+            Some(Record::Checkpoint(it)) => it.last_event().map(checksum_of_prefix),
+            _ => None,
+        })
     }
 
     /// Notes the edge that there will be once so many of the oldest segments are gone. Damage in those

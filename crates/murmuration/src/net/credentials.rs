@@ -104,7 +104,10 @@ impl Invite {
         let own = CertifiedKey::new(shown, Arc::new(OwnKey(identity)));
         let own = Arc::new(Shown { own, founding });
         #[allow(deprecated, reason = "post-quantum key shares would double a handshake's packets")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // Its first choice is P-384, which takes most of a handshake's time. The peers' keys are of this curve too.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let provider = Arc::new(provider);
         let versions = [&rustls::version::TLS13];
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())

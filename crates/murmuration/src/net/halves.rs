@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 
 use super::Path;
+use super::channel::OVERHEAD_BYTES;
 use super::quic::RELAY_PACKET_BYTES;
 
-/// QUIC keeps 34 bytes of a packet for itself, and an envelope takes 11.
-const MOST_WHOLE_BYTES: usize = RELAY_PACKET_BYTES as usize - 34 - 11;
-/// The first bytes of the two halves. A greeting begins with a smaller one, and a QUIC packet with a larger.
+/// An envelope takes 11 bytes.
+const MOST_WHOLE_BYTES: usize = RELAY_PACKET_BYTES as usize - OVERHEAD_BYTES - 11;
+/// The first bytes of the two halves. A greeting or a channel's packet begins with a smaller one, and a QUIC packet with a larger.
 const MARKS: [u8; 2] = [0x3e, 0x3f];
 /// The mark, and the end of the packet's authentication tag, which tells whose half it is.
 const HEAD_BYTES: usize = 5;

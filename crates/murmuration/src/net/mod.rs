@@ -1,11 +1,11 @@
-//! The real transport: QUIC datagrams on one UDP socket. It contacts only members and its own router.
+//! The real transport: encrypted datagrams on one UDP socket. It contacts only members and its own router.
 //!
 //! | Module | Its job |
 //! |---|---|
 //! | `knock`, `backoff`, `scope` | The small exchange before a dial, how often, and at which addresses |
 //! | `credentials` | Proof of the invite: a code in the knock, a badge in the handshake |
 //! | `certificate_check` | The owner's certificates, where a world requires them |
-//! | `quic`, `connection` | One QUIC connection, driven so that acknowledgements ride on data |
+//! | `quic`, `channel`, `connection` | One connection: a QUIC handshake, and datagrams under its keys |
 //! | `links` | Which connection carries whose datagrams, and when to dial |
 //! | `relay`, `halves`, `homes` | Carrying packets for members behind NAT, and being such a member |
 //! | `witnesses` | This peer's public address, by the word of most of its connections |
@@ -23,6 +23,7 @@
 mod address_hints;
 mod backoff;
 mod certificate_check;
+mod channel;
 mod connection;
 mod credentials;
 mod detour;

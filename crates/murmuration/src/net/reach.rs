@@ -66,6 +66,15 @@ impl Opener {
         }
     }
 
+    /// For a gateway's UDP port, which clients must always be able to dial.
+    pub fn for_gateway(options: &Options, forwarder: Forwarder) -> Self {
+        Self {
+            is_told: options.advertise.is_some() || options.gateway_address.is_some(),
+            name: None,
+            forwarder: (!options.no_port_mapping).then(|| Arc::new(forwarder.into())),
+        }
+    }
+
     /// Whether there is anything to ask again while the peer's own address stays the same.
     pub fn has_work(&self) -> bool {
         !self.is_told && (self.name.is_some() || self.forwarder.is_some())

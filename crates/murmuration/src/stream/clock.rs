@@ -5,28 +5,9 @@
 
 use std::time::Duration;
 
-use murmuration_core::Block;
+pub(crate) use murmuration_client::stream::Moment;
 
-use crate::{Node, Position, Round, Timestamp};
-
-/// A timestamp counts 256ths of a round.
-const FRACTION_BITS: u32 = 8;
-
-/// World time, in 256ths of a round.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Moment(u64);
-
-impl Moment {
-    pub fn after_rounds(rounds: u64) -> Self {
-        Self(rounds << FRACTION_BITS)
-    }
-
-    /// The time of something in a block.
-    pub fn of(block: &Block, timestamp: Timestamp) -> Self {
-        let fraction = if block.time().is_empty() { 0 } else { timestamp.0 % (1 << FRACTION_BITS) };
-        Self(Self::after_rounds(block.time().start).0 + fraction)
-    }
-}
+use crate::{Node, Position};
 
 /// How far a peer has delivered.
 #[derive(Clone, Copy, Debug)]
@@ -38,15 +19,10 @@ pub(crate) struct Clock {
     pub position: Position,
 }
 
-pub(crate) fn start_of(round: Round) -> Timestamp {
-    Timestamp(round.0 << FRACTION_BITS)
-}
-
 impl Clock {
     /// In whole milliseconds.
     pub fn time_of(&self, moment: Moment) -> Duration {
-        let ms = (u128::from(moment.0) * u128::from(self.round_ms)) >> FRACTION_BITS;
-        Duration::from_millis(ms as u64)
+        moment.time(self.round_ms)
     }
 
     pub fn time(&self) -> Duration {

@@ -4,34 +4,18 @@
 //! reader can slow the peer or make it hold more.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use murmuration_core::{Event, Gap, Position, Record};
 
 use crate::stream::bookmark::checksum_of_block;
 use crate::stream::clock::Moment;
-use crate::{Presence, Stopped};
+use crate::{Delivery, Presence, Stopped};
 
 /// About three seconds of the reference workload, which is ample for a reader that keeps up.
 const RECENT_BYTES: usize = 1 << 20;
 /// How much a reader takes at a time, give or take a record.
 const BATCH_DELIVERIES: usize = 1024;
 const BATCH_PAYLOAD_BYTES: usize = 256 << 10;
-
-/// One item of a peer's stream.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Delivery {
-    /// The next event in the world's order.
-    Event(Event),
-    /// A player joined or left. This takes a position, and comes only in a world with
-    /// [`presence`](crate::World::presence).
-    Presence(Presence),
-    /// The world's time has reached this. It comes only to a reader that
-    /// [asked](crate::Subscription::wake_at), and takes no position.
-    Time(Duration),
-    /// Something that the stream does not contain.
-    Gap(Gap),
-}
 
 /// Each with its world time and its [checksum](crate::Bookmark::checksum). A gap has neither.
 pub(crate) type Deliveries = VecDeque<(Delivery, Moment, Option<u32>)>;

@@ -1,6 +1,5 @@
 //! Reading the order: readers, their places, and what they are given.
 
-pub(crate) mod bookmark;
 pub(crate) mod clock;
 pub(crate) mod feed;
 pub(crate) mod judge;
@@ -9,3 +8,5 @@ pub(crate) mod presence;
 pub(crate) mod receipt;
 pub(crate) mod source;
 pub(crate) mod subscription;
+
+pub(crate) use murmuration_client::stream::bookmark;

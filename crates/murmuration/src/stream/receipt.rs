@@ -2,23 +2,8 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::node::State;
-use crate::{Bookmark, EventId, Position, lock};
-
-/// The proof that an event was accepted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The event's name.
-    pub id: EventId,
-    /// Its position in the stream.
-    pub position: Position,
-    /// The place to subscribe after, for all that follows the event. If the peer no longer retains the
-    /// event, this has no checksum.
-    #[serde(default)]
-    pub place: Bookmark,
-}
+use crate::{Receipt, lock};
 
 /// What became of the calls with one idempotency key.
 pub type KeyFate = murmuration_core::KeyFate<Receipt>;

@@ -1,5 +1,6 @@
 //! Making a world and getting into one: its file, its settings, its tickets and its owner.
 
+pub(crate) mod amending;
 pub(crate) mod founding;
 pub(crate) mod owner;
 pub(crate) mod roots;

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use murmuration_core::{
-    Barred, Certificate, Date, Gate, OwnerCommand, Peer, PeerId, Recovery, Revocation, Roll, Time,
-    Validity, World,
+    AccountProof, Barred, Certificate, Date, Gate, OwnerCommand, ParseError, Peer, PeerId,
+    Recovery, Revocation, Roll, Time, Validity, World,
 };
 use tokio::sync::oneshot::Sender;
 
@@ -25,7 +25,19 @@ impl OwnerKey {
         Certificate::sign(world, &self.identity(), player, today(), life)
     }
 
-    /// Voids every certificate issued so far for `player`, once [`Node::enact`] is given this.
+    /// The same, and names the player's `account` in 1 to 64 bytes. One account may have any number of keys.
+    pub fn certify_account(
+        &self,
+        world: &World,
+        player: PeerId,
+        life: Duration,
+        account: Option<&str>,
+    ) -> Result<Certificate, ParseError> {
+        let plain = self.certify(world, player, life);
+        account.map_or(Ok(plain), |name| plain.with_account(world, &self.identity(), name))
+    }
+
+    /// Bans `player` and voids every certificate issued so far for it, once [`Node::enact`] is given this.
     pub fn revoke(&self, world: &World, player: PeerId) -> OwnerCommand {
         OwnerCommand::Revoke(Revocation::sign(world, &self.identity(), player, today()))
     }
@@ -84,6 +96,16 @@ pub(crate) fn today() -> Date {
 }
 
 impl Node {
+    /// Bans a key from the world, until the owner certifies it anew.
+    pub fn ban(&self, owner: &OwnerKey, player: PeerId) -> Pending<Result<(), CommandError>> {
+        self.enact(owner.revoke(self.world(), player))
+    }
+
+    /// What shows other players' games this player's account, if its certificate names one.
+    pub fn account_proof(&self) -> Option<AccountProof> {
+        self.state.account
+    }
+
     /// Asks every member how far its history goes and whether it can vote, and fetches the longest
     /// history. Asking takes 2 s, and 10 ms more for each member that does not answer.
     pub fn call_roll(&self) -> Pending<Result<Roll, CommandError>> {
@@ -155,7 +177,7 @@ pub(crate) struct Standing {
     gate: SharedGate,
     founding: SharedFounding,
     me: (PeerId, Option<Validity>),
-    /// The keys whose word it takes on that: its player's contacts, in a world with certificates.
+    /// The keys whose word it takes on that: its player's contacts.
     believed: Vec<PeerId>,
     /// Whether the log has said that somebody turned it away.
     has_warned: bool,
@@ -168,8 +190,7 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn new(gate: SharedGate, founding: SharedFounding, me: PeerId, options: &Options) -> Self {
         let me = (me, options.certificate.map(|certificate| certificate.validity));
-        let contacts = options.join.iter().filter(|_| options.world.world.certified);
-        let believed = contacts.map(|contact| contact.id()).collect();
+        let believed = options.join.iter().map(|contact| contact.id()).collect();
         Self { gate, founding, me, believed, has_warned: false, shunned_since: None, barred: None }
     }
 

@@ -103,6 +103,9 @@ pub struct NewRoots {
     /// The [mark](crate::Ticket::mark) that goes with that.
     #[serde(with = "as_text", skip_serializing_if = "Option::is_none")]
     pub mark: Option<crate::Mark>,
+    /// Whether that is [past the period of trust](Options::expired).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub expired: bool,
     /// Members to join through, as in [`Options::join`].
     pub join: Option<Vec<NamedContact>>,
     /// The [lasting contacts](crate::WorldFile::lasting_contacts) of a newer copy of the world's file.
@@ -132,8 +135,8 @@ mod as_text {
 impl NewRoots {
     pub(crate) fn of(options: &Options) -> Self {
         let lasting_contacts = Some(options.world.lasting_contacts.clone());
-        let Options { trust, mark, .. } = *options;
-        Self { trust, mark, join: Some(options.join.clone()), lasting_contacts }
+        let Options { trust, mark, expired, .. } = *options;
+        Self { trust, mark, expired, join: Some(options.join.clone()), lasting_contacts }
     }
 
     fn names(&self) -> Vec<Name> {
@@ -150,6 +153,7 @@ impl NewRoots {
         Roots {
             checkpoint: self.trust,
             mark: self.mark,
+            is_expired: self.expired,
             lasting_contacts: self.lasting_contacts.iter().flatten().map(resolve).collect(),
             contacts: self.join.iter().flatten().map(resolve).collect(),
             nearby: Vec::new(),
@@ -163,7 +167,7 @@ impl Node {
     pub fn set_roots(&self, new: NewRoots) {
         self.roots.send_modify(|old| {
             if new.trust.is_some() {
-                (old.trust, old.mark) = (new.trust, new.mark);
+                (old.trust, old.mark, old.expired) = (new.trust, new.mark, new.expired);
             }
             old.join = new.join.or(old.join.take());
             old.lasting_contacts = new.lasting_contacts.or(old.lasting_contacts.take());

@@ -5,28 +5,23 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use data_encoding::BASE32_DNSSEC as BASE32;
-use murmuration_core::{Founding, RecoverError};
-use serde::{Deserialize, Serialize};
+use murmuration_client::ticket::Layout;
+use murmuration_core::{Date, RecoverError};
 
 use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
 use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
 use crate::node::State;
 use crate::world::owner::today;
-use crate::world::roots::Name;
 use crate::world::settings::check_same;
 use crate::{
-    CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots, Node,
-    Options, OwnerKey, PeerId, StartError, World, WorldFile, lock, peer_id,
+    Address, CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots,
+    Node, Options, OwnerKey, PeerId, StartError, TicketError, World, WorldFile, lock, peer_id,
 };
 
-/// The digit is the format's version.
-const PREFIX: &str = "murm1";
-const CHECKSUM_BYTES: usize = 4;
-/// It bounds the work of finding the end of a ticket in a long text.
-const MOST_WORDS_AFTER: usize = 100;
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
 const OTHER_CONTACTS: usize = 3;
+/// The period of trust: past trustees are assumed to keep their vote keys from liars for this long.
+const TRUST_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The world's file, in the data directory of a peer that hosts or has joined with a ticket.
 pub const WORLD_FILE: &str = "world.toml";
 /// What a host relays for guests behind routers: 20 Mbit/s.
@@ -41,39 +36,21 @@ const RENEW_BEFORE: Duration = Duration::from_secs(30 * 24 * 3600);
 pub struct Ticket {
     /// The world, with its lasting contacts.
     pub world: WorldFile,
-    /// Where to start. With it, the issuer or most of the contacts are enough to get in.
+    /// Where to start, for as long as peers retain that.
     pub checkpoint: Option<CheckpointId>,
     /// Members to join through, the issuer first.
     pub contacts: Vec<NamedContact>,
-    /// Where the issuer's history stood. It confirms a replay in the issuer's stead, if that has gone.
+    /// The name of the trustees who sat then. From there any peer can prove the way to the present.
     pub mark: Option<Mark>,
+    /// When it was made. After 30 days, one contact's proof is no longer enough, unless that is the issuer.
+    pub issued: Option<Date>,
+    /// Where a client can join. A member needs none of these.
+    pub gateways: Vec<Address>,
 }
 
-/// Why some text is no ticket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TicketError {
-    /// It is no ticket, or is one of another version.
-    #[error(
-        "this is no ticket of this version, whose tickets start with `{PREFIX}`; ask for one from the same version"
-    )]
-    OtherFormat,
-    /// It was cut short or changed.
-    #[error("the ticket is cut short or mistyped; copy the whole of it again")]
-    Damaged,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Layout {
-    world: World,
-    invite: [u8; 32],
-    checkpoint: Option<CheckpointId>,
-    lasting_contacts: Vec<(Contact, Option<Name>)>,
-    contacts: Vec<(Contact, Option<Name>)>,
-    founding: Option<Founding>,
-}
-
-fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
+/// Whether the period of trust has passed since then.
+pub(crate) fn is_expired(then: Option<Date>) -> bool {
+    then.is_some_and(|then| then + TRUST_PERIOD < today())
 }
 
 /// Only small letters and digits, which no chat program changes.
@@ -88,42 +65,27 @@ impl fmt::Display for Ticket {
             lasting_contacts: parts(&self.world.lasting_contacts),
             contacts: parts(&self.contacts),
             founding: self.world.founding,
+            mark: self.mark,
+            issued: self.issued,
+            gateways: self.gateways.clone(),
         };
-        // The mark comes last, where earlier versions have nothing and ignore what there is.
-        let mut bytes =
-            postcard::to_stdvec(&(layout, self.mark)).expect("plain data always encodes");
-        bytes.extend(checksum(&bytes));
-        write!(f, "{PREFIX}{}", BASE32.encode(&bytes))
+        layout.fmt(f)
     }
 }
 
-/// Chats, mail and phones break lines, quote, capitalise and add invisible characters, so only letters and digits
-/// count, in either case. There may be words around the ticket, whose checksum shows where it ends.
+/// Only letters and digits count, in either case, and there may be words around the ticket.
 impl FromStr for Ticket {
     type Err = TicketError;
 
     fn from_str(text: &str) -> Result<Self, TicketError> {
-        let (mut plain, mut word_ends) = (String::new(), Vec::new());
-        for word in text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty()) {
-            plain += &word.to_ascii_lowercase();
-            word_ends.push(plain.len());
-        }
-        let start = plain.find(PREFIX).ok_or(TicketError::OtherFormat)? + PREFIX.len();
-        let checked = word_ends.into_iter().rev().take(MOST_WORDS_AFTER + 1).find_map(|end| {
-            let bytes = BASE32.decode(plain.get(start..end)?.as_bytes()).ok()?;
-            let (body, sum) = bytes.split_last_chunk()?;
-            (checksum(body) == *sum).then(|| body.to_vec())
-        });
-        let checked = checked.ok_or(TicketError::Damaged)?;
-        let parts = postcard::take_from_bytes(&checked);
-        let (layout, rest) = parts.map_err(|_| TicketError::OtherFormat)?;
-        Self::of(layout, postcard::from_bytes(rest).unwrap_or(None)).ok_or(TicketError::Damaged)
+        Self::of(text.parse()?).ok_or(TicketError::Damaged)
     }
 }
 
 impl Ticket {
-    fn of(layout: Layout, mark: Option<Mark>) -> Option<Self> {
-        let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding } = layout;
+    fn of(layout: Layout) -> Option<Self> {
+        let Layout { world, invite, checkpoint, lasting_contacts, contacts, founding, .. } = layout;
+        let Layout { mark, issued, gateways, .. } = layout;
         let named = |list: Vec<_>| {
             let all = list.into_iter().map(|(contact, name)| NamedContact { contact, name });
             // A name gets the checks of one that is typed.
@@ -134,7 +96,7 @@ impl Ticket {
         file.founding = founding;
         // It gets the checks of a file, and will be saved as one.
         let world = WorldFile::from_text(&file.to_text()).ok()?;
-        Some(Self { world, checkpoint, contacts: named(contacts)?, mark })
+        Some(Self { world, checkpoint, contacts: named(contacts)?, mark, issued, gateways })
     }
 
     /// What to give a peer of this world that is running already, with [`Node::set_roots`].
@@ -142,6 +104,7 @@ impl Ticket {
         NewRoots {
             trust: self.checkpoint,
             mark: self.mark,
+            expired: is_expired(self.issued),
             join: Some(self.contacts.clone()),
             lasting_contacts: Some(self.world.lasting_contacts.clone()),
         }
@@ -149,8 +112,8 @@ impl Ticket {
 }
 
 impl State {
-    /// The checkpoint that a newcomer should start from, and some members that this peer hears from.
-    pub fn way_in(&self) -> (Option<CheckpointId>, Vec<Contact>) {
+    /// The checkpoint that a newcomer should start from, and up to `count` members that this peer hears from.
+    pub fn way_in(&self, count: usize) -> (Option<CheckpointId>, Vec<Contact>) {
         let (now, oldest) = (self.now(), self.disk.stats().oldest_checkpoint);
         let peer = lock(&self.peer);
         let (links, players) = (peer.status(now).links, peer.players().unwrap_or_default().1);
@@ -158,7 +121,7 @@ impl State {
         let mut others = Vec::from_iter(players.into_iter().filter(is_heard));
         // Those that can be dialled directly come first.
         others.sort_by_key(|it| it.relay.is_some_and(|relay| relay != it.addr));
-        others.truncate(OTHER_CONTACTS);
+        others.truncate(count);
         (peer.newcomers_checkpoint(oldest), others)
     }
 }
@@ -167,11 +130,10 @@ impl Node {
     /// A ticket for this peer's world, which names this peer and some that it hears from.
     /// [`Node::reach`] says from where it can be used.
     ///
-    /// The world's founder lists itself as the lasting contact, if the world has none. Its guests then get in
-    /// even when the ticket's checkpoint is no longer kept, as long as this peer runs.
+    /// The world's founder lists itself as the lasting contact, if the world has none.
     pub fn ticket(&self) -> Ticket {
         let status = self.status();
-        let (checkpoint, others) = self.state.way_in();
+        let (checkpoint, others) = self.state.way_in(OTHER_CONTACTS);
         let me = match self.state.public_name.clone() {
             Some(host) => NamedContact {
                 contact: Contact::unresolved(self.id()),
@@ -186,7 +148,8 @@ impl Node {
             world.lasting_contacts.push(me.clone());
         }
         let contacts = [me].into_iter().chain(others.into_iter().map(Into::into)).collect();
-        Ticket { world, checkpoint, contacts, mark: lock(&self.state.peer).present_mark() }
+        let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
+        Ticket { world, checkpoint, contacts, mark, issued, gateways: self.gateways() }
     }
 }
 
@@ -243,6 +206,7 @@ impl Options {
         }
         let (join, trust, mark) = (ticket.contacts.clone(), ticket.checkpoint, ticket.mark);
         let mut options = Self { join, trust, mark, found: false, ..Self::resume(data_dir)? };
+        options.expired = is_expired(ticket.issued);
         options.world.founding = options.world.founding.or(world.founding);
         Ok(options)
     }
@@ -286,6 +250,9 @@ fn world_path(data_dir: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use data_encoding::BASE32_DNSSEC as BASE32;
+    use murmuration_client::ticket::{CHECKSUM_BYTES, PREFIX, checksum};
+
     use super::*;
 
     fn ticket() -> Ticket {
@@ -295,17 +262,34 @@ mod tests {
             ("chess 2".into(), vec![contact("a.example:1")]);
         let contacts = vec![contact("[::1]:7700"), contact("10.0.0.1:1~10.0.0.2:2")];
         let mark = Some(Mark { round: crate::Round(7), hash: [7; 32] });
-        Ticket { world, checkpoint: Some(CheckpointId::default()), contacts, mark }
+        Ticket {
+            world,
+            checkpoint: Some(CheckpointId::default()),
+            contacts,
+            mark,
+            issued: Some(Date(7)),
+            gateways: Vec::new(),
+        }
     }
 
     #[test]
     fn a_ticket_from_before_marks_is_read() {
-        let text = Ticket { mark: None, ..ticket() }.to_string();
+        let text = Ticket { mark: None, issued: None, ..ticket() }.to_string();
         let mut bytes = BASE32.decode(&text.as_bytes()[PREFIX.len()..]).unwrap();
-        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 1);
+        bytes.truncate(bytes.len() - CHECKSUM_BYTES - 3);
         bytes.extend(checksum(&bytes));
         let got: Ticket = format!("{PREFIX}{}", BASE32.encode(&bytes)).parse().unwrap();
         assert_eq!((got.contacts, got.mark), (ticket().contacts, None));
+    }
+
+    #[test]
+    fn a_ticket_says_when_the_period_of_trust_has_passed() {
+        let expired = [29, 31].map(|days| {
+            let issued =
+                Some(Date(today().0 - (Date(0) + Duration::from_secs(days * 24 * 3600)).0));
+            Ticket { issued, ..ticket() }.to_string().parse::<Ticket>().unwrap().roots().expired
+        });
+        assert_eq!(expired, [false, true]);
     }
 
     #[test]

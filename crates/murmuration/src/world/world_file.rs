@@ -184,7 +184,11 @@ impl WorldFile {
             )
         })?;
         let format = table.get("format").and_then(toml::Value::as_integer).ok_or_else(malformed)?;
-        if format != FORMAT {
+        if format == 1 {
+            return Err(
+                "it has format 1; `murmuration migrate` carries its world into one of today".into(),
+            );
+        } else if format != FORMAT {
             return Err(format!(
                 "it has format {format} and this program reads format {FORMAT}; \
                  run the same version as the world's owner"

@@ -173,3 +173,51 @@ fn a_host_or_a_guest_that_has_lost_its_log_comes_back_with_no_ticket() {
     until(|| dan.status().council.seats == 3);
     lose_log(bob, "bob");
 }
+
+/// Ann's ticket names her and Bob. He is restarted after his log has dropped every round from its time.
+#[test]
+fn an_old_ticket_works_through_the_one_guest_that_is_left() {
+    let game = Game { retention_bytes: 100_000, ..Game::new(20) };
+    let path = |name| game.dir.path().join(name);
+    let fast =
+        |world: &mut World, _| *world = World { owner: world.owner, ..fast_world(20).world.world };
+    let ann = game.run(Options::host(path("ann"), fast).unwrap());
+    let bob = game.run(Options::join(&ann.ticket(), path("bob")).unwrap());
+    until(|| ann.ticket().mark.unwrap().round > Round(0));
+    let ticket: Ticket = ann.ticket().to_string().parse().unwrap();
+    let cat = game.run(Options::join(&ticket, path("cat")).unwrap());
+    until(|| cat.status().council.seated);
+    ann.leave().wait().unwrap();
+    while [&bob, &cat].iter().any(|it| it.stats().log.retained_after == Position(0)) {
+        pass_checkpoint(&cat);
+    }
+    let newest = path("bob").join("handovers").join(cat.ticket().mark.unwrap().round.0.to_string());
+    until(|| newest.exists());
+    let mut options = Options::resume(path("bob")).unwrap();
+    (options.listen, options.search_lan, options.no_port_mapping) =
+        (bob.status().contact.addr, false, true);
+    bob.stop().wait();
+    let _bob = Node::start(options).unwrap();
+    assert_gets_on(&game.run(Options::join(&ticket, path("dan")).unwrap()));
+}
+
+/// Logs hold far less than the life of her keys, and drop a checkpoint faster than she could try one.
+#[test]
+fn a_member_that_used_keys_gets_back_without_its_log_while_logs_turn_over() {
+    let game = Game { retention_bytes: 4 << 20, ..fast_world(10) };
+    let (ann, bob) = game.two();
+    let cat = game.enter("cat", Some(&ann));
+    for number in 0..20_u32 {
+        until(|| cat.publish_with_key("a trade", &number.to_be_bytes()).wait().is_ok());
+        pass_checkpoint(&ann);
+    }
+    cat.stop().wait();
+    fs::remove_dir_all(game.dir.path().join("cat/log")).unwrap();
+    let mut options = Options::new(game.world.clone(), game.dir.path().join("cat"));
+    options.join = [&ann, &bob].map(|it| it.status().contact.into()).into();
+    let cat = game.run(options);
+    until(|| {
+        pass_checkpoint(&ann);
+        cat.status().phase == Phase::Live
+    });
+}

@@ -171,7 +171,7 @@ fn one_contact_cannot_lead_a_newcomer_whose_file_names_the_founding_into_another
 }
 
 #[test]
-fn past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own_note() {
+fn past_retention_a_lone_contact_is_enough_with_the_founder_and_without() {
     let game = Game { retention_bytes: 1000, ..fast_world(20) };
     let path = |name| game.dir.path().join(name);
     game.world.save(&path("world")).unwrap();
@@ -190,7 +190,7 @@ fn past_retention_a_lone_contact_needs_the_founders_word_and_the_founder_its_own
     ann.leave().wait().unwrap();
 
     let dan = start("dan", Some(&bob));
-    until(|| dan.status().cause == Cause::LoneContact);
+    assert_gets_on(&dan);
     fs::remove_dir_all(path("ann/log")).unwrap();
     let ann = start("ann", Some(&bob));
     assert_gets_on(&ann);

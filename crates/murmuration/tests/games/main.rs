@@ -1,6 +1,7 @@
 //! What a game is told by real peers on loopback, through the public API.
 
 mod catching_up;
+mod clients;
 mod folders;
 mod founding;
 mod keys;

@@ -292,15 +292,14 @@ fn a_guest_that_skips_the_trusted_start_knows_of_it_and_serves_readers_across_th
     publish(&bob, &["later"]);
     let bare = read(&mut bob.subscribe(start.position));
     assert_eq!(bare, Err(Refusal::ChecksumNeeded(start.position.0)));
-    // Its log has no checksum for the position at which it begins.
+    // Its checkpoint has the checksum of the position at which its log begins.
     let other = Bookmark { checksum: Some(1), ..start.position.into() };
-    assert_eq!(read(&mut bob.subscribe(other)), bare);
-    // So it cannot say that a true one was given up.
+    assert_eq!(read(&mut bob.subscribe(other)), Err(Refusal::GivenUpAfter(0)));
     let mut at_ann = ann.subscribe(Position(0));
     while at_ann.position() < start.position {
         next_item(&mut at_ann).unwrap();
     }
-    assert_eq!(read(&mut bob.subscribe(at_ann.bookmark())), bare);
+    assert_eq!(read(&mut bob.subscribe(at_ann.bookmark())).unwrap(), read(&mut at_ann).unwrap());
     let mut stream = bob.subscribe(Position(0));
     let read =
         |stream: &mut Subscription| stream.next_timeout(Duration::from_secs(10)).unwrap().unwrap();
@@ -426,7 +425,7 @@ fn a_snapshot_at_the_start_of_a_guests_log_resumes_at_a_peer_that_lacks_the_snap
     assert!(matches!(item, Ok(Delivery::Gap(Gap::Lost { .. }))), "{item:?}");
     assert_eq!(read(&mut ann.subscribe(in_the_gap)), Err(Refusal::ChecksumNeeded(1)));
     let (at_the_start, next) = (load(start.position), read(&mut ann.subscribe(start)).unwrap());
-    assert_ne!(at_the_start, start);
+    assert_eq!(at_the_start, start);
     for node in [&ann, &bob] {
         assert_eq!(read(&mut node.subscribe(at_the_start)).unwrap(), next);
     }
@@ -542,8 +541,7 @@ fn a_stale_reader_at_a_checkpoint_is_told_that_its_events_were_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "a true place is refused: ChecksumNeeded")]
-fn known_issue_a_true_checksum_just_before_a_trusted_log_is_served() {
+fn a_true_checksum_just_before_a_trusted_log_is_served() {
     let game = fast_world(20);
     let ann = trusted_host(&game);
     let (bob, start) = guest_from_a_checkpoint(&game, &ann);
@@ -772,7 +770,8 @@ fn a_repaired_peer_does_not_start_from_the_given_up_checkpoint_that_it_had_noted
 }
 
 /// Ann and Bob part in the middle of a burst, of which his log then drops the start. Gives the last position
-/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon.
+/// that both have, unless a busy machine sent so much twice that a checkpoint came too soon, or ended too few
+/// segments with an event, which is where a log can be cut.
 fn part_within_a_burst() -> Option<(Game, Position)> {
     const RETENTION: u64 = 480 << 10;
     let mut game = fast_world(20);
@@ -793,7 +792,10 @@ fn part_within_a_burst() -> Option<(Game, Position)> {
     publish_kib(&bob, 320);
     until(|| bob.status().checkpoint != first);
     bob.put_snapshot(bob.place(), "Bob's world").wait().unwrap();
-    until(|| bob.stats().log.retained_bytes <= 2 * RETENTION);
+    let is_cut = || bob.stats().log.retained_bytes <= 2 * RETENTION;
+    let cut_by = bob.status().round + 256;
+    until(|| is_cut() || bob.status().round > cut_by);
+    is_cut().then_some(())?;
     let kept_after = bob.stats().log.retained_after;
     bob.stop().wait();
     (Position(1)..stands).contains(&kept_after).then_some((game, stands))

@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use murmuration::seam::Seams;
 use murmuration::{
-    CheckpointId, Contact, EventId, MAX_PAYLOAD_BYTES, Node, Options, Position, WorldFile,
+    CheckpointId, Contact, Delivery, EventId, Gap, MAX_PAYLOAD_BYTES, Node, Options, Position,
+    WorldFile,
 };
-use skyreach::{Bot, EVENTS_PER_SNAPSHOT, Game, GameOver, Step};
+use murmuration_game::{GameError, News, SNAPSHOT_STEP, Wait};
+use skyreach::{Bot, Game};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -51,7 +53,7 @@ struct Player {
     node: Node,
     powered: Arc<AtomicBool>,
     progress: Arc<Progress>,
-    game: JoinHandle<GameOver>,
+    game: JoinHandle<GameError>,
 }
 
 struct World {
@@ -153,33 +155,47 @@ impl World {
 }
 
 /// One player's game and bot. It claims the world hash after every single event.
-async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -> GameOver {
-    let (mut game, mut bot) = (Game::new(node.clone()), Bot::new(node.id(), fastrand::u64(..)));
+async fn play(node: Node, claims: Arc<Mutex<Claims>>, progress: Arc<Progress>) -> GameError {
+    let own_newest = node.snapshots().last().map_or(Position(0), |it| it.position);
+    let (mut game, mut bot) =
+        (Game::new(node.clone()).unwrap(), Bot::new(node.id(), fastrand::u64(..)));
+    let mut stream = node.subscribe(own_newest);
     let mut moves = tokio::time::interval(Duration::from_millis(20));
     loop {
-        let step = tokio::select! {
-            step = game.advance() => step,
+        let news = tokio::select! {
+            news = game.next() => news,
+            Ok(delivery) = stream.next() => {
+                match delivery {
+                    Delivery::Event(event) => claims.lock().unwrap().event(event.position, event.id),
+                    Delivery::Gap(Gap::Lost { .. }) => progress.used_a_snapshot.store(true, SeqCst),
+                    _ => {}
+                }
+                continue;
+            }
             _ = moves.tick() => {
-                let (call, claims) = (game.act(bot.choose(game.economy())), claims.clone());
+                let action = bot.choose(game.state());
+                let (call, claims) = (node.publish(serde_json::to_vec(&action).unwrap()), claims.clone());
                 tokio::spawn(async move {
                     call.await.map(|receipt| claims.lock().unwrap().event(receipt.position, receipt.id))
                 });
+                // Those have receipts. These go through the outbox.
+                if fastrand::u8(..4) == 0 {
+                    drop(game.play(&bot.choose(game.state())));
+                }
                 continue;
             }
         };
-        match step {
-            Ok(Step::Applied { event, .. }) => {
-                claims.lock().unwrap().event(event.position, event.id)
-            }
-            Ok(Step::Restored) => {}
-            Ok(Step::Desynced(desync)) => panic!("{desync}"),
-            Ok(Step::Behind) => {
-                progress.used_a_snapshot.store(true, SeqCst);
+        match news {
+            Ok(News::Move { position, event, .. }) => claims.lock().unwrap().event(position, event),
+            Ok(News::Loaded(_)) => {}
+            Ok(News::Waiting(why, words)) => {
+                assert_ne!(why, Wait::Desync, "{words}");
                 continue;
             }
+            Ok(_) => continue,
             Err(over) => return over,
         }
-        let (position, hash) = (game.economy().position(), game.economy().hash());
+        let (position, hash) = (game.position(), game.state().hash());
         claims.lock().unwrap().hash(position, hash);
         progress.position.store(position.0, SeqCst);
     }
@@ -191,7 +207,7 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     for name in 0..6 {
         world.start(name).await;
     }
-    world.play_on(EVENTS_PER_SNAPSHOT, "at the start").await;
+    world.play_on(SNAPSHOT_STEP, "at the start").await;
     // A newcomer is live before it sits, and until then the founder is the whole council.
     let start = Instant::now();
     while world.players.values().any(|player| !player.node.status().council.seated) {
@@ -204,7 +220,7 @@ async fn every_world_hash_matches_under_churn_and_power_loss() {
     world.cut_power(&[0]).await;
     world.play_on(200, "without the founder").await;
     world.grow_old().await;
-    world.play_on(EVENTS_PER_SNAPSHOT, "past retention").await;
+    world.play_on(SNAPSHOT_STEP, "past retention").await;
 
     world.start(0).await;
     world.start(6).await;

@@ -1,10 +1,11 @@
-//! Whether the certificates of the largest council fit a datagram.
+//! Whether the certificates of the largest council fit a datagram, and which sums a tally keeps.
 
 use super::*;
 use crate::chain::change::Slot;
+use crate::chain::ledger::Ledger;
 use crate::chain::parcel::ParcelSet;
 use crate::chain::roster::Roster;
-use crate::chain::sum::{Anchor, Span, Statement};
+use crate::chain::sum::{Anchor, Signers, Span, Statement};
 use crate::types::{Contact, PeerId, Round, Scheme, VoteSecret};
 use crate::vote::{Memory, Step};
 
@@ -12,6 +13,17 @@ const SEATS: u16 = 2048;
 const HUBS: usize = 90;
 /// That of every seat.
 const SECRET: VoteSecret = VoteSecret([0; 32]);
+
+fn statement() -> Statement {
+    Statement {
+        round: Round(1),
+        span: Span::ONE,
+        attempt: 0,
+        step: Step::Prevote,
+        digest: ParcelSet::EMPTY,
+        anchor: Anchor::default(),
+    }
+}
 
 /// Whether a collector makes a certificate of true sums that list these votes.
 fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
@@ -22,23 +34,15 @@ fn certifies(liars_borne: usize, sums: Vec<Vec<(u16, Memory)>>) -> bool {
     };
     let roster = Roster::founded(&Vec::from_iter((0..SEATS).map(member)), &[0; 32]);
     let council = Council::new(&roster, [0; 32], slots, liars_borne, 1);
-    let statement = Statement {
-        round: Round(1),
-        span: Span::ONE,
-        attempt: 0,
-        step: Step::Prevote,
-        digest: ParcelSet::EMPTY,
-        anchor: Anchor::default(),
-    };
     let (mut notary, mut tally) = (Notary::new([0; 32], Scheme::Insecure), Tally::default());
     for (from, votes) in (0..).zip(sums) {
         let sign = |(seat, memory)| {
             let signer = Signer { memory, times: 1, seat };
-            (notary.sign(&SECRET, statement, signer), [signer])
+            (notary.sign(&SECRET, statement(), signer), [signer])
         };
         let votes = Vec::from_iter(votes.into_iter().map(sign));
         let sum = notary.add(votes.iter().map(|(vote, signer)| (vote, &signer[..]))).unwrap();
-        tally.add_sum(Part::new(&council, from, Arc::new(sum), false).unwrap());
+        tally.add_sum(Part::new(&council, from, Arc::new(sum), Trust::Vouched).unwrap());
     }
     let certificate = tally.certificate(&council, &mut notary);
     assert!(tally.forgers.is_empty());
@@ -90,4 +94,22 @@ fn a_wary_quorum_fits_at_first_and_once_most_hubs_have_each_vote() {
 #[should_panic(expected = "it is too long")]
 fn known_issue_a_bare_wary_quorum_fits_however_its_sums_overlap() {
     assert!(certifies(352, after_a_power_cut(1368, 10)), "it is too long");
+}
+
+/// A hub sends its checked sum only once, and that lacks the forger's vote.
+#[test]
+fn a_hubs_checked_sum_replaces_its_larger_unchecked_one() {
+    let council = Ledger::of(3).term(Round(1)).council.clone();
+    let part = |seats, trust| {
+        let signers = (0..seats).map(|seat| Signer { memory: Memory::Sure, times: 1, seat });
+        let mut notary = Notary::new([0; 32], Scheme::Insecure);
+        let vote = notary.sign(&SECRET, statement(), signers.clone().next().unwrap());
+        let sum = Sum { signers: Signers::pack(signers).unwrap(), ..vote };
+        Part::new(&council, 0, Arc::new(sum), trust).unwrap()
+    };
+    let mut tally = Tally::default();
+    tally.add_sum(part(3, Trust::Hearsay));
+    tally.add_sum(part(2, Trust::Vouched));
+    tally.drop_hearsay();
+    assert_eq!(tally.sums.len(), 1);
 }

@@ -1,6 +1,6 @@
 //! When a member acts on its place on the roster, and when one that leaves may go.
 
-use super::{Exit, Membership};
+use super::{Exit, Membership, Rest};
 use crate::chain::change::{Application, Change};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::Parcel;
@@ -12,7 +12,7 @@ use crate::params;
 use crate::params::{QUIET_BATCH, WINDOW};
 use crate::replica::Replica;
 use crate::timeouts;
-use crate::types::{Cause, Contact, PeerId, Phase, Round};
+use crate::types::{Cause, Contact, PeerId, Phase, Round, Time};
 
 impl Membership {
     pub fn contact(&self) -> Contact {
@@ -26,6 +26,32 @@ impl Membership {
 
     pub fn is_leaving(&self) -> bool {
         self.leaving
+    }
+
+    pub fn rest(&self) -> Option<Rest> {
+        self.rest
+    }
+
+    /// Begins to leave for a while, unless it is leaving already.
+    pub fn suspend(&mut self, now: Time) {
+        if !self.leaving {
+            self.leave(now);
+            self.rest = Some(Rest::HandingOver);
+        }
+    }
+
+    /// Nothing keeps this leaver any longer. Returns whether it rests, and so must not stop.
+    pub fn comes_to_rest(&mut self) -> bool {
+        self.rest = self.rest.and(Some(Rest::Resting));
+        self.rest.is_some()
+    }
+
+    /// If its leave was sealed, it now joins again as any member does that finds itself dismissed.
+    pub fn resume(&mut self) {
+        if self.rest.take().is_some() {
+            (self.leaving, self.exit, self.dismissed) = (false, Exit::Listen, None);
+            self.hurry();
+        }
     }
 
     /// Whether it has been live in this run.
@@ -87,9 +113,35 @@ impl Membership {
             changes.extend(self.reminder(net, ledger, replica.clock().read(net.now).0));
         }
         if live || cause == Cause::Rejoining {
-            changes.extend(self.own_change(net, ledger, certificate));
+            changes.extend(self.own_change(net, ledger, certificate, cx.newest));
         }
+        changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
         changes
+    }
+
+    /// The signature that it owes as a trustee, and its resignation if it leaves with these `changes`.
+    fn sign_as_trustee(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        live: bool,
+        changes: &[Change],
+    ) -> Vec<Change> {
+        let secret = cx.identity.vote_secret().filter(|_| live && self.has_its_key(ledger));
+        let Some((secret, (_, me))) = secret.zip(ledger.roster.find(cx.me)) else {
+            return Vec::new();
+        };
+        let (rules, trusteeship) = ((&ledger.world, cx.notary.scheme), &ledger.trusteeship);
+        let is_due = cx.net.now >= self.endorse_at;
+        let owed =
+            is_due.then(|| trusteeship.endorsement(rules, (me, secret), ledger.head)).flatten();
+        if owed.is_some() {
+            self.endorse_at = cx.net.now + cx.net.time_to_seal();
+        }
+        let leaves = changes.iter().any(|it| matches!(it, Change::Leave | Change::LeaveSoon));
+        owed.into_iter()
+            .chain(leaves.then(|| trusteeship.resignation(rules, secret)).flatten())
+            .collect()
     }
 
     /// Signs a hello if one is due, once this peer knows which rounds are open.
@@ -165,7 +217,10 @@ impl Membership {
     fn lingers(&mut self, cx: &Context) -> bool {
         let dismissed = *self.dismissed.get_or_insert(cx.net.now);
         let waits = |(_, link): (_, &Link)| {
-            link.alive && link.heartbeat.flags.needs_you && link.heartbeat.flags.serving
+            // A leaver stays until a heartbeat has told it that the last one out has its rounds.
+            let is_untold = self.exit == Exit::Stay && link.heartbeat_sent_at <= Some(dismissed);
+            let flags = link.heartbeat.flags;
+            link.alive && ((flags.needs_you && flags.serving) || (flags.leaving && is_untold))
         };
         cx.net.now.since(dismissed) < cx.net.duration(timeouts::LINGER) && cx.net.links().any(waits)
     }

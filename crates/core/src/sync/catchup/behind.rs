@@ -24,7 +24,7 @@ impl Catchup {
     /// That of a peer which has just started.
     pub fn starting(me: Contact, roots: Roots, can_vote: bool) -> Self {
         let mut catchup = Self::new(me, roots.clone().for_peer(me.id));
-        catchup.standing().can_vote = can_vote;
+        catchup.standing.can_vote = can_vote;
         catchup.find_self(&roots);
         catchup
     }
@@ -37,8 +37,8 @@ impl Catchup {
 
     fn find_self(&mut self, roots: &Roots) {
         let me = self.bootstrap.me.id;
-        self.standing().is_lasting = roots.lasting_contacts.iter().any(|it| it.id == me);
-        self.standing().is_issuer = roots.begins_with(me);
+        self.standing.is_lasting = roots.is_lasting(me);
+        self.standing.is_issuer = roots.begins_with(me);
     }
 
     pub fn set_contact(&mut self, me: Contact) {
@@ -61,6 +61,7 @@ impl Catchup {
         fence: &Fence,
         (heeds_followers, has_been_live): (bool, bool),
     ) {
+        self.trace(cx, replica.as_ref().map(|it| &**it.ledger()), fence.is_new());
         let (is_new, net) = (fence.is_new(), &mut cx.net);
         if fence.is_known() {
             self.on_fence();
@@ -155,7 +156,7 @@ impl Catchup {
         if own.is_some() && cx.is_stalled() {
             cx.net.send_message(from, None, Message::AddressHints(vec![self.bootstrap.me]));
         }
-        self.bootstrap.on_info(&mut cx.net, from, info)
+        self.bootstrap.on_info(&mut cx.net, &self.roots, from, info)
     }
 
     /// Asks these peers where the world is.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Order, Server};
+use crate::chain::archive::Archive;
 use crate::chain::ledger::Ledger;
 use crate::chain::marks::Mark;
 use crate::chain::sum::Sum;
@@ -14,13 +15,13 @@ use crate::params::FOLLOW_ROUNDS;
 use crate::replica::Replica;
 use crate::store::record::Record;
 use crate::sync::bootstrap;
-use crate::sync::witnesses::seat_statement;
+use crate::types::codec::pack;
 use crate::types::{HistoryId, PeerId, Position, Signature, Ticket};
 use crate::wire::{MarkAnswer, MarkQuestion, Message, Object};
 
 /// About what one parcel takes in a list.
 const LIST_ENTRY_BYTES: usize = 6;
-/// What a signature with the vote key is charged as, so that one asker gets about five a second.
+/// What the check of a proof is charged as, so that one asker gets about five a second.
 const SIGNATURE_BYTES: usize = 20_000;
 /// The most rounds that a witness reads for one answer.
 const MARK_READ: u64 = 256;
@@ -42,7 +43,7 @@ pub(crate) fn price(request: &Message, server: &Server) -> usize {
         }
         Message::AskMark(ref it) if it.from.is_some() => 1000 + 55 * u128::BITS as usize,
         Message::Resealed(..) => 1000 + 55 * u128::BITS as usize,
-        Message::AskSeat(_) | Message::Rival(_) => SIGNATURE_BYTES,
+        Message::Rival(_) => SIGNATURE_BYTES,
         _ => 1000,
     }
 }
@@ -118,11 +119,11 @@ impl Server {
     pub fn answer(
         &mut self,
         cx: &mut Context,
-        (replica, vantage): (&Replica, Vantage),
+        (replica, vantage, archive): (&Replica, Vantage, &Archive),
         (to, ticket): (PeerId, Ticket),
         request: Message,
     ) {
-        let snapshot = vantage.snapshot;
+        let snapshot = (vantage.snapshot, self.oldest_checkpoint);
         let net = &mut cx.net;
         let ledger = replica.ledger();
         // To name a checkpoint and deny an earlier round that is on its way to the disk would make the asker skip.
@@ -190,20 +191,27 @@ impl Server {
             {
                 net.send_message(it.question.asker, None, request)
             }
-            Message::AskSeat(nonce) if let Some(secret) = cx.identity.vote_secret() => {
-                let statement = seat_statement(&ledger.world, to, cx.me, nonce);
-                let signature = cx.notary.scheme.sign(secret, &statement);
-                net.send_message(to, None, Message::Seat(signature));
-            }
             Message::Testimony(ref it)
                 if it.0.witness == to && ledger.roster.find(to).is_some() =>
             {
                 net.send_message(it.0.asker, None, request)
             }
+            // A crowd with old tickets must learn this even while all places for orders are taken.
+            Message::Fetch(object @ Object::Checkpoint(round, _), ..)
+                if round < self.oldest_checkpoint || ledger.had_no_checkpoint_at(round) =>
+            {
+                net.send_message(to, None, Message::Missing(object))
+            }
             Message::Fetch(object, first, mask)
                 if !says_it_has(net, to, ledger, object) && !is_unwritten(object) =>
             {
-                self.order(net, ticket, Order { peer: to, object, first, mask, denial: None })
+                let is_loaded = self.has_loaded(object);
+                self.order(net, ticket, Order { peer: to, object, first, mask, denial: None });
+                if let (Object::Handovers(from), false) = (object, is_loaded)
+                    && let Some(page) = archive.page(ledger, from)
+                {
+                    self.fill(ticket, pack(&page).into());
+                }
             }
             _ => {}
         }

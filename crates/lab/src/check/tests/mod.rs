@@ -145,7 +145,7 @@ impl Trial {
 fn event_of(schedule: &Schedule, ids: &[PeerId], call: &Call) -> Event {
     let (sequence, broadcaster) = (u64::from(call.number), ids[call.peer as usize]);
     let id = EventId { timestamp: Timestamp(sequence * 10), broadcaster, sequence };
-    Event { position: Position(sequence + 1), id, payload: schedule.payload(call) }
+    Event { position: Position(sequence + 1), id, topic: None, payload: schedule.payload(call) }
 }
 
 fn lost(after: usize, through: usize) -> Item {

@@ -1,4 +1,4 @@
-//! What QUIC costs and when it cannot deliver: acknowledgements, handshakes, silence and resets.
+//! What a link costs and when it cannot deliver: acknowledgements, handshakes, silence and resets.
 //!
 //! The real transport encrypts and keeps timers for each connection. This one only charges the
 //! same bytes and round trips, and looks at a connection's timers when it is next used, or else
@@ -61,7 +61,7 @@ struct Connection {
     heard: Micros,
     /// When a datagram was first sent after that, and how many have been.
     unanswered: (Micros, u8),
-    /// When the last packet was sent, and its size.
+    /// When the last packets were sent, and the size of the smallest.
     last_packet: (Micros, usize),
     ack_due: Micros,
     unacked: u8,
@@ -362,11 +362,14 @@ impl Connection {
         self.unacked = 0;
         // Datagrams that are sent together share a packet if they fit.
         let mut wire_bytes = DATAGRAM_FRAME_BYTES + datagram.len();
-        if self.last_packet.0 != now || self.last_packet.1 + wire_bytes > LEAST_MTU as usize {
-            self.last_packet = (now, 0);
+        let smallest =
+            if self.last_packet.0 == now { self.last_packet.1 } else { LEAST_MTU as usize };
+        if smallest + wire_bytes > LEAST_MTU as usize {
             wire_bytes += self.remote.1.packet_bytes();
+            self.last_packet = (now, smallest.min(wire_bytes));
+        } else {
+            self.last_packet.1 += wire_bytes;
         }
-        self.last_packet.1 += wire_bytes;
         let kind = if self.confirmed { Kind::Datagram } else { Kind::FirstDatagram };
         wire.transmit(now, self.remote, (kind, wire_bytes), datagram, outside);
     }

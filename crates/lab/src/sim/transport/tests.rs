@@ -76,8 +76,7 @@ fn a_pause_that_outlasts_the_mappings_costs_new_dials_and_nothing_more() {
 
 #[test]
 fn newcomers_behind_routers_join_through_their_one_live_contact() {
-    // With no lasting contacts, one contact of three is no root of trust (journal 540).
-    let mut scenario = Scenario { lasting_contacts: 3, ..world(RANDOM, WAVE) };
+    let mut scenario = world(RANDOM, WAVE);
     (scenario.churn.stale_contacts, scenario.seconds) = (2, 30.0);
     let (history, _) = simulate(&scenario, 1);
     let (group, from_s) = (Some("newcomers".into()), Some(20.0));

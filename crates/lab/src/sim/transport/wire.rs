@@ -14,12 +14,12 @@ use crate::sim::stage::Outside;
 
 // These follow the library's transport, and its measurements in the journal.
 
-/// IPv4 (20), UDP (8), QUIC's short header (6), its tag (16), and the mean ACK frame (7).
-pub const PACKET_BYTES: usize = 57;
+/// IPv4 (20), UDP (8), a channel's header (9) and its tag (16).
+pub const PACKET_BYTES: usize = 53;
 /// In an envelope a packet has no IP or UDP header, but a type, its far end's tag and a length.
 const ENCLOSED_PACKET_BYTES: usize = PACKET_BYTES - 28 + 11;
-/// A DATAGRAM frame's type and length.
-pub const DATAGRAM_FRAME_BYTES: usize = 3;
+/// A datagram's length.
+pub const DATAGRAM_FRAME_BYTES: usize = 2;
 /// QUIC's least packet, which is also the largest that the library sends between peers.
 pub const LEAST_MTU: u32 = 1228;
 /// A handshake takes 2.8 KB each way.

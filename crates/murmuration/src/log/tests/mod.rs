@@ -539,6 +539,16 @@ fn what_is_left_of_a_burst_fills_the_retention_and_serves_readers_and_members() 
 }
 
 #[test]
+#[should_panic(expected = "the log stays above twice its retention")]
+fn known_issue_a_burst_whose_segments_all_end_with_no_event_stays_whole() {
+    let mut growing = Growing { void_bytes: Some(4000), ..Growing::new() };
+    (0..10).for_each(|round| _ = growing.grow(1, 1 - round % 2));
+    (growing.void_bytes, growing.snapshot) = (None, Some(growing.log.head()));
+    let bytes = growing.grow(20, 0).retained_bytes;
+    assert!(bytes <= 2 * RETENTION, "the log stays above twice its retention");
+}
+
+#[test]
 fn a_burst_stays_whole_while_a_newcomer_or_a_seat_may_have_to_start_before_it() {
     let mut growing = burst([30; 10]);
     growing.snapshot = Some(growing.log.head() - 1);

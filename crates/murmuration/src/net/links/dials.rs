@@ -137,7 +137,7 @@ impl Links {
                     self.backoff.answered(target);
                     self.stats.dials += 1;
                     self.links.entry(far).or_default().dials.push(handle);
-                    let mut connection = Box::new(Connection::new(now, quic, path, Some(far)));
+                    let mut connection = Connection::new(now, quic, path, Some(far));
                     connection.sees_us_at = addr;
                     self.note_ipv6(path, addr);
                     self.connections.insert(handle, connection);

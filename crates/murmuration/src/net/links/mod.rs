@@ -18,14 +18,16 @@ use quinn_proto::{
     ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming,
 };
 use rustls::pki_types::CertificateDer;
+use smallvec::SmallVec;
 
 use self::dials::Attempt;
 use super::backoff::Backoff;
 use super::certificate_check::{self, CertificateCheck};
+use super::channel::{self, Channel, Kind, Name};
 use super::connection::Connection;
 use super::credentials::{Invite, Nonce, Purpose};
 use super::knock::{Greeting, Passes};
-use super::quic::{Settings, is_backlogged};
+use super::quic::{RESET_PAUSE, Settings};
 use super::{Far, Packet, Path};
 use crate::WireStats;
 
@@ -40,6 +42,8 @@ const MAX_HANDSHAKES: usize = 256;
 /// Beyond this a dial is answered only in place of another host's connection. Our own have some room yet.
 const MAX_CONNECTIONS: usize = 2048;
 const ROOM_FOR_DIALS: usize = 512;
+/// A dialler's first packets can overtake the end of its handshake. So many of unknown channels are kept.
+const EARLY_PACKETS: usize = 128;
 
 /// Something that the links have to tell.
 pub enum News {
@@ -69,7 +73,7 @@ pub enum Lack {
 #[derive(Default)]
 struct Link {
     /// The newest, or the one that the far end chose, is last.
-    open: Vec<ConnectionHandle>,
+    open: SmallVec<[ConnectionHandle; 2]>,
     /// Handshakes that we have started.
     dials: Vec<ConnectionHandle>,
     attempts: Vec<Attempt>,
@@ -82,10 +86,15 @@ struct Link {
     held: VecDeque<Bytes>,
 }
 
-type Connections = HashMap<ConnectionHandle, Box<Connection>>;
+/// We number the handles, and nobody can choose a name, so these need no costly hash.
+type Connections = foldhash::HashMap<ConnectionHandle, Connection>;
+type Channels = foldhash::HashMap<Name, ConnectionHandle>;
 
 impl Link {
     fn best(&self, now: Instant, connections: &Connections) -> Option<ConnectionHandle> {
+        if let [only] = self.open[..] {
+            return Some(only);
+        }
         self.open.iter().copied().max_by_key(|handle| {
             let connection = &connections[handle];
             (!connection.is_silent(now), connection.is_direct())
@@ -119,6 +128,10 @@ pub struct Links {
     ipv6_hints: VecDeque<(Path, SocketAddr)>,
     is_relay: bool,
     connections: Connections,
+    channels: Channels,
+    early: VecDeque<(Name, Path, BytesMut)>,
+    /// When it may next say that it does not know a channel.
+    next_unknown: Instant,
     links: HashMap<Far, Link>,
     /// Connections with datagrams that are not in packets yet.
     unflushed: Vec<ConnectionHandle>,
@@ -156,7 +169,10 @@ impl Links {
             own_ipv6: None,
             ipv6_hints: VecDeque::new(),
             is_relay,
-            connections: HashMap::new(),
+            connections: Connections::default(),
+            channels: Channels::default(),
+            early: VecDeque::new(),
+            next_unknown: now,
             links: HashMap::new(),
             unflushed: Vec::new(),
             next_sweep: now,
@@ -170,7 +186,7 @@ impl Links {
 
     /// Every connection, open or not.
     pub fn connections(&self) -> impl Iterator<Item = &Connection> {
-        self.connections.values().map(|connection| &**connection)
+        self.connections.values()
     }
 
     /// The host at the far end of a link's newest connection.
@@ -207,10 +223,10 @@ impl Links {
             return Some(Lack::Connection);
         };
         let connection = self.connections.get_mut(&handle).expect("links list live connections");
-        self.stats.datagrams_dropped += u64::from(!connection.send(now, datagram));
-        if !self.unflushed.contains(&handle) {
+        if !connection.channel.as_ref().is_some_and(Channel::has_waiting) {
             self.unflushed.push(handle);
         }
+        self.stats.datagrams_dropped += u64::from(!connection.send(now, &datagram));
         if connection.is_silent(now) {
             Some(Lack::Connection)
         } else {
@@ -220,12 +236,10 @@ impl Links {
 
     /// Turns the queued datagrams into packets.
     pub fn flush(&mut self, now: Instant) {
-        for handle in std::mem::take(&mut self.unflushed) {
-            let Some(connection) = self.connections.get_mut(&handle) else { continue };
-            connection.transmit(now, &mut self.buffer, &mut self.packets);
-            // Sending has just put off QUIC's probe timer, so only the other timers can fire.
-            connection.quic.handle_timeout(now);
-            self.follow_up(now, handle);
+        for handle in self.unflushed.drain(..) {
+            if let Some(connection) = self.connections.get_mut(&handle) {
+                connection.flush(now, &mut self.packets);
+            }
         }
     }
 
@@ -233,6 +247,9 @@ impl Links {
     pub fn receive(&mut self, now: Instant, path: Path, local: Option<IpAddr>, packet: BytesMut) {
         if let Some(greeting) = Greeting::decode(&packet) {
             return self.on_greeting(now, path, local, greeting);
+        }
+        if let Some(header) = channel::peek(&packet) {
+            return self.read(now, (path, local), header, packet);
         }
         self.buffer.clear();
         match self.endpoint.handle(now, path.remote(), local, None, packet, &mut self.buffer) {
@@ -279,7 +296,7 @@ impl Links {
         }
         let config = Some(self.settings.answering(purpose));
         if let Ok((handle, quic)) = self.endpoint.accept(incoming, now, &mut self.buffer, config) {
-            let mut connection = Box::new(Connection::new(now, quic, path, None));
+            let mut connection = Connection::new(now, quic, path, None);
             connection.is_client = is_client;
             self.connections.insert(handle, connection);
             self.follow_up(now, handle);
@@ -314,7 +331,6 @@ impl Links {
             }
             match connection.quic.poll() {
                 Some(Event::Connected) => self.open(now, handle),
-                Some(Event::DatagramReceived) => self.read(now, handle),
                 Some(Event::ConnectionLost { reason }) => {
                     if let (Some(far), ConnectionError::ApplicationClosed(close)) =
                         (connection.far, &reason)
@@ -359,6 +375,15 @@ impl Links {
             (Some(relay @ Far::Relay(_)), Some(_)) => relay,
             _ => return self.close(now, handle),
         };
+        // About one name in a million is taken at the busiest peer. The link is then dialled again.
+        let channel = Channel::of(&connection.quic);
+        let Some(name) =
+            channel.as_ref().map(|it| it.name).filter(|it| !self.channels.contains_key(it))
+        else {
+            return self.hang_up(now, handle, 0u32.into());
+        };
+        connection.channel = channel;
+        self.channels.insert(name, handle);
         tracing::debug!(?far, path = ?connection.path, "connected");
         (connection.far, connection.opened, connection.used) = (Some(far), Some(now), now);
         let link = self.links.entry(far).or_default();
@@ -368,7 +393,11 @@ impl Links {
         let path = connection.path;
         link.ipv6 = self.ipv6_hints.iter().find(|it| it.0 == path).map(|it| it.1).or(link.ipv6);
         for datagram in std::mem::take(&mut link.held) {
-            connection.send(now, datagram);
+            connection.send(now, &datagram);
+        }
+        self.unflushed.push(handle);
+        for open in &link.open {
+            self.connections.entry(*open).and_modify(|it| it.has_rival = link.open.len() > 1);
         }
         if link.open.len() > CONNECTIONS_PER_LINK {
             let stalest = link.open.iter().copied().min_by_key(|open| self.connections[open].used);
@@ -379,16 +408,47 @@ impl Links {
             self.news.push_back(News::OtherVersion(None));
         }
         self.news.extend(matches!(path, Path::Direct(_)).then_some(News::Witness));
+        while self.channels.contains_key(&name)
+            && let Some(at) = self.early.iter().position(|it| it.0 == name)
+            && let Some((_, path, packet)) = self.early.remove(at)
+        {
+            self.receive(now, path, None, packet);
+        }
     }
 
-    fn read(&mut self, now: Instant, handle: ConnectionHandle) {
-        let connection = self.connections.get_mut(&handle).expect("it has just reported");
-        let far = connection.far.filter(|_| connection.opened.is_some());
-        while let Some(bytes) = connection.quic.datagrams().recv() {
-            self.news.extend(far.map(|from| News::Datagram { from, bytes }));
+    /// Takes a packet of a channel.
+    fn read(
+        &mut self,
+        now: Instant,
+        (path, source): (Path, Option<IpAddr>),
+        (kind, name): (Kind, Name),
+        packet: BytesMut,
+    ) {
+        let Some(&handle) = self.channels.get(&name) else {
+            if kind != Kind::Unknown {
+                self.early.drain(..usize::from(self.early.len() == EARLY_PACKETS));
+                self.early.push_back((name, path, packet));
+                if self.next_unknown <= now {
+                    self.next_unknown = now + RESET_PAUSE;
+                    self.packets.push_back(Packet { path, source, bytes: channel::unknown(name) });
+                }
+            }
+            return;
+        };
+        let connection = self.connections.get_mut(&handle).expect("channels have connections");
+        if connection.path != path {
+            return;
         }
-        connection.used = now;
-        if let Some(far @ Far::Peer(id)) = far
+        if kind == Kind::Unknown {
+            return connection.doubt(now, &mut self.buffer, &mut self.packets);
+        }
+        let (Some(far), Some(datagrams)) = (connection.far, connection.read(now, kind, packet))
+        else {
+            return;
+        };
+        self.news.extend(datagrams.map(|bytes| News::Datagram { from: far, bytes }));
+        if let (Far::Peer(id), Kind::Data) = (far, kind)
+            && connection.has_rival
             && self.id > id
             && let Some(link) = self.links.get_mut(&far)
             && let Some(at) = link.open.iter().position(|&open| open == handle)
@@ -426,23 +486,17 @@ impl Links {
         }
     }
 
-    fn close_backlogged(&mut self, now: Instant) {
-        let backlogged = self.connections.iter().filter(|(_, it)| is_backlogged(now, &it.quic));
-        for handle in Vec::from_iter(backlogged.map(|(&handle, _)| handle)) {
-            self.close(now, handle);
-        }
-    }
-
     /// Says goodbye once and forgets the connection. If that is lost, a reset will follow.
     fn close(&mut self, now: Instant, handle: ConnectionHandle) {
         let Some(mut connection) = self.connections.remove(&handle) else { return };
-        if connection.opened.is_some() {
+        if let Some(channel) = &connection.channel {
+            self.channels.remove(&channel.name);
             connection.quic.close(now, 0u32.into(), Bytes::new());
             connection.transmit(now, &mut self.buffer, &mut self.packets);
         }
         self.endpoint.handle_event(handle, EndpointEvent::drained());
         let Some(link) = connection.far.and_then(|far| self.links.get_mut(&far)) else { return };
-        link.open.retain(|&open| open != handle);
+        link.open.retain(|&mut open| open != handle);
         link.dials.retain(|&dial| dial != handle);
         if connection.opened.is_none() {
             self.stats.datagrams_dropped += link.give_up(now, &self.connections);
@@ -464,7 +518,7 @@ impl Links {
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP;
             self.turn_away_barred(now);
-            self.close_backlogged(now);
+            self.connections.values_mut().for_each(|it| it.signal(now, &mut self.packets));
             self.review_attempts(now);
             self.links.retain(|_, link| {
                 let lingers = link.dialled.is_some_and(|dialled| now - dialled < LINGER);
@@ -472,7 +526,8 @@ impl Links {
             });
         }
         self.wake = self.next_sweep;
-        let wanting = self.connections.iter().filter(|(_, c)| c.is_expired(now) || c.is_due(now));
+        let wanting =
+            self.connections.iter().filter(|(_, c)| c.is_expired(now) || !c.is_settled(now));
         for handle in wanting.map(|(&handle, _)| handle).collect::<Vec<_>>() {
             match self.connections.get_mut(&handle) {
                 Some(connection) if !connection.is_expired(now) => {

@@ -8,14 +8,14 @@ use murmuration_core::Contact;
 
 use super::bench::Site::{self, Nat, Public, RandomNat, Relay};
 use super::bench::{Internet, id};
-use super::{FULL, PAIR, behind, first_packet, get_pass, links_of};
+use super::{FULL, PAIR, behind, first_packet, get_pass, linked_pair, links_of};
 use crate::net::certificate_check::CertificateCheck;
 use crate::net::credentials::Invite;
 use crate::net::homes::NO_RELAY;
 use crate::net::knock::{Greeting, KNOCK_BYTES};
 use crate::net::links::Links;
 use crate::net::relay::Message;
-use crate::net::{Far, Path, Tag};
+use crate::net::{Far, Path, Tag, channel};
 
 fn bystander(port: usize) -> SocketAddr {
     ([198, 51, 100, 9], port as u16).into()
@@ -289,16 +289,45 @@ fn a_full_relay_still_answers_keep_alives() {
 
 /// QUIC keeps a record of each unacknowledged packet for as long as the connection lasts.
 #[test]
-fn a_client_that_never_acknowledges_loses_its_connection() {
+fn a_client_that_never_acknowledges_draws_only_a_few_packets_that_are_recorded() {
     let to_itself = Message::Envelope(Tag::from(id(0)).0, &[0x40]);
-    for acknowledges in [true, false] {
-        let mut net = Internet::new(&[Public, Relay]);
-        pester_a_relay(&mut net, 1, &to_itself, 3);
-        net.hosts[0].frozen = (!acknowledges).then(|| net.now());
-        pester_a_relay(&mut net, 1, &to_itself, 4);
-        assert_eq!(net.hosts[1].router.stats().connections, u64::from(acknowledges));
-        assert_eq!(net.hosts[0].router.stats().dials, 1);
+    let mut net = Internet::new(&[Public, Relay]);
+    pester_a_relay(&mut net, 1, &to_itself, 3);
+    net.hosts[0].frozen = Some(net.now());
+    let (_, name) = channel::peek(net.hosts[0].sent.last().unwrap()).unwrap();
+    let mut recorded_in_a_second = |doubts| {
+        if doubts {
+            net.arrive(net.hosts[0].outside, net.hosts[1].outside, &channel::unknown(name));
+        }
+        assert!(pester_a_relay(&mut net, 1, &to_itself, 1)[0] > 50_000);
+        net.hosts[1].sent.iter().filter(|it| channel::peek(it).is_none()).count()
+    };
+    assert_eq!(recorded_in_a_second(false), 0);
+    assert_eq!((0..80).map(|_| recorded_in_a_second(true)).sum::<usize>(), 64);
+}
+
+#[test]
+fn an_eavesdropper_can_neither_repeat_a_datagram_nor_end_a_link_nor_keep_a_dead_one_open() {
+    let mut net = linked_pair();
+    net.run(100);
+    let ([from, to], seen) = ([0, 1].map(|it| net.hosts[it].outside), net.hosts[0].sent.clone());
+    let (_, name) = channel::peek(seen.last().unwrap()).unwrap();
+    let replay = |net: &mut Internet| {
+        let data = seen.iter().filter(|it| channel::peek(it).is_some());
+        data.chain([&channel::unknown(name)]).for_each(|it| net.arrive(from, to, it));
+        net.run(100);
+    };
+    net.hosts[1].received.clear();
+    (0..10).for_each(|_| replay(&mut net));
+    assert!(net.hosts[1].received.is_empty());
+    assert!(net.chat(PAIR, 100, 50, 1000) >= 19);
+    assert_eq!(net.hosts[1].router.stats().dials, 1);
+    net.hosts[0].is_cut_off = true;
+    for _ in 0..110 {
+        net.send(1, net.contact(0), 100);
+        replay(&mut net);
     }
+    assert_eq!(net.hosts[1].router.stats().connections, 0);
 }
 
 /// Moves a host that can be dialled to another address, and starts it again.

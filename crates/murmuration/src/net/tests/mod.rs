@@ -13,12 +13,12 @@ use quinn_proto::{ClientConfig, ConnectionId, Event};
 
 use self::bench::Site::{Nat, Public, RandomNat, Relay};
 use self::bench::{Internet, Site, id, secret};
-use super::Path;
 use super::certificate_check::CertificateCheck;
 use super::credentials::{Invite, Purpose};
 use super::knock::{Greeting, Pass};
-use super::links::Links;
+use super::links::{Links, News};
 use super::quic::Settings;
+use super::{Far, Path};
 use crate::WorldFile;
 use crate::seam::DATAGRAM_OVERHEAD_BYTES;
 
@@ -74,7 +74,7 @@ fn simultaneous_dials_lose_nothing_and_settle_on_one_connection_that_closes_when
 }
 
 #[test]
-fn acknowledgements_ride_on_data_whether_busy_or_idle() {
+fn a_link_that_talks_both_ways_sends_nothing_but_data_whether_busy_or_idle() {
     for every_ms in [50, 500, 1000] {
         let mut net = linked_pair();
         net.hosts[0].sent.clear();
@@ -82,8 +82,7 @@ fn acknowledgements_ride_on_data_whether_busy_or_idle() {
         let sent = &net.hosts[0].sent;
         assert_eq!(sent.len(), 100, "every {every_ms} ms");
         let bytes: usize = sent.iter().map(|packet| packet.len() + 28).sum();
-        // QUIC skips a packet number now and then, at random, which lengthens an acknowledgement.
-        assert!(bytes / 100 <= 100 + DATAGRAM_OVERHEAD_BYTES + 4, "{bytes}");
+        assert_eq!(bytes, 100 * (100 + DATAGRAM_OVERHEAD_BYTES));
     }
 }
 
@@ -97,6 +96,26 @@ fn a_link_that_carries_data_one_way_only_is_not_taken_for_dead() {
         }
         assert_eq!(net.hosts[0].router.stats().dials, 1, "every {every_ms} ms");
     }
+}
+
+#[test]
+fn datagrams_that_overtake_the_end_of_their_handshake_are_not_lost() {
+    let net = Internet::new(&[Public, Public]);
+    let ([mut dialled, mut dialler], now) = ([0, 1].map(|host| links_of(&net, host)), net.now());
+    let (path, mut late) = (Path::Direct(net.hosts[0].outside), Vec::new());
+    dialler.send(now, Far::Peer(id(0)), "first".into(), true);
+    dialler.dial(now, Far::Peer(id(0)), path, false);
+    while let Some(packet) = dialler.packets.pop_front() {
+        dialled.receive(now, path, None, packet.bytes.into());
+        dialled.packets.drain(..).for_each(|it| dialler.receive(now, path, None, it.bytes.into()));
+        if dialler.connections().any(|it| it.opened.is_some()) {
+            dialler.flush(now);
+            late.extend(dialler.packets.drain(..));
+        }
+    }
+    late.into_iter().rev().for_each(|it| dialled.receive(now, path, None, it.bytes.into()));
+    let is_first = |it: &&News| matches!(it, News::Datagram { bytes, .. } if bytes == "first");
+    assert_eq!(dialled.news.iter().filter(is_first).count(), 1);
 }
 
 #[test]

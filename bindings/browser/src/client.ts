@@ -1,0 +1,226 @@
+/** A client in a page. Every decision is made in WebAssembly, and this gives it sockets, a timer and storage. */
+
+import { dial, type Pipe, type Transports } from "./dial.js";
+import { errorOf, Refused, Stopped, Unknown } from "./errors.js";
+import { claim, type KeyOptions, random, Shelf } from "./storage.js";
+import type { Item, Receipt, Status } from "./types.js";
+import { encoder, instantiate, type Obey, type Span, type Wasm } from "./wasm.js";
+
+export interface ClientOptions extends KeyOptions {
+  /** The only topics to take and to publish in. Without this it takes every event. */
+  topics?: string[];
+  /**
+   * Where the stream begins: after a place or a position, or at "recent", which is quickest. By default it is
+   * "snapshot": with the newest sealed one, or at the world's beginning if there is none.
+   */
+  start?: "snapshot" | "recent" | (string & {}) | number;
+  /** The owner's certificate for `playerId()`, if the world asks for one. */
+  certificate?: string;
+  transports?: Transports;
+  /** How long `join` may go without any gateway. 10 s by default. */
+  timeoutMs?: number;
+}
+
+export interface PublishOptions {
+  topic?: string;
+  /** Calls with the same key make one event. `docs/clients.md` has the limits for calls from another tab or visit. */
+  key?: string;
+}
+
+/** What a `Session` asks of its client. */
+export interface Call {
+  (request: { call: string; seen: number }): Promise<void>;
+  game(verb: string, request: unknown, obey: Obey): any;
+}
+
+export let internals: (client: Client) => { call: Call; isEnding: boolean; watch(): void };
+export let firstTopic: (client: Client) => string | undefined;
+
+/** Follows a world through its gateways, and checks all that they send. */
+export class Client implements AsyncDisposable, AsyncIterable<Item> {
+  /** The player's public key, which is the `broadcaster` of its events. */
+  readonly id: string;
+  /** Resolves when the client has stopped, with the reason. */
+  readonly stopped: Promise<Stopped>;
+  readonly #wasm: Wasm;
+  readonly #shelf: Shelf;
+  readonly #options: ClientOptions;
+  readonly #givenLink: string;
+  readonly #outboxName: string;
+  readonly #pipes = new Map<number, Pipe>();
+  readonly #calls = new Map<number, { resolve(receipt: Receipt): void; reject(error: Error): void }>();
+  /** Unlike a timer, a message is not delayed in a hidden tab. */
+  readonly #bell = new MessageChannel();
+  #isRinging = false;
+  #timer?: number;
+  #waiters: (() => void)[] = [];
+  #items: Item[] = [];
+  #reader?: "stream" | "game";
+  #isOnlyTab = false;
+  #ended?: Stopped;
+  #tellStopped!: (why: Stopped) => void;
+
+  static {
+    firstTopic = (client) => client.#options.topics?.[0];
+    internals = (client) => {
+      const changed = ({ seen }: { seen: number }): Promise<void> => {
+        if (seen) client.#wake();
+        return client.#nextTurn();
+      };
+      const call = Object.assign(changed, { game: client.#game.bind(client) });
+      return { call, isEnding: client.#ended?.cause === "shut_down", watch() {} };
+    };
+  }
+
+  /** Joins with a link, a URL that contains one, or a ticket. It resolves once the client is up to date. */
+  static async join(link: string, options: ClientOptions = {}): Promise<Client> {
+    const client = new Client(await instantiate(), link, options);
+    client.#isOnlyTab = await claim(client.#outboxName, client.stopped);
+    for (let served = performance.now(); ; await client.#nextTurn()) {
+      if (client.#ended) throw client.#ended;
+      const { state, gateway, reason } = client.status();
+      if (state === "live" || state === "holding") return client;
+      if (gateway) served = performance.now();
+      if (performance.now() - served > (options.timeoutMs ?? 10_000)) client.#end(new Stopped(reason, "no_answer"));
+    }
+  }
+
+  private constructor(wasm: Wasm, given: string, options: ClientOptions) {
+    [this.#wasm, this.#shelf, this.#options, this.#givenLink] = [wasm, new Shelf(options), options, given];
+    this.stopped = new Promise((resolve) => (this.#tellStopped = resolve));
+    // The last visit's link names later trustees and more gateways.
+    const [last, renewed] = JSON.parse(this.#shelf.get("link") ?? "[]");
+    const { certificate, topics, start = "snapshot" } = options;
+    const join = { link: last === given ? renewed : given, certificate, topics, start: String(start) };
+    const [id, world] = wasm({ join }, Uint8Array.of(...this.#shelf.key, ...random())).ok;
+    [this.id, this.#outboxName] = [id, [`outbox:${world}:${id}`, ...(topics ?? [])].join("\n")];
+    this.#bell.port1.onmessage = () => this.#turn();
+    this.#wake();
+  }
+
+  /**
+   * Publishes an event under the player's key, after those of earlier calls. It resolves once the event is final,
+   * and rejects with `Refused` if it never will be, or after 30 s with `Unknown`.
+   */
+  async publish(payload: string | Uint8Array, { topic, key }: PublishOptions = {}): Promise<Receipt> {
+    if (this.#ended) throw this.#ended;
+    const bytes = typeof payload === "string" ? encoder.encode(payload) : payload;
+    if (!(bytes instanceof Uint8Array)) throw new TypeError("a payload is a string or a Uint8Array");
+    const ticket = this.#wasm({ publish: [topic, key] }, bytes).ok;
+    this.#wake();
+    return new Promise((resolve, reject) => this.#calls.set(ticket, { resolve, reject }));
+  }
+
+  /** The client's one stream, to be read at any pace. A later loop goes on where the last has stopped. */
+  async *[Symbol.asyncIterator](): AsyncGenerator<Item, void> {
+    if ((this.#reader ??= "stream") !== "stream") throw new Refused("bad_request", "a session reads this client's stream");
+    while (this.#ended?.cause !== "shut_down") {
+      if (this.#items.length === 0) this.#items = this.#read();
+      if (this.#items.length > 0) yield this.#items.shift()!;
+      else if (this.#ended) throw this.#ended;
+      else await this.#nextTurn();
+    }
+  }
+
+  status(): Status {
+    const status: Status = this.#wasm("status").ok;
+    return this.#ended ? { ...status, state: "stopped", reason: this.#ended.message, gateway: null } : status;
+  }
+
+  /** An up-to-date link for friends. */
+  link(): string {
+    return this.#wasm("link").ok;
+  }
+
+  close(): void {
+    this.#end(new Stopped("this client is closed", "shut_down"));
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    this.close();
+  }
+
+  #read(): Item[] {
+    const { ok: items, bytes } = this.#wasm("read");
+    for (const item of items) {
+      if (item.type === "event") item.payload = bytes(item.payload);
+      if (item.type !== "snapshot") continue;
+      item.data = bytes(item.data);
+      item.topics = Object.fromEntries(Object.entries<Span>(item.topics).map(([topic, it]) => [topic, bytes(it)]));
+    }
+    return items;
+  }
+
+  #game(verb: string, request: unknown, obey: Obey): unknown {
+    if (verb === "close") return null;
+    if (this.#ended) throw this.#ended;
+    if (verb === "open") {
+      const { topics, start = "snapshot" } = this.#options;
+      const [, , topic] = request as [number, number, string | null];
+      if (JSON.stringify(topics ?? [null]) !== JSON.stringify([topic]) || start !== "snapshot" || this.#reader) {
+        const wanted = topic === null ? "no `topics`" : `\`topics: ${JSON.stringify([topic])}\``;
+        throw new Refused("bad_request", `this session needs a client of its own, with ${wanted} and no \`start\``);
+      }
+      if (!this.#isOnlyTab) throw new Refused("directory_in_use", "this player is in this world in another tab; close that first");
+      const { ok } = this.#wasm({ open: request }, new Uint8Array([...random(), ...(this.#shelf.getBytes(this.#outboxName) ?? [])]));
+      this.#reader = "game";
+      return ok;
+    }
+    const answer = this.#wasm("game", encoder.encode(JSON.stringify(request)), obey).ok;
+    if (typeof request === "object" || answer.news?.length > 0) queueMicrotask(() => this.#turn());
+    return answer;
+  }
+
+  #nextTurn(): Promise<void> {
+    return new Promise((resolve) => (this.#ended ? resolve() : this.#waiters.push(resolve)));
+  }
+
+  #wake(): void {
+    if (!this.#isRinging) this.#bell.port2.postMessage(null);
+    this.#isRinging = true;
+  }
+
+  #turn(): void {
+    if (this.#ended) return;
+    this.#isRinging = false;
+    clearTimeout(this.#timer);
+    try {
+      const { ok, bytes } = this.#wasm({ turn: Date.now() });
+      if (ok.outbox) this.#shelf.setBytes(this.#outboxName, bytes(ok.outbox));
+      if (ok.wait_ms === 0) this.#wake();
+      else if (ok.wait_ms) this.#timer = setTimeout(() => this.#wake(), Math.ceil(ok.wait_ms));
+      for (const [kind, id, value] of ok.outputs) this.#carryOut(kind, id, kind === "send" ? bytes(value) : value);
+    } catch (error) {
+      this.#end(new Stopped(String(error), error instanceof DOMException ? "disk" : "panicked"));
+    }
+    for (const waiter of this.#waiters.splice(0)) waiter();
+  }
+
+  #carryOut(kind: string, id: number, value: any): void {
+    if (kind === "dial") this.#pipes.set(id, dial(value, this.#options.transports ?? "both", (it) => this.#receive(id, it)));
+    if (kind === "send") this.#pipes.get(id)?.send(value);
+    if (kind === "close") this.#pipes.get(id)?.close();
+    if (kind === "close") this.#pipes.delete(id);
+    if (kind === "accepted") this.#calls.get(id)?.resolve(value);
+    if (kind === "failed") this.#calls.get(id)?.reject(errorOf(value));
+    if (kind === "accepted" || kind === "failed") this.#calls.delete(id);
+    if (kind === "state" && value === "live") this.#shelf.set("link", JSON.stringify([this.#givenLink, this.link()]));
+    if (kind === "ended") this.#end(new Stopped(value.message, value.error));
+  }
+
+  #receive(id: number, bytes?: Uint8Array): void {
+    if (this.#ended) return;
+    this.#wasm(bytes ? { bytes: id } : { closed: id }, bytes);
+    this.#wake();
+  }
+
+  #end(why: Stopped): void {
+    if (this.#ended) return;
+    this.#tellStopped((this.#ended = why));
+    clearTimeout(this.#timer);
+    this.#bell.port1.close();
+    for (const pipe of this.#pipes.values()) pipe.close();
+    for (const call of this.#calls.values()) call.reject(new Unknown("unknown", why.message));
+    for (const waiter of this.#waiters.splice(0)) waiter();
+  }
+}

@@ -1,0 +1,69 @@
+/** Calls into the WebAssembly half. `wasm/calls.rs` lists them. */
+
+import { errorOf } from "./errors.js";
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+export type Span = [start: number, end: number];
+export type Obey = (order: string) => string;
+
+export interface Wasm {
+  (call: unknown, data?: Uint8Array, obey?: Obey): { ok: any; bytes(span: Span): Bytes };
+}
+
+interface Exports {
+  memory: WebAssembly.Memory;
+  reserve(bytes: number): number;
+  call(jsonBytes: number, nowMs: number): number;
+}
+
+export const encoder = new TextEncoder();
+const decoder = new TextDecoder();
+let compiled: Promise<WebAssembly.Module> | undefined;
+
+async function compile(): Promise<WebAssembly.Module> {
+  const url = new URL("./murmuration.wasm", import.meta.url);
+  try {
+    const response = await fetch(url);
+    if (!response.ok) throw new Error(`cannot load ${url}: the server answers ${response.status}`);
+    return await WebAssembly.compile(await response.arrayBuffer());
+  } catch (error) {
+    compiled = undefined;
+    throw error;
+  }
+}
+
+/** A new instance, with a memory of its own. */
+export async function instantiate(): Promise<Wasm> {
+  let shell: Obey | undefined;
+  const read = (at: number, length: number): Bytes => new Uint8Array(wasm.memory.buffer, at >>> 0, length);
+  const write = (head: Uint8Array, tail: Uint8Array = new Uint8Array()): void => {
+    const room = read(wasm.reserve(head.length + tail.length), head.length + tail.length);
+    room.set(head);
+    room.set(tail, head.length);
+  };
+  const obey = (at: number, length: number): boolean => {
+    try {
+      write(encoder.encode(shell!(decoder.decode(read(at, length)))));
+      return true;
+    } catch (error) {
+      write(encoder.encode(String(error)));
+      return false;
+    }
+  };
+  const instance = await WebAssembly.instantiate(await (compiled ??= compile()), { shell: { obey } });
+  const wasm = instance.exports as unknown as Exports;
+
+  return (call, data, obey) => {
+    if (shell) throw errorOf({ error: "bad_request", message: "a rule cannot use the session" });
+    const json = encoder.encode(JSON.stringify(call));
+    write(json, data);
+    shell = obey;
+    const at = wasm.call(json.length, performance.now());
+    shell = undefined;
+    const [jsonBytes, dataBytes] = new Uint32Array(read(at, 8).slice().buffer);
+    const answer = JSON.parse(decoder.decode(read(at + 8, jsonBytes)));
+    if ("error" in answer) throw errorOf(answer);
+    const blobs = read(at + 8 + jsonBytes, dataBytes).slice();
+    return { ok: answer.ok, bytes: (span) => blobs.slice(...span) };
+  };
+}

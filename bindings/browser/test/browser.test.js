@@ -1,0 +1,173 @@
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+
+import * as node from "../../node/dist/src/index.js";
+import { endAll, newFolder, openBrowser, proxy, start, until, world } from "./harness.js";
+import { islands, market } from "./market.js";
+
+/** Joins, and keeps each event as a member would print it. */
+async function follow(page, link, options = {}) {
+  await page.evaluate(async ([link, options]) => {
+    [globalThis.client, globalThis.events] = [await m.Client.join(link, options), []];
+    (async () => {
+      for await (const { type, position, place, id, time_ms, payload } of client) {
+        if (type !== "time") events.push([position, place, id, time_ms, btoa(String.fromCharCode(...payload))]);
+      }
+    })();
+  }, [link, options]);
+  return page;
+}
+
+const status = (page) => page.evaluate(() => client.status());
+const bid = (page, count) =>
+  page.evaluate((count) => Promise.all(Array.from({ length: count }, () => client.publish("bid 10", { topic: "ore" }))), count);
+
+async function assertSameAs(member, pages, count) {
+  const lines = (await member.run("tail", "--json", "--after", "0", "--count", String(count))).split("\n").map((it) => JSON.parse(it));
+  for (const page of pages) {
+    await until(async () => (await page.evaluate(() => events.length)) >= count);
+    assert.deepEqual(await page.evaluate(() => events), lines.map((it) => [it.position, it.place, it.id, it.time_ms, it.payload]));
+  }
+  assert.equal((await member.status()).position, count);
+}
+
+describe("in Chromium", { concurrency: true, timeout: 240_000 }, () => {
+  let chromium;
+  before(async () => (chromium = await openBrowser()));
+  after(endAll);
+
+  it("clients on WebTransport have a member's stream, although their gateway is killed", async () => {
+    const members = await world([["--page", "https://game.example/play"], [], []]);
+    const { link } = members[0].printed;
+    assert.match(link, /^https:\/\/game.example\/play#murmweb1/);
+    const pages = [
+      await follow(await chromium.tab(), link, { transports: "encrypted" }),
+      await follow(await chromium.tab(), members[0].printed.ticket, { transports: "encrypted", topics: ["ore"] }),
+    ];
+    await Promise.all(pages.map((it) => bid(it, 10)));
+    const { gateway } = await status(pages[0]);
+    const bids = Promise.all(pages.map((it) => bid(it, 100)));
+    members.find((it) => it.gateway === gateway).child.kill("SIGKILL");
+    await bids;
+    await assertSameAs(members.find((it) => it.gateway !== gateway), pages, 220);
+  });
+
+  it("a client whose UDP is blocked uses a WebSocket, and leaves a gateway that changes an event", async () => {
+    const fronts = [await proxy(), await proxy()];
+    const members = await world(fronts.map((it) => ["--gateway-advertise", it.address]));
+    fronts.forEach((it, index) => (it.gateway = members[index].gateway));
+    const page = await follow(await chromium.tab(), await members[1].run("status", "--link"));
+    let liar;
+    for (const front of fronts) {
+      front.lie = (bytes) => {
+        if (bytes.includes("bid 10") && (liar ??= front) === front) bytes.write("bid 99", bytes.indexOf("bid 10"));
+        return bytes;
+      };
+    }
+    await bid(page, 1);
+    assert.equal((await status(page)).last_fault, `${liar.address}: it has sent something false`);
+    await bid(page, 9);
+    await assertSameAs(members[0], [page], 10);
+  });
+
+  it("a game is played with a member from its snapshot, with a sealed bid, and through a reload", async () => {
+    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    const host = new node.Session(await node.Peer.start(options), market(node));
+    try {
+      await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0)));
+      const link = await host.peer.link();
+      const play = (page) =>
+        page.evaluate(async (link) => {
+          globalThis.game = new m.Session(await m.Client.join(link), (await import("/market.js")).market(m));
+          globalThis.news = [];
+          await game.on("news", (it) => news.push(it)).until(() => game.isReady && game.unsettled === 0);
+          return game.account;
+        }, link);
+      const [ann, bob] = [await chromium.tab(), await chromium.tab()];
+      const startsWithSnapshot = async (link) => {
+        const client = await m.Client.join(link);
+        for await (const item of client) return client.close(), item.type === "snapshot";
+      };
+      await until(() => bob.evaluate(startsWithSnapshot, link));
+      const accounts = [await play(ann), await play(bob)];
+      await assert.rejects(play(await chromium.load(await ann.context().newPage())), /in another tab/);
+
+      const claim = () => [game.moves.claim(1), game.predicted.land[1], game.state.land[1] ?? null].slice(1);
+      assert.deepEqual(await ann.evaluate(claim), [accounts[0], null]);
+      assert.equal(await play(await chromium.load(ann)), accounts[0]);
+      assert.deepEqual(await bob.evaluate(() => game.moves.claim(1)), { ok: false, reason: "that plot is taken, or too dear" });
+      assert.ok(await ann.evaluate(() => news.find((it) => it.type === "loaded").position >= 500));
+
+      const bidding = bob.evaluate(() => game.until(() => game.state.forSale[1]).then(() => game.commit("1", 30)));
+      await Promise.all([ann.evaluate(() => game.moves.auction(1)), bidding]);
+      await bob.evaluate(() => game.until(() => !game.state.forSale[1]));
+      await host.until(() => !host.state.forSale[1]);
+      assert.deepEqual(accounts.map((it) => host.state.coins[it]), [120, 70]);
+      assert.equal(await bob.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
+    } finally {
+      host.close();
+      await host.peer.stop();
+    }
+  });
+
+  it("a page plays one topic of a game from its section, even one that was saved during a showdown", async () => {
+    const options = { dataDir: newFolder(), host: { presence: true }, listen: "127.0.0.1:0", gateway: "127.0.0.1:0" };
+    let host = new node.Session(await node.Peer.start(options), islands(node));
+    try {
+      const [link, ann, bob] = [await host.until(() => host.isReady).then(() => host.peer.link()), await chromium.tab(), await chromium.tab()];
+      const play = (page, topics) =>
+        page.evaluate(async ([link, topics]) => {
+          globalThis.game = new m.Session(await m.Client.join(link, { topics }), (await import("/market.js")).islands(m));
+          globalThis.news = [];
+          await game.on("news", (it) => news.push(it)).until(() => game.isReady);
+          return game.account;
+        }, [link, topics]);
+      await assert.rejects(play(ann), /topics: \["north"\]/);
+      await assert.rejects(play(ann, ["east"]), /"east" is not among/);
+      const [seller, buyer] = [await play(ann, ["south"]), await play(bob, ["south"])];
+      await ann.evaluate(() => Promise.all([game.moves.claim(0), game.moves.auction(0)]));
+      await bob.evaluate(() => game.until(() => game.state.forSale[0]).then(() => (game.commit("0", 30), game.moves.claim(1))));
+      assert.ok((await Promise.all(Array.from({ length: 600 }, () => host.moves.claim(0))))[0].ok);
+
+      const startsWithSnapshot = async (link) => {
+        const client = await m.Client.join(link, { topics: ["west"] });
+        for await (const item of client) return client.close(), item.type === "snapshot";
+      };
+      await until(() => ann.evaluate(startsWithSnapshot, link));
+      await play(await chromium.load(ann), ["south"]);
+      for (const page of [ann, bob]) await page.evaluate(() => game.until(() => !game.state.forSale[0]));
+      assert.ok(await ann.evaluate(() => news.find((it) => it.type === "loaded").position >= 500));
+      assert.equal(await bob.evaluate(() => news.filter((it) => it.type === "move").length), 3);
+
+      host.close();
+      host = new node.Session(host.peer, islands(node), { topic: "south" });
+      await host.until(() => host.state.land[0] === buyer);
+      assert.deepEqual([host.state.coins[seller], host.state.coins[buyer], host.state.notes.length], [120, 60, 5]);
+      for (const page of [ann, bob]) assert.equal(await page.evaluate(() => JSON.stringify(game.state)), JSON.stringify(host.state));
+    } finally {
+      host.close();
+      await host.peer.stop();
+    }
+  });
+
+  it("a bad link or option is named at once", async () => {
+    const [{ printed }] = await world([[]]);
+    const page = await chromium.tab();
+    await assert.rejects(follow(page, printed.link.slice(0, -3)), /cut short/);
+    await assert.rejects(follow(page, printed.link, { topics: [""] }), /topics: /);
+    await assert.rejects(follow(page, printed.link, { start: "soon" }), /start: /);
+    await follow(page, printed.link);
+    assert.equal(await page.evaluate(() => client.publish(new Uint8Array(20_000)).catch((it) => it.code)), "too_large");
+  });
+
+  it("two tabs of the demo bid against each other", async () => {
+    const [{ line }, context] = [await start("demo", "--peers", "2"), await chromium.browser.newContext()];
+    const tabs = [await context.newPage(), await context.newPage()];
+    for (const [index, tab] of tabs.entries()) {
+      await tab.goto(`${line.trim()}bid`);
+      await tab.getByRole("button", { name: `Bid ${index + 1}0` }).click();
+    }
+    await tabs[0].getByText(/Sold: a brass astrolabe to \w+ for 20/).waitFor();
+    await tabs[1].getByText("You have 980 coins.").waitFor();
+  });
+});

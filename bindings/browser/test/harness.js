@@ -1,0 +1,98 @@
+// Real daemons and a real Chromium, all on the loopback address.
+
+import { execFile, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { basename, delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import { chromium } from "playwright-core";
+import { WebSocket, WebSocketServer } from "ws";
+
+const PROGRAM = process.env.MURMURATION ?? "murmuration";
+const folder = mkdtempSync(join(tmpdir(), "murmuration-browser-"));
+const endings = [];
+let folders = 0;
+
+export const newFolder = () => join(folder, String(folders++));
+
+export async function endAll() {
+  for (const end of endings.splice(0).reverse()) await end();
+  rmSync(folder, { recursive: true });
+}
+
+export async function until(condition) {
+  for (const start = Date.now(); Date.now() - start < 90_000; await sleep(100)) {
+    if (await condition()) return;
+  }
+  throw new Error(`still false: ${condition}`);
+}
+
+export function start(...words) {
+  const child = spawn(PROGRAM, words, { stdio: ["ignore", "pipe", "ignore"] });
+  const exit = once(child, "exit");
+  endings.push(() => (child.kill(words[0] === "demo" ? "SIGTERM" : "SIGKILL"), exit));
+  const failure = exit.then(() => Promise.reject(new Error(`murmuration ${words[0]} has ended`)));
+  return Promise.race([once(createInterface(child.stdout), "line"), failure]).then(([line]) => ({ child, line }));
+}
+
+export async function daemon(...words) {
+  const data = newFolder();
+  const { child, line } = await start(...words, "--json", "--data", data, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0");
+  const run = async (...words) => (await promisify(execFile)(PROGRAM, [...words, "--data", data])).stdout.trim();
+  await run("status", "--wait");
+  const gateway = `127.0.0.1:${readFileSync(join(data, "gateway-port"), "utf8").trim()}`;
+  return { child, data, run, gateway, printed: JSON.parse(line), status: async () => JSON.parse(await run("status", "--json")) };
+}
+
+/** Daemons that all sit on the council, each with a gateway and these further flags. */
+export async function world(flags) {
+  const host = await daemon("host", ...flags[0]);
+  const guests = await Promise.all(flags.slice(1).map((it) => daemon("join", host.printed.ticket, "--gateway", ...it)));
+  await until(async () => (await host.status()).council.seats === flags.length);
+  return [host, ...guests];
+}
+
+/** Stands in front of a gateway, drops UDP, and passes on what `lie` makes of the gateway's bytes. */
+export async function proxy() {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(server, "listening");
+  const hole = createSocket("udp4").bind(server.address().port, "127.0.0.1");
+  endings.push(() => (server.clients.forEach((it) => it.terminate()), server.close(), hole.close()));
+  if (!(await once(hole, "listening").catch(() => false))) return proxy();
+  const front = { address: `127.0.0.1:${server.address().port}`, lie: (bytes) => bytes, gateway: undefined };
+  server.on("connection", (client) => {
+    const far = new WebSocket(`ws://${front.gateway}`);
+    client.on("message", (bytes) => far.send(bytes));
+    far.on("message", (bytes) => client.send(front.lie(bytes)));
+    client.on("error", () => {}).on("close", () => far.terminate());
+    far.on("error", () => {}).on("close", () => client.terminate());
+  });
+  return front;
+}
+
+/** `tab()` opens a page with storage of its own, in which the package is `m`. */
+export async function openBrowser() {
+  const files = createServer((request, response) => {
+    const name = basename(request.url);
+    const file = ["../dist/", "./"].map((it) => new URL(it + name, import.meta.url)).find(existsSync);
+    response.setHeader("content-type", name ? "text/javascript" : "text/html");
+    response.end(name && file ? readFileSync(file) : "<!doctype html>");
+  }).listen(0, "127.0.0.1");
+  const browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((it) => join(it, "chromium")).find(existsSync),
+    args: ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+  });
+  endings.push(() => (files.close(), browser.close()));
+  const load = async (page) => {
+    await page.goto(`http://127.0.0.1:${files.address().port}/`);
+    await page.evaluate(async () => void (globalThis.m = await import("/index.js")));
+    return page;
+  };
+  return { browser, load, tab: async () => load(await (await browser.newContext()).newPage()) };
+}

@@ -1,0 +1,187 @@
+//! The calls of `src/client.ts`.
+
+use murmuration_chain::topics::{MAX_TOPICS, Topics};
+use murmuration_chain::types::{Certificate, Date, Identity, Position, Post, Time};
+use murmuration_client::{Client, Config, ConnectionId, Link, Start, TlsKey};
+use murmuration_game::shell::{ClientSession, Shell};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::report::{self, Blobs, Problem, bad_request};
+
+/// One call hands over at most so many items.
+const ITEMS_AT_ONCE: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Call {
+    /// The bytes are a secret key.
+    Id,
+    /// The bytes are a secret key and a seed.
+    Join(Join),
+    /// The bytes have come on this connection.
+    Bytes(u64),
+    Closed(u64),
+    /// Does what is due, on this date.
+    Turn(u64),
+    Read,
+    /// The bytes are a payload, with this topic and idempotency key.
+    Publish(Option<String>, Option<String>),
+    Status,
+    Link,
+    /// Opens a game with these versions and topics. The bytes are a seed, and its saved outbox.
+    Open(Value),
+    /// The bytes are a request of the game layer.
+    Game,
+}
+
+#[derive(Deserialize)]
+struct Join {
+    link: String,
+    certificate: Option<String>,
+    topics: Option<Vec<String>>,
+    start: String,
+}
+
+#[derive(Default)]
+pub struct Tab(Option<Joined>);
+
+struct Joined {
+    client: Client,
+    identity: Identity,
+    tls: TlsKey,
+    has_topics: bool,
+    game: Option<ClientSession>,
+}
+
+fn parse<T: std::str::FromStr<Err: ToString>>(name: &str, text: &str) -> Result<T, Problem> {
+    text.parse().map_err(|error: T::Err| bad_request(format!("{name}: {}", error.to_string())))
+}
+
+fn secret(data: &[u8]) -> Result<([u8; 32], &[u8]), Problem> {
+    data.split_first_chunk()
+        .map(|(it, rest)| (*it, rest))
+        .ok_or_else(|| bad_request("a key has 32 bytes"))
+}
+
+impl Tab {
+    /// Returns `{"ok": ...}` or `{"error": CODE, "message": ...}`, and the bytes that this points into.
+    pub fn call(
+        &mut self,
+        now_ms: f64,
+        json: &[u8],
+        data: &[u8],
+        shell: Shell<'_>,
+    ) -> (String, Vec<u8>) {
+        let (now, mut blobs) = (Time((now_ms * 1e3) as u64), Blobs::default());
+        let answer = serde_json::from_slice(json).map_err(bad_request).and_then(|call| {
+            match (call, &mut self.0) {
+                (Call::Id, _) => {
+                    Ok(json!(Identity::from_secret(secret(data)?.0).id().to_string()).to_string())
+                }
+                (Call::Join(join), joined) => {
+                    Ok(joined.insert(Joined::new(now, join, data)?).names().to_string())
+                }
+                (Call::Game, Some(Joined { client, game: Some(game), .. })) => {
+                    Ok(game.call(client, now, str::from_utf8(data).map_err(bad_request)?, shell)?)
+                }
+                (call, Some(joined)) => {
+                    joined.call(now, call, data, &mut blobs).map(|it| it.to_string())
+                }
+                (_, None) => Err(bad_request("join first")),
+            }
+        });
+        (answer.map_or_else(|it| json!(it).to_string(), |it| format!(r#"{{"ok":{it}}}"#)), blobs.0)
+    }
+}
+
+impl Joined {
+    fn new(now: Time, join: Join, data: &[u8]) -> Result<Self, Problem> {
+        let ((key, rest), link) = (secret(data)?, parse::<Link>("link", &join.link)?);
+        let certificate: Option<Certificate> =
+            join.certificate.map(|it| parse("certificate", &it)).transpose()?;
+        let identity = Identity::from_secret(key).with_certificate(certificate);
+        let topics = join.topics.map(|names| {
+            let topics: Result<Vec<_>, _> = names.iter().map(|it| parse("topics", it)).collect();
+            Topics::new(topics?)
+                .map_err(|_| bad_request(format!("a client takes at most {MAX_TOPICS} topics")))
+        });
+        let start = match &*join.start {
+            "snapshot" => Start::Snapshot(Position(0)),
+            "recent" => Start::Recent,
+            place => Start::After(parse("start", place)?),
+        };
+        let (tls, has_topics) = (TlsKey::of(&link.pass), topics.is_some());
+        let config =
+            Config { link, identity: identity.clone(), start, topics: topics.transpose()? };
+        Ok(Self {
+            client: Client::new(config, secret(rest)?.0, now),
+            identity,
+            tls,
+            has_topics,
+            game: None,
+        })
+    }
+
+    /// Those of its key and of its world.
+    fn names(&self) -> Value {
+        let Link { world, founding, .. } = self.client.link();
+        json!([self.identity.id().to_string(), hex::encode(world.id()) + &hex::encode(founding.0)])
+    }
+
+    fn call(
+        &mut self,
+        now: Time,
+        call: Call,
+        data: &[u8],
+        blobs: &mut Blobs,
+    ) -> Result<Value, Problem> {
+        let client = &mut self.client;
+        match call {
+            Call::Bytes(id) => client.handle_bytes(now, ConnectionId(id), data),
+            Call::Closed(id) => client.handle_closed(now, ConnectionId(id)),
+            Call::Turn(date) => return Ok(self.turn(now, Date(date), blobs)),
+            Call::Read => {
+                let readings = std::iter::from_fn(|| client.read(now)).take(ITEMS_AT_ONCE);
+                return Ok(readings
+                    .map(|it| report::reading(it, self.has_topics, blobs))
+                    .collect());
+            }
+            Call::Publish(topic, key) => {
+                let post = Post {
+                    topic: topic.map(|it| parse("topic", &it)).transpose()?,
+                    payload: data.to_vec().into(),
+                };
+                return Ok(client.publish(now, post, key.as_deref().map(str::as_bytes))?.0.into());
+            }
+            Call::Status => return Ok(report::status(client.status())),
+            Call::Link => return Ok(client.link().to_string().into()),
+            Call::Open(opening) => {
+                let (seed, outbox) = secret(data)?;
+                let outbox = Some(outbox).filter(|it| !it.is_empty());
+                let game = ClientSession::open(
+                    client,
+                    &self.identity,
+                    &opening.to_string(),
+                    outbox,
+                    seed,
+                )?;
+                return Ok(json!(self.game.insert(game).player()));
+            }
+            Call::Id | Call::Join(_) | Call::Game => return Err(bad_request("no game is open")),
+        }
+        Ok(Value::Null)
+    }
+
+    fn turn(&mut self, now: Time, today: Date, blobs: &mut Blobs) -> Value {
+        self.client.handle_timeout(now);
+        let mut outputs = Vec::new();
+        while let Some(output) = self.client.poll_output() {
+            self.game.iter_mut().for_each(|it| it.on_output(&mut self.client, now, &output));
+            outputs.push(report::output(output, || self.tls.hashes(today), blobs));
+        }
+        let outbox = self.game.as_mut().and_then(|it| it.take_outbox()).map(|it| blobs.add(&it));
+        let wait_ms = self.client.poll_timeout().map(|it| it.since(now).as_secs_f64() * 1e3);
+        json!({ "outbox": outbox, "outputs": outputs, "wait_ms": wait_ms })
+    }
+}

@@ -1,0 +1,143 @@
+using System;
+using System.Collections;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
+using System.Globalization;
+using System.Linq;
+using System.Reflection;
+using System.Text;
+
+namespace Murmuration.Games
+{
+    /// <summary>A game's values as JSON, which .NET Standard 2.0 lacks. The same value is always the same text.</summary>
+    internal static class Json
+    {
+        static readonly CultureInfo Plain = CultureInfo.InvariantCulture;
+        static readonly ConcurrentDictionary<Type, FieldInfo[]> fields = new ConcurrentDictionary<Type, FieldInfo[]>();
+
+        internal static FieldInfo[] Fields(Type type) => fields.GetOrAdd(type, it =>
+        {
+            var own = it.GetFields(BindingFlags.Instance | BindingFlags.Public | BindingFlags.NonPublic | BindingFlags.DeclaredOnly);
+            var all = it.BaseType == null ? own : own.Concat(Fields(it.BaseType));
+            return all.OrderBy(field => field.Name, StringComparer.Ordinal).ToArray();
+        });
+
+        /// <summary>An enum counts as its underlying type.</summary>
+        static bool IsWhole(Type type) => Type.GetTypeCode(type) >= TypeCode.SByte && Type.GetTypeCode(type) <= TypeCode.Int64;
+
+        static bool IsStruct(Type type) => type.IsValueType && !type.IsPrimitive && Type.GetTypeCode(type) == TypeCode.Object;
+
+        /// <summary>Throws unless values of a type never change, and are alike on every machine.</summary>
+        internal static void RequireValue(Type type, string name)
+        {
+            type = Nullable.GetUnderlyingType(type) ?? type;
+            if (IsStruct(type)) foreach (FieldInfo field in Fields(type)) RequireValue(field.FieldType, $"{name}.{field.Name}");
+            else if (!IsWhole(type) && type != typeof(string) && type != typeof(bool))
+                throw new ArgumentException($"{name} cannot be a {type.Name}; use bool, string, integers up to long, enums, structs of those, or a readonly Table of the game");
+        }
+
+        internal static string Write(object value) => Write(new StringBuilder(), value).ToString();
+
+        static StringBuilder Write(StringBuilder json, object value)
+        {
+            if (value == null) return json.Append("null");
+            if (value is bool) return json.Append((bool)value ? "true" : "false");
+            if (value is string)
+            {
+                json.Append('"');
+                foreach (char it in (string)value)
+                    if (it < ' ' || it > '~' || it == '"' || it == '\\') json.Append("\\u").Append(((int)it).ToString("x4"));
+                    else json.Append(it);
+                return json.Append('"');
+            }
+            if (IsWhole(value.GetType())) return json.Append(Convert.ToInt64(value).ToString(Plain));
+            int count = 0;
+            if (value is IEnumerable)
+            {
+                json.Append('[');
+                foreach (object item in (value as ITable)?.Cells ?? (IEnumerable)value) Write(count++ > 0 ? json.Append(',') : json, item);
+                return json.Append(']');
+            }
+            if (value is IConvertible) RequireValue(value.GetType(), "a value");
+            json.Append('{');
+            foreach (FieldInfo field in Fields(value.GetType()))
+                Write(Write(count++ > 0 ? json.Append(',') : json, Name(field)).Append(':'), field.GetValue(value));
+            return json.Append('}');
+        }
+
+        /// <summary>Compilers name the field of a property "&lt;Name&gt;", and then as they like.</summary>
+        internal static string Name(FieldInfo field) => field.Name[0] == '<' ? field.Name.Substring(1, field.Name.IndexOf('>') - 1) : field.Name;
+
+        /// <summary>What <see cref="Read(string)"/> gave, as a value of a type. It throws if that does not fit.</summary>
+        internal static object As(Type type, object read, bool allowsNullText = true)
+        {
+            Type inner = Nullable.GetUnderlyingType(type);
+            if (read == null && (inner != null || (allowsNullText && type == typeof(string)))) return null;
+            type = inner ?? type;
+            if (read?.GetType() == type) return read;
+            if (read is long && type.IsEnum) return Enum.ToObject(type, As(Enum.GetUnderlyingType(type), read));
+            if (read is long && IsWhole(type)) return Convert.ChangeType(read, type, Plain);
+            var members = read as Dictionary<string, object>;
+            if (members == null || !IsStruct(type)) throw new FormatException($"expected a {type.Name}");
+            object value = Activator.CreateInstance(type);
+            foreach (FieldInfo field in Fields(type)) field.SetValue(value, As(field.FieldType, members[Name(field)], allowsNullText));
+            return value;
+        }
+
+        /// <summary>Lists, dictionaries, strings, longs, doubles, bools and null. The native library has checked the syntax.</summary>
+        internal static object Read(string json)
+        {
+            int at = 0;
+            return Read(json, ref at);
+        }
+
+        static char Peek(string json, ref int at)
+        {
+            while (json[at] <= ' ' || json[at] == ',' || json[at] == ':') at++;
+            return json[at];
+        }
+
+        static object Read(string json, ref int at)
+        {
+            char first = Peek(json, ref at);
+            int start = at++;
+            if (first == '"') return ReadText(json, ref at);
+            if (first == '[')
+            {
+                var items = new List<object>();
+                while (Peek(json, ref at) != ']') items.Add(Read(json, ref at));
+                at++;
+                return items;
+            }
+            if (first == '{')
+            {
+                var members = new Dictionary<string, object>();
+                while (Peek(json, ref at) != '}') members[(string)Read(json, ref at)] = Read(json, ref at);
+                at++;
+                return members;
+            }
+            while (at < json.Length && json[at] > ' ' && ",]}".IndexOf(json[at]) < 0) at++;
+            if (first == 'n') return null;
+            if (first == 't' || first == 'f') return first == 't';
+            string digits = json.Substring(start, at - start);
+            long whole;
+            if (long.TryParse(digits, NumberStyles.AllowLeadingSign, Plain, out whole)) return whole;
+            double number;
+            return double.TryParse(digits, NumberStyles.Float, Plain, out number) ? number : double.NaN;
+        }
+
+        static string ReadText(string json, ref int at)
+        {
+            for (StringBuilder text = null; ;)
+            {
+                int start = at;
+                while (json[at] != '"' && json[at] != '\\') at++;
+                string part = json.Substring(start, at - start);
+                if (json[at++] == '"') return text?.Append(part).ToString() ?? part;
+                text = (text ?? new StringBuilder()).Append(part);
+                char code = json[at++];
+                text.Append(code == 'u' ? (char)Convert.ToInt32(json.Substring((at += 4) - 4, 4), 16) : "\"\\/\b\f\n\r\t"["\"\\/bfnrt".IndexOf(code)]);
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+"""A game on a peer."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import threading
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Generator, Iterator
+from concurrent import futures
+from dataclasses import dataclass
+from os import fspath
+from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar
+
+from ._options import Path
+from ._peer import Peer, _Calls, _error, _plain
+from ._rules import Game, Shell, is_move, to_json
+from ._types import StillPending, Stopped
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+G = TypeVar("G", bound=Game)
+_NEWS_KEPT = 65_536
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """What became of a move. It is true if the rules took the move."""
+
+    ok: bool | None
+    """None means that it is no longer known, as after restoring a backup of the folder."""
+    reason: str | None = None
+
+    def __bool__(self) -> bool:
+        return self.ok is True
+
+
+_TAKEN = Outcome(True)
+
+
+@dataclass(slots=True)
+class News:
+    """One thing that has happened. `docs/game-layer.md` says which fields each type has."""
+
+    type: Literal[
+        "move",
+        "tentative",
+        "withdrawn",
+        "settled",
+        "joined",
+        "left",
+        "told",
+        "patched",
+        "loaded",
+        "waiting",
+        "ready",
+    ]
+    value: Any = None
+    outcome: Outcome | None = None
+    account: str | None = None
+    position: int | None = None
+    cause: str | None = None
+    id: int | None = None
+    event: str | None = None
+
+
+def ask(calls: _Calls, shell: Shell, verb: str, request: Any = None) -> Any:
+    """Makes one call of the native game layer, which gives the shell its orders meanwhile."""
+    answer = json.loads(calls.bridge.game(verb, to_json(request), shell))
+    cause, shell.interruption = shell.interruption, None
+    if cause and not isinstance(cause, Exception):
+        raise cause
+    if "error" in answer:
+        raise _error(answer, None) from cause
+    return answer["ok"]
+
+
+class Move:
+    """One of the player's moves. Wait for its `result()`, await it, or look at its `outcome`."""
+
+    def __init__(self, session: Session[Any], number: int) -> None:
+        self._session = session
+        self.id = number
+        self.outcome: Outcome | None = None
+
+    def result(self, timeout: float | None = None) -> Outcome:
+        """Updates the session until the outcome has come, or raises `StillPending`."""
+        self._session.wait_until(lambda: self.outcome is not None, timeout)
+        assert self.outcome is not None
+        return self.outcome
+
+    def __await__(self) -> Generator[Any, None, Outcome]:
+        yield from self._session.until(lambda: self.outcome is not None).__await__()
+        return self.result()
+
+
+class Moves:
+    """The game's moves, as methods that take no `ctx` and return a `Move` at once."""
+
+    def __init__(self, session: Session[Any]) -> None:
+        self.__session = session
+
+    def __getattr__(self, name: str) -> Callable[..., Move]:
+        return lambda *arguments: self.__session.play(name, *arguments)
+
+
+class Session(Generic[G]):
+    """One player's copy of a game. It goes on from its last snapshot, and sends its outbox.
+
+    The state changes only within `update()`, a loop over the news, or a wait. Threads may share a
+    session, and hold its `lock` while they read the state. The end of a `with` block closes it, and
+    has its peer leave the world.
+    """
+
+    def __init__(self, peer: Peer, game: type[G]) -> None:
+        self.peer = peer
+        self.moves = Moves(self)
+        self.lock = threading.RLock()
+        self.position = 0
+        self.time_ms = 0
+        """The world's time, as far as the state has got."""
+        self.is_ready = False
+        """Whether the state has caught up with the world, and moves are being sent."""
+        self._shell = Shell(game)
+        self._news: deque[News] = deque(maxlen=_NEWS_KEPT)
+        self._open: dict[int, Move] = {}
+        self._is_closed = False
+        account, unsettled = self._ask("open", self._shell.versions)
+        self.account: str = account
+        """This player's `ctx.account`."""
+        self.unsettled: int = unsettled
+        """How many moves are in the outbox."""
+
+    @property
+    def state(self) -> G:
+        """The final state. Ask each time, since a snapshot or a patch replaces the object."""
+        state: G = self._shell.states[0]
+        return state
+
+    @property
+    def predicted(self) -> G:
+        """The state with the moves that are on their way, to draw."""
+        state: G = self._shell.states[self._ask("call", "predict")]
+        return state
+
+    def show_tentative(self, is_wanted: bool = True) -> None:
+        """Predicts other players' moves too, from when they arrive."""
+        self._ask("call", {"show_tentative": is_wanted})
+
+    def play(self, name: str, *arguments: Any) -> Move:
+        """Puts a move in the outbox. It has exactly one turn, after the player's earlier moves."""
+        call = json.loads(to_json([name, *arguments]))
+        if not any(is_move(game, call) for game in self._shell.classes.values()):
+            raise TypeError(f"no @move of this game fits {name}{arguments}")
+        return self._post({"play": call})
+
+    def commit(self, name: str, value: Any = None) -> None:
+        """Commits this player to a secret value in the open showdown of that name."""
+        self._ask("call", {"commit": [name, value]})
+
+    def activate(self, owner_key: Path) -> Move:
+        """Has the whole world play by this game's newest rules, given the owner's key file."""
+        return self._post({"activate": fspath(owner_key)})
+
+    def update(self) -> list[News]:
+        """Applies what has come, for a few milliseconds at most. Call it once a frame."""
+        with self.lock:
+            self._advance()
+            return [self._news.popleft() for _ in range(len(self._news))]
+
+    def wait_until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
+        """Updates until the condition holds, or raises `StillPending` after `timeout` seconds."""
+        start = time.monotonic()
+        for change in self._changes_until(condition):
+            left = None if timeout is None else start + timeout - time.monotonic()
+            if left is not None and left <= 0:
+                raise StillPending("pending", str(self.peer.status()))
+            futures.wait([change], left)
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        """As `wait_until`, without blocking the event loop."""
+        for change in self._changes_until(condition):
+            await asyncio.wrap_future(change)
+
+    def __iter__(self) -> Iterator[News]:
+        """The news, until the session is closed or the game stops its peer."""
+        while True:
+            try:
+                self.wait_until(lambda: self._news)
+            except Stopped:
+                if self._is_closed or self.peer._ending:
+                    return
+                raise
+            yield self._news.popleft()
+
+    async def __aiter__(self) -> AsyncIterator[News]:
+        while True:
+            try:
+                await self.until(lambda: self._news)
+            except Stopped:
+                if self._is_closed or self.peer._ending:
+                    return
+                raise
+            yield self._news.popleft()
+
+    def close(self) -> None:
+        """Ends the session, and leaves its peer running. Unsettled moves stay in the outbox."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._ask("close")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+        self.peer.__exit__()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+        await self.peer.__aexit__()
+
+    def _ask(self, verb: str, request: Any = None) -> Any:
+        with self.lock:
+            if self._is_closed and verb != "close":
+                raise Stopped("this session is closed", "shut_down")
+            return ask(self.peer._calls, self._shell, verb, request)
+
+    def _post(self, request: dict[str, Any]) -> Move:
+        with self.lock:
+            made = Move(self, self._ask("call", request))
+            self._open[made.id] = made
+            self.unsettled += 1
+        return made
+
+    def _changes_until(self, condition: Callable[[], object]) -> Iterator[futures.Future[None]]:
+        """Updates, and gives something to wait for, until the condition holds."""
+        while True:
+            with self.lock:
+                if condition():
+                    return
+                seen = self._advance()
+                if condition():
+                    return
+            yield self.peer._call("game_changed", _plain, seen=seen)
+
+    def _advance(self) -> int:
+        update = self._ask("call", "update")
+        self.position, self.time_ms = update["position"], update["time_ms"]
+        self.is_ready, self.unsettled = update["is_ready"], update["unsettled"]
+        for fields in update["news"]:
+            if outcome := fields.get("outcome"):
+                fields["outcome"] = _TAKEN if outcome["ok"] else Outcome(**outcome)
+            if made := self._open.pop(fields.get("id"), None):
+                made.outcome = fields["outcome"]
+            self._news.append(News(**fields))
+        return int(update["seen"])

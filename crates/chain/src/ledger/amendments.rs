@@ -1,0 +1,40 @@
+//! What the owner's change of the settings does.
+
+use std::sync::Arc;
+
+use super::{Ledger, Limits};
+use crate::types::Amendment;
+
+impl Ledger {
+    /// How many times the owner has changed the settings.
+    pub fn revision(&self) -> u32 {
+        self.amendment.as_ref().map_or(0, |it| it.settings.revision)
+    }
+
+    /// Whether a seat that cannot check its log must say so. Setting `rollbacks` ends that only once the councils
+    /// that are fixed bear that many.
+    pub fn doubts_logs(&self) -> bool {
+        let settings = self.succession.settings();
+        let borne = self.terms.iter().map(|it| it.council.thresholds().rollbacks).min();
+        settings.doubts_logs() || borne < Some(settings.rollbacks_borne().into())
+    }
+
+    /// Takes an amendment that the round under way has sealed. The councils that are fixed stay as they are.
+    pub(super) fn amend(&mut self, amendment: &Amendment) {
+        let new = &amendment.settings;
+        if new.check_after(self.revision(), self.gate.is_certified()).is_err()
+            || !amendment.is_authentic(&self.world, self.gate.owner)
+        {
+            return;
+        }
+        let limits = Limits::with(new, self.gate.round_ms);
+        // A parcel that could have its name when it was stamped must still be taken, since seats may have voted for it.
+        let parcels_per_round = limits.parcels_per_round.max(self.limits.parcels_per_round);
+        self.limits = Limits { parcels_per_round, ..limits };
+        self.succession.amend(new.council());
+        if new.certified && !self.gate.is_certified() {
+            self.gate.close(amendment.issued, self.roster.members().map(|(_, it)| it.contact.id));
+        }
+        self.amendment = Some(Arc::new(amendment.clone()));
+    }
+}

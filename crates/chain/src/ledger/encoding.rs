@@ -1,0 +1,129 @@
+//! The bytes of a ledger, by version. Their hash goes into the chain, so a released layout never changes.
+//!
+//! | Part | Present |
+//! |---|---|
+//! | [`MARK`], and [`Versions`] | Unless the world is in version 0 and no member has spoken of another |
+//! | The world's ID, and the fields of version 0 | Always |
+//! | The fields that each later version adds | From that version on |
+//! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
+//!
+//! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
+//! field of [`Ledger`], or `inside` an old one that skips it. It has its default value in every earlier version.
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Ledger;
+use crate::types::{Hash, LedgerVersion};
+use crate::version::Versions;
+
+/// Stands where version 0 has the world's ID. That is a hash, so no world has this one.
+const MARK: Hash = *b"murmuration ledger, of a version";
+const CLIENTS_MARK: Hash = *b"murmuration ledger, with clients";
+
+/// Writes the encoder and the decoder from one list, which must name every stored field.
+macro_rules! layout {
+    (V0: $($first:ident),*; $($version:ident: $($later:ident),*; inside: $($outer:ident.$inner:ident),*;)*) => {
+        /// The most elements that a ledger has. Postcard stores no count, so fewer may be written and read.
+        const ELEMENTS: usize =
+            4 + [$(stringify!($first),)* $($(stringify!($later),)* $(stringify!($inner),)*)*].len();
+
+        fn write_fields<S: SerializeTuple>(ledger: &Ledger, out: &mut S) -> Result<(), S::Error> {
+            $(out.serialize_element(&ledger.$first)?;)*
+            $(if ledger.version() >= LedgerVersion::$version {
+                $(out.serialize_element(&ledger.$later)?;)*
+                $(out.serialize_element(&ledger.$outer.$inner)?;)*
+            })*
+            Ok(())
+        }
+
+        fn read_fields<'de, A: SeqAccess<'de>>(
+            (versions, world): (Versions, Hash),
+            input: &mut A,
+        ) -> Result<Ledger, A::Error> {
+            let mut ledger = Ledger {
+                $($first: next(input)?,)*
+                $($($later: Default::default(),)*)*
+                versions,
+                world,
+                clients: Default::default(),
+                topics: Default::default(),
+                base: Hash::default(),
+            };
+            $(if ledger.version() >= LedgerVersion::$version {
+                $(ledger.$later = next(input)?;)*
+                $(ledger.$outer.$inner = next(input)?;)*
+            })*
+            Ok(ledger)
+        }
+    };
+}
+
+layout! {
+    V0: nonce, limits, numbering, voters, head, position, time, hurry_to, heard, bytes, checkpoint,
+        roster, gate, shares, keys, snapshots, recoveries, small_councils, accounts, chain, terms,
+        succession, council_since, checkpoints;
+    V1: amendment, trusteeship, last_event;
+    inside: succession.hub_lot, succession.is_amended, gate.grace;
+}
+
+impl Ledger {
+    /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
+    pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
+        match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
+            Ok(((MARK | CLIENTS_MARK, versions), _)) => versions.needed(),
+            _ => LedgerVersion::V0,
+        }
+    }
+}
+
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut out = out.serialize_tuple(ELEMENTS)?;
+        let has_clients = self.clients != Default::default() || self.topics != Default::default();
+        if self.versions != Versions::new(LedgerVersion::V0) {
+            out.serialize_element(if has_clients { &CLIENTS_MARK } else { &MARK })?;
+            out.serialize_element(&self.versions)?;
+        }
+        out.serialize_element(&self.world)?;
+        write_fields(self, &mut out)?;
+        if has_clients {
+            out.serialize_element(&(&self.clients, self.topics))?;
+        }
+        out.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_tuple(ELEMENTS, Decoder)
+    }
+}
+
+struct Decoder;
+
+impl<'de> Visitor<'de> for Decoder {
+    type Value = Ledger;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a ledger")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Ledger, A::Error> {
+        let mark = next(&mut input)?;
+        let start = match mark {
+            MARK | CLIENTS_MARK => (next(&mut input)?, next(&mut input)?),
+            world => (Versions::new(LedgerVersion::V0), world),
+        };
+        let mut ledger = read_fields(start, &mut input)?;
+        if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V1 {
+            (ledger.clients, ledger.topics) = next(&mut input)?;
+        }
+        Ok(ledger)
+    }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(input: &mut A) -> Result<T, A::Error> {
+    input.next_element()?.ok_or_else(|| Error::custom("a ledger ends early"))
+}

@@ -1,0 +1,19 @@
+//! The versions of the ledger that there are.
+
+use serde::{Deserialize, Serialize};
+
+/// Names the ledger's rules and layout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LedgerVersion(pub u16);
+
+impl LedgerVersion {
+    /// That of log formats 7 and 8.
+    pub const V0: Self = Self(0);
+    /// The first that a ledger names.
+    pub const V1: Self = Self(1);
+    /// The last that this release knows. New worlds are founded in it.
+    pub const NEWEST: Self = Self::V1;
+    /// Stands in for a later release in tests. In it, joins and leaves take positions in every world.
+    #[cfg(feature = "lab")]
+    pub const NEXT: Self = Self(Self::NEWEST.0 + 1);
+}

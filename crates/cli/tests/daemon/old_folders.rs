@@ -1,0 +1,155 @@
+//! Data directories that earlier commits wrote, through `scripts/store-old-folder`. The files never change.
+//!
+//! | Log format | 3 | 5 | 6 | 7 | 8 |
+//! |---|---|---|---|---|---|
+//! | Commit | 1cd41b3 | 1ffac38 | 5cee468 | d3b0cf7 | 97098353 |
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use crate::harness::{Peer, World, eventually, payload};
+use crate::owner::{accepted, wait_for};
+
+const MIGRATE: &str = "migrate --data peer --world world --out new";
+const SEGMENT: &str = "peer/log/0000000001.seg";
+
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let below = |it: PathBuf| {
+        if it.is_dir() { files(&it) } else { [(it.clone(), fs::read(it).unwrap())].into() }
+    };
+    paths.flat_map(below).collect()
+}
+
+fn stored(format: u32) -> World {
+    let (world, from) =
+        (World::new(), format!("{}/tests/folders/{format}", env!("CARGO_MANIFEST_DIR")));
+    for (path, bytes) in files(Path::new(&from)) {
+        let to = world.path("").join(path.strip_prefix(&from).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::write(to, bytes).unwrap();
+    }
+    world
+}
+
+/// Checks that a peer serves all that the old release did, and returns how many positions that is.
+fn assert_same_stream(world: &World, peer: &Peer) -> u64 {
+    let text = fs::read_to_string(world.path("stream.jsonl")).unwrap();
+    let old = Vec::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
+    let new =
+        Vec::from_iter(peer.items("after=0").filter(|it| it["reason"] != "late").take(old.len()));
+    for (index, item) in old.iter().enumerate() {
+        for (field, value) in item.as_object().unwrap() {
+            assert_eq!(&new[index][field], value, "{field} of {item}");
+        }
+    }
+    old.len() as u64
+}
+
+fn assert_whole(world: &World, peer: &Peer) -> u64 {
+    let last = assert_same_stream(world, peer);
+    assert_eq!(peer.get("/v1/snapshot").body, format!("the state at {}", last - 1).as_bytes());
+    assert_eq!(payload(&peer.items("cursor=game").next().unwrap()), b"after the snapshot");
+    last
+}
+
+fn migrates(format: u32) {
+    let world = stored(format);
+    world.fails(
+        "run --world world --data peer --listen 127.0.0.1:0 --api 127.0.0.1:0",
+        "murmuration migrate",
+    );
+    let before = files(&world.path("peer"));
+    assert!(world.succeeds(MIGRATE).contains("Carried over 6 events"));
+    assert_eq!(files(&world.path("peer")), before);
+    world.fails(MIGRATE, "exists");
+    world.succeeds("log verify --data new");
+
+    fs::copy(world.path("new/world.toml"), world.path("world")).unwrap();
+    let founder = world.start("new", "").live();
+    let last = assert_whole(&world, &founder);
+    founder.call(&format!("PUT /v1/snapshots/{last}"), &[], b"the last state").ok();
+    let newcomer = world.join("newcomer", &founder);
+    accepted(&newcomer, b"today");
+    let next = founder.items(&format!("after={last}")).next().unwrap();
+    assert_eq!(next, newcomer.items(&format!("after={last}")).next().unwrap());
+    match format {
+        6 => assert_eq!(next["joined"], false, "the old guest has left"),
+        _ => assert_eq!(
+            (&next["position"], &payload(&next)[..]),
+            (&(last + 1).into(), &b"today"[..])
+        ),
+    }
+    eventually("it has the snapshot", || {
+        (newcomer.get("/v1/snapshot").body == b"the last state").then_some(())
+    });
+}
+
+fn opens(format: u32) {
+    let world = stored(format);
+    world.fails(MIGRATE, "needs no migration");
+    let founder = world.start("peer", "--trust-folder");
+    let first = founder.status()["checkpoint"].as_str().unwrap().to_owned();
+    assert_eq!(founder.status()["ledger_version"], 0);
+    let guest = world.start("guest", &format!("--trust-folder --join {}", founder.contact));
+    accepted(&guest, b"today");
+    wait_for(&founder, "ledger_version", 1);
+    let last = assert_same_stream(&world, &founder);
+    assert_eq!(founder.get("/v1/snapshot").body, format!("the state at {}", last - 1).as_bytes());
+
+    let replayer =
+        world.start("new", &format!("--join {} --trust {first}", founder.contact)).live();
+    assert_same_stream(&world, &replayer);
+    assert_eq!(replayer.status()["ledger_version"], 1);
+}
+
+#[test]
+fn format_3_migrates_whole() {
+    migrates(3);
+}
+
+#[test]
+fn format_5_migrates_whole() {
+    migrates(5);
+}
+
+#[test]
+fn format_6_migrates_whole() {
+    migrates(6);
+}
+
+#[test]
+fn format_7_opens_whole_and_moves_to_todays_ledger() {
+    opens(7);
+}
+
+#[test]
+fn format_8_opens_whole_and_moves_to_todays_ledger() {
+    opens(8);
+}
+
+#[test]
+fn a_migration_refuses_damage_and_another_worlds_file_and_bears_a_torn_tail() {
+    let world = stored(6);
+    world.succeeds("world new --out other");
+    world.fails(
+        "migrate --data peer --world other --out new",
+        "not the file of this data directory's world",
+    );
+    for (name, at) in [(SEGMENT, 20_000), ("peer/snapshots/00000000000000000007", 90)] {
+        let mut bytes = fs::read(world.path(name)).unwrap();
+        bytes[at] ^= 1;
+        fs::write(world.path(name), &bytes).unwrap();
+        let before = files(&world.path(""));
+        world.fails(MIGRATE, "damaged");
+        assert_eq!(files(&world.path("")), before);
+        bytes[at] ^= 1;
+        fs::write(world.path(name), &bytes).unwrap();
+    }
+    fs::write(world.path(SEGMENT), [fs::read(world.path(SEGMENT)).unwrap(), vec![7; 40]].concat())
+        .unwrap();
+    assert!(world.succeeds(MIGRATE).contains("through position 8"));
+}

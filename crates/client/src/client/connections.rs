@@ -1,0 +1,314 @@
+//! A client's connections: one gateway that *serves* it, and one that *stands by* and only names its head.
+//!
+//! One rule covers a gateway that dies, stalls, trickles or withholds. If the client waits for anything, or either
+//! gateway has named a round that it lacks, and it gets no nearer within its patience, the two change places. A
+//! false claim to be ahead thus earns only the duty to prove it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use murmuration_chain::params::{QUIET_BATCH, WINDOW};
+use murmuration_chain::sum::Sum;
+use murmuration_chain::types::{Round, Time};
+
+use super::Output;
+use super::directory::{Directory, Fault};
+use crate::wire::{Frames, MAX_FETCHES, Object, Request, Standing, WINDOW_BYTES, frame};
+use crate::{Address, ConnectionId};
+
+/// With a beat and a round trip across the globe, a move takes under 2 s. It doubles once both gateways have
+/// failed in a row, since the client's own line is then the likely cause.
+const PATIENCE: Duration = Duration::from_millis(800);
+const MOST_DOUBLINGS: u32 = 4;
+/// Ten beats, or the time for a dial.
+const LONGEST_SILENCE: Duration = Duration::from_secs(4);
+/// A dial that takes longer is joined by another.
+const DIAL_HEAD_START: Duration = Duration::from_millis(400);
+const MAX_CONNECTIONS: usize = 6;
+/// A client stops looking for a nearer gateway once its round trip is this short, as it is within a region.
+const NEAR: Duration = Duration::from_millis(60);
+/// Until then it tries another this often: so many at the first pace, and the rest at the second. A near one
+/// has answered by the next try, and so many find a region with 7% of the gateways nine times in ten (journal 1481).
+const SCOUTING: (u32, Duration, Duration) =
+    (32, Duration::from_millis(200), Duration::from_secs(60));
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+
+pub(super) struct Connection {
+    pub id: ConnectionId,
+    pub address: Address,
+    pub frames: Frames,
+    pub heard: Time,
+    pub received: u64,
+    /// When the client said hello, and how long the answer took.
+    pub greeted: Option<Time>,
+    pub round_trip: Duration,
+    pub standing: Standing,
+    /// It is ready once it has named one.
+    pub head: Option<Round>,
+    pub last_proof: Option<Arc<Sum>>,
+    pub asked: Vec<Object>,
+    /// The reader's course when this gateway was told to follow.
+    pub follows: Option<u64>,
+    dialled: Time,
+    acked: (u64, Time),
+    strikes: u32,
+}
+
+/// What a client needs of its gateway.
+#[derive(Default)]
+pub(super) struct Needs {
+    pub objects: Vec<Object>,
+    /// How to ask for the stream from where it has got to.
+    pub follow: Option<Request>,
+    /// This changes whenever the stream must be asked for anew.
+    pub course: u64,
+    /// The last round that is proved.
+    pub head: Round,
+    /// The last round that it has been sent, if only a later head can prove that.
+    pub unproved: Round,
+    /// It can hand out nothing until it gets something other than new rounds.
+    pub is_waiting: bool,
+    /// It has yet to check what it has been sent, and has no room for more.
+    pub has_work: bool,
+    pub is_full: bool,
+}
+
+/// A wait for the serving gateway.
+struct Watch {
+    since: Time,
+    head: Round,
+    goal: Round,
+}
+
+pub(super) struct Connections {
+    pub directory: Directory,
+    all: Vec<Connection>,
+    serving: Option<ConnectionId>,
+    watch: Option<Watch>,
+    /// How often the two have changed places since a wait last ended well.
+    swaps: u32,
+    dials: u64,
+    /// How many gateways it has tried for being nearer, and when it may try the next.
+    scouts: (u32, Time),
+    pub moves: u64,
+    pub last_fault: Option<(Address, Fault)>,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Connections {
+    pub fn new(directory: Directory) -> Self {
+        let (all, serving, watch, swaps, dials, scouts, moves, last_fault, outputs) =
+            Default::default();
+        Self { directory, all, serving, watch, swaps, dials, scouts, moves, last_fault, outputs }
+    }
+
+    pub fn get(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.all.iter_mut().find(|it| it.id == id)
+    }
+
+    pub fn ready(&self) -> impl Iterator<Item = &Connection> + Clone {
+        self.all.iter().filter(|it| it.head.is_some())
+    }
+
+    pub fn server(&self) -> Option<&Connection> {
+        self.all.iter().find(|it| Some(it.id) == self.serving)
+    }
+
+    pub fn standby(&self) -> Option<&Connection> {
+        self.ready().filter(|it| Some(it.id) != self.serving).max_by_key(|it| it.head)
+    }
+
+    pub fn send(&mut self, id: ConnectionId, request: &Request) {
+        self.outputs.push_back(Output::Send(id, frame(request)));
+    }
+
+    fn close(&mut self, id: ConnectionId) -> Option<Address> {
+        let index = self.all.iter().position(|it| it.id == id)?;
+        self.outputs.push_back(Output::Close(id));
+        if self.serving.take_if(|it| *it == id).is_some() {
+            (self.watch, self.moves) = (None, self.moves + 1);
+        }
+        Some(self.all.remove(index).address)
+    }
+
+    pub fn close_all(&mut self) {
+        self.outputs.extend(self.all.drain(..).map(|it| Output::Close(it.id)));
+    }
+
+    pub fn leave(&mut self, now: Time, id: ConnectionId, fault: Fault) {
+        if let Some(address) = self.close(id) {
+            self.directory.blame(now, &address, fault);
+            self.last_fault = Some((address, fault));
+        }
+    }
+
+    /// The client itself has not run for a while, which is no gateway's fault.
+    pub fn forgive(&mut self, now: Time) {
+        self.all.iter_mut().for_each(|it| it.heard = now);
+        self.watch = None;
+    }
+
+    /// Drops the silent and the stale, and dials until two are ready.
+    pub fn keep_up(&mut self, now: Time, head: Round) {
+        let faults = Vec::from_iter(self.all.iter().filter_map(|it| match it.head {
+            _ if now.since(it.heard) > LONGEST_SILENCE => Some((it.id, Fault::Unreachable)),
+            None if now.since(it.dialled) > 2 * LONGEST_SILENCE => Some((it.id, Fault::Stalled)),
+            // A gateway that had no client of topics needs a moment to get signed heads.
+            _ if now.since(it.dialled) < LONGEST_SILENCE => None,
+            Some(its) if its + 4 * WINDOW < head && Some(it.id) != self.serving => {
+                Some((it.id, Fault::Stalled))
+            }
+            _ => None,
+        }));
+        faults.into_iter().for_each(|(id, fault)| self.leave(now, id, fault));
+        while self.ready().count() > 2 {
+            let others = self.ready().filter(|it| Some(it.id) != self.serving);
+            let spare = others.max_by_key(|it| (it.strikes, it.round_trip)).map(|it| it.id);
+            spare.and_then(|id| self.close(id));
+        }
+        let counts =
+            |it: &&Connection| it.head.is_some() || now.since(it.dialled) < DIAL_HEAD_START;
+        while self.all.iter().filter(counts).count() < 2
+            && self.all.len() < MAX_CONNECTIONS
+            && let Some(address) =
+                self.directory.pick(now, |address| self.all.iter().any(|it| it.address == *address))
+        {
+            self.dial(now, address);
+        }
+        self.serving = self.serving.or(self.standby().map(|it| it.id));
+    }
+
+    /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
+    pub fn draw_nearer(&mut self, now: Time, head: Round) {
+        let Some(far) = self.server().map(|it| it.round_trip).filter(|&it| it > NEAR) else {
+            return;
+        };
+        let is_better = |it: &&Connection| {
+            it.round_trip < far * 2 / 3
+                && it.head >= Some(head - QUIET_BATCH)
+                && it.strikes == 0
+                && self.directory.is_blameless(&it.address)
+        };
+        if let Some(id) = self.standby().filter(is_better).map(|it| it.id) {
+            self.move_to(id);
+        } else if now >= self.scouts.1
+            && self.all.len() < MAX_CONNECTIONS
+            && let Some(address) = self.directory.pick_untried()
+        {
+            let count = self.scouts.0 + 1;
+            self.scouts = (count, now + if count < SCOUTING.0 { SCOUTING.1 } else { SCOUTING.2 });
+            self.dial(now, address);
+        }
+    }
+
+    /// Returns the gateway that has served it so far.
+    fn move_to(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let old = self.serving.replace(id)?;
+        self.moves += 1;
+        self.send(old, &Request::StandBy);
+        let old = self.get(old)?;
+        old.follows = None;
+        Some(old)
+    }
+
+    fn dial(&mut self, now: Time, address: Address) {
+        self.dials += 1;
+        self.directory.note_dial(&address);
+        let id = ConnectionId(self.dials);
+        self.outputs.push_back(Output::Dial(id, address.clone()));
+        self.all.push(Connection {
+            id,
+            address,
+            frames: Frames::default(),
+            heard: now,
+            received: 0,
+            greeted: None,
+            round_trip: Duration::ZERO,
+            standing: Standing::default(),
+            head: None,
+            last_proof: None,
+            asked: Vec::new(),
+            follows: None,
+            dialled: now,
+            acked: (0, now),
+            strikes: 0,
+        });
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE * (1 << (self.swaps / 2).min(MOST_DOUBLINGS))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.watch.as_ref().map(|it| it.since + self.patience())
+    }
+
+    /// Applies the module's rule.
+    pub fn watch(&mut self, now: Time, needs: &Needs, round: Duration) {
+        let goal = self.ready().filter_map(|it| it.head).max().unwrap_or_default();
+        let reached = needs.head.max(needs.unproved.min(goal));
+        let has_reached = |goal| needs.head >= goal && !needs.is_waiting;
+        if self.watch.take_if(|it| has_reached(it.goal)).is_some() {
+            self.note_progress();
+        }
+        if self.deadline().is_some_and(|it| now >= it)
+            && let Some(Watch { since, head, .. }) = self.watch.take()
+        {
+            let passed = now.since(since).div_duration_f64(round);
+            if !needs.has_work && (reached.since(head) as f64) < 1.5 * passed {
+                self.swap(now);
+            }
+        }
+        if !has_reached(goal) && self.serving.is_some() {
+            self.watch.get_or_insert(Watch { since: now, head: reached, goal });
+        }
+    }
+
+    /// The serving gateway has given what was waited for.
+    pub fn note_progress(&mut self) {
+        (self.watch, self.swaps) = (None, 0);
+        self.serving.and_then(|id| self.get(id)).into_iter().for_each(|it| it.strikes = 0);
+    }
+
+    fn swap(&mut self, now: Time) {
+        let Some((new, claim)) = self.standby().map(|it| (it.id, it.head)) else { return };
+        self.swaps += 1;
+        let Some(server) = self.move_to(new) else { return };
+        let old = server.id;
+        // One that claims more than the other has failed by its own word. One that is in the middle of a message
+        // may only have a slow client.
+        let is_boaster = server.head > claim && server.frames.is_empty();
+        server.strikes += if is_boaster { 3 } else { 1 };
+        if server.strikes >= 3 {
+            self.swaps -= u32::from(is_boaster);
+            self.leave(now, old, Fault::Stalled);
+        }
+    }
+
+    /// Asks the serving gateway for whatever it has not been asked yet, and acknowledges what has come.
+    pub fn ask(&mut self, now: Time, needs: Needs) {
+        let mut requests = Vec::new();
+        for it in self.all.iter_mut().filter(|it| it.head.is_some()) {
+            let bytes = if needs.is_full { it.acked.0 } else { it.received };
+            if bytes >= it.acked.0 + WINDOW_BYTES / 8 || now.since(it.acked.1) >= KEEP_ALIVE {
+                it.acked = (bytes, now);
+                requests.push((it.id, Request::Ack(bytes)));
+            }
+        }
+        if let Some(server) = self.serving.and_then(|id| self.get(id)) {
+            for object in needs.objects {
+                if server.asked.len() < MAX_FETCHES && !server.asked.contains(&object) {
+                    server.asked.push(object);
+                    requests.push((server.id, Request::Fetch(object)));
+                }
+            }
+            if let Some(follow) = needs.follow
+                && server.follows.replace(needs.course) != Some(needs.course)
+            {
+                requests.push((server.id, follow));
+            }
+        }
+        requests.iter().for_each(|(id, request)| self.send(*id, request));
+    }
+}

@@ -1,0 +1,57 @@
+//! Fetching a checkpoint or a snapshot by its hash. Each part is checked by itself, so any gateway can give any.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use murmuration_chain::types::snapshot::PIECE_BYTES;
+use murmuration_chain::types::{Hash, Malformed};
+
+pub(super) struct Download {
+    /// Each part's hash, and the part once it has come. The outline is first, and brings the rest.
+    parts: Vec<(Hash, Option<Bytes>)>,
+}
+
+impl Download {
+    pub fn new(hash: Hash) -> Self {
+        Self { parts: vec![(hash, None)] }
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = u16> {
+        (0..=u16::MAX).zip(&self.parts).filter(|(_, it)| it.1.is_none()).map(|(part, _)| part)
+    }
+
+    /// Returns whether the part is new.
+    pub fn take(&mut self, part: u16, bytes: Bytes) -> Result<bool, Malformed> {
+        let Some((hash, place @ None)) = self.parts.get_mut(usize::from(part)) else {
+            return Ok(false);
+        };
+        if blake3::hash(&bytes) != *hash {
+            return Err(Malformed);
+        }
+        *place = Some(bytes.clone());
+        if part == 0 {
+            self.parts.extend(bytes.as_chunks().0.iter().map(|&hash| (hash, None)));
+        }
+        Ok(true)
+    }
+
+    /// Some of its bytes, or else the parts that those need.
+    pub fn read(&self, range: Range<usize>) -> Result<Bytes, Vec<u16>> {
+        let (mut bytes, mut missing) = (Vec::new(), Vec::new());
+        for piece in range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) {
+            let start = piece * PIECE_BYTES;
+            match self.parts.get(piece + 1).and_then(|it| it.1.as_ref()) {
+                Some(it) => bytes.extend(
+                    it.iter().take(range.end - start).skip(range.start.saturating_sub(start)),
+                ),
+                None => missing.push(piece as u16 + 1),
+            }
+        }
+        if missing.is_empty() { Ok(bytes.into()) } else { Err(missing) }
+    }
+
+    pub fn whole(&self) -> Option<Bytes> {
+        let parts: Option<Vec<&[u8]>> = self.parts.iter().map(|it| it.1.as_deref()).collect();
+        Some(parts?[1..].concat().into())
+    }
+}

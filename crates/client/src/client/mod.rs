@@ -1,0 +1,412 @@
+//! The client's state machine: it routes what gateways send to its parts, and asks for what those need.
+
+mod connections;
+mod cursor;
+mod directory;
+mod download;
+mod follower;
+mod inbox;
+mod interface;
+mod outbox;
+mod reader;
+mod topics;
+mod trust;
+mod whole;
+
+use std::time::Duration;
+
+use murmuration_chain::client_event::scope;
+use murmuration_chain::descent::Pin;
+use murmuration_chain::memo::Shared;
+use murmuration_chain::params::{QUIET_BATCH, WINDOW};
+use murmuration_chain::topics::Topics;
+use murmuration_chain::types::codec::{pack, prefix};
+use murmuration_chain::types::{
+    Identity, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES, Malformed, Offer, Phase, Post, Refused, Round,
+    Ticket, Time,
+};
+
+use self::connections::{Connections, Needs};
+use self::directory::Directory;
+pub use self::directory::Fault;
+use self::inbox::Inbox;
+pub use self::interface::{Config, Ended, Item, NotTaken, Output, Reading, Receipt, Start, Status};
+use self::outbox::Outbox;
+use self::reader::{Hands, Reader, Trouble};
+use self::topics::SomeTopics;
+use self::trust::Trust;
+use self::whole::Whole;
+use crate::wire::{Hello, MAX_REPLY_BYTES, Reply, Request, Standing, VERSION};
+use crate::{ConnectionId, Link};
+
+/// It looks at its connections this often. If it is woken much later, it takes itself to have been paused.
+const TICK: Duration = Duration::from_millis(200);
+/// A world that has sealed nothing for a quiet batch and this long may be holding, or its gateways may both lie.
+const STANDSTILL: Duration = Duration::from_millis(1500);
+const GATEWAYS_IN_A_LINK: usize = 8;
+
+/// One client of a world.
+///
+/// **The one rule:** after any call that takes the time, call [`poll_output`](Self::poll_output) until it returns
+/// `None`, then arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
+/// Hand over all bytes that have come before that call, since a long run of rounds is checked much faster.
+pub struct Client {
+    link: Link,
+    identity: Identity,
+    now: Time,
+    wake_at: Time,
+    connections: Connections,
+    server: Option<ConnectionId>,
+    topics: Option<Topics>,
+    reader: Box<dyn Reader>,
+    hands: Hands,
+    phase: Phase,
+    /// Its head, since when it has had that, and when it last looked for another standby because of that.
+    progress: (Round, Time, Time),
+    ended: Option<Ended>,
+}
+
+impl Client {
+    /// A client that will dial at its first timeout.
+    pub fn new(config: Config, seed: [u8; 32], now: Time) -> Self {
+        Self::with_shared(config, seed, now, Shared::default())
+    }
+
+    /// The same with the simulator's memo and signatures.
+    #[doc(hidden)]
+    pub fn with_shared(config: Config, seed: [u8; 32], now: Time, shared: Shared) -> Self {
+        let Config { link, identity, start, topics } = config;
+        let (scope, secret) = (
+            scope(&link.world.id(), link.founding),
+            blake3::derive_key("murmuration fresh keys", &seed),
+        );
+        let outbox = Outbox::new(identity.clone(), scope, secret);
+        let hands =
+            Hands { trust: Trust::new(&link, shared.scheme), inbox: Inbox::default(), outbox };
+        let reader: Box<dyn Reader> = match topics.clone() {
+            Some(topics) => Box::new(SomeTopics::new(topics, start, link.world.round_ms)),
+            None => Box::new(Whole::new(start, shared, link.world.round_ms)),
+        };
+        let directory = Directory::new(&link.gateways, u64::from_le_bytes(prefix(&seed)));
+        Self {
+            identity,
+            now,
+            wake_at: now,
+            connections: Connections::new(directory),
+            server: None,
+            topics,
+            reader,
+            hands,
+            phase: Phase::Joining,
+            progress: (Round(0), now, now),
+            ended: None,
+            link,
+        }
+    }
+
+    /// Reads from another start. Items that were not read yet are dropped.
+    pub fn restart(&mut self, now: Time, start: Start) {
+        self.hands.inbox = Inbox::default();
+        self.ended.take_if(|it| matches!(it, Ended::GivenUp(_)));
+        self.reader.restart(start);
+        self.hands.trust.renew();
+        self.wake(now);
+    }
+
+    /// Publishes an event under its own key, after those of earlier calls. The ticket comes back in one
+    /// [`Output::Accepted`], [`Output::Refused`] or [`Output::Unknown`]. A call waits while the client is not live.
+    ///
+    /// Calls with the same idempotency key make one event. For calls from another run, that holds for ten minutes, or
+    /// until all clients together have used 65,536 more keys.
+    pub fn publish(
+        &mut self,
+        now: Time,
+        post: Post,
+        idempotency_key: Option<&[u8]>,
+    ) -> Result<Ticket, NotTaken> {
+        self.wake(now);
+        if post.payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(Refused::TooLarge.into());
+        } else if self.ended.is_some() {
+            return Err(Refused::NotLive(Phase::Stopped).into());
+        } else if self
+            .topics
+            .as_ref()
+            .is_some_and(|own| !post.topic.iter().any(|it| own.contains(it)))
+        {
+            return Err(NotTaken::OtherTopic);
+        }
+        Ok(self.hands.outbox.call(now, post, idempotency_key)?)
+    }
+
+    /// Takes the next bytes of a connection, cut anywhere.
+    pub fn handle_bytes(&mut self, now: Time, id: ConnectionId, bytes: &[u8]) {
+        self.wake(now);
+        let Some(connection) = self.connections.get(id) else { return };
+        (connection.heard, connection.received) = (now, connection.received + bytes.len() as u64);
+        connection.frames.push(bytes);
+        while let Some(connection) = self.connections.get(id)
+            && let Some(reply) = connection.frames.pop(MAX_REPLY_BYTES).transpose()
+        {
+            let outcome = reply.map_err(Trouble::from).and_then(|it| self.on_reply(id, it));
+            self.deal_with(Some(id), outcome);
+        }
+    }
+
+    /// Says that a connection has ended, or that its dial has failed.
+    pub fn handle_closed(&mut self, now: Time, id: ConnectionId) {
+        self.wake(now);
+        self.connections.leave(now, id, Fault::Unreachable);
+    }
+
+    /// Checks some of what has come, and does what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.wake(now);
+        if self.ended.is_some() {
+            return;
+        }
+        let outcome = self.reader.work(&mut self.hands);
+        self.deal_with(self.server, outcome);
+        let outcome = self.choose();
+        self.deal_with(self.server, outcome);
+        if self.ended.is_some() {
+            return;
+        }
+        let mut needs = self.reader.needs();
+        needs.objects.splice(..0, self.hands.trust.needs());
+        self.connections.keep_up(now, needs.head);
+        self.connections.watch(now, &needs, self.link.world.round());
+        self.review_phase(&needs);
+        if self.phase == Phase::Live {
+            self.connections.draw_nearer(now, needs.head);
+        }
+        let history = self.reader.ledger().map_or(self.hands.trust.history(), |it| it.history());
+        let history = (self.phase == Phase::Live).then_some(history);
+        self.hands.outbox.work(now, history, self.reader.ledger(), &mut self.connections);
+        let has_moved = self.connections.server().map(|it| it.id) != self.server;
+        let next = if needs.has_work || has_moved { now } else { now + TICK };
+        self.wake_at = self.connections.deadline().map_or(next, |it| it.min(next));
+        self.connections.ask(now, needs);
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.connections.outputs.pop_front()
+    }
+
+    /// The next thing for the game, if there is one. Call it at any pace.
+    pub fn read(&mut self, now: Time) -> Option<Reading> {
+        match self.hands.inbox.pop() {
+            Ok(reading) => return Some(reading),
+            Err(Some(place)) if self.ended.is_none() => self.restart(now, Start::After(place)),
+            Err(_) => {}
+        }
+        None
+    }
+
+    /// When to call [`handle_timeout`](Self::handle_timeout), unless the client has ended.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.ended.is_none().then_some(self.wake_at)
+    }
+
+    /// Its account of itself.
+    pub fn status(&self) -> Status {
+        let gateway = self.connections.server().map(|it| it.address.clone());
+        let reason = match (&self.ended, self.phase, &self.connections.last_fault) {
+            (Some(ended), ..) => ended.to_string(),
+            (_, Phase::Live, _) => "this client is up to date".into(),
+            (_, _, Some((address, fault))) if gateway.is_none() => {
+                format!("no gateway serves this client. As for {address}, {fault}")
+            }
+            (_, Phase::Holding, _) => {
+                "its gateways have no new rounds, so the world may be holding".into()
+            }
+            (_, Phase::CatchingUp, _) => "this client is checking the rounds that it lacks".into(),
+            _ => "this client is looking for a gateway and a checkpoint".into(),
+        };
+        let (place, time) = self.reader.cursor().map(|it| (it.place, it.time)).unwrap_or_default();
+        let (round, moves) = (self.progress.0, self.connections.moves);
+        let last_fault = self.connections.last_fault.clone();
+        Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
+    }
+
+    /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
+    pub fn sealed_snapshots(&self) -> &[Offer] {
+        self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)
+    }
+
+    /// Its link, brought up to date. One that is saved for the next start has fewer handovers to follow.
+    pub fn link(&self) -> Link {
+        let mut gateways = Vec::from_iter(self.connections.ready().map(|it| it.address.clone()));
+        for address in self.link.gateways.iter().chain(self.connections.directory.hopeful()) {
+            if gateways.len() < GATEWAYS_IN_A_LINK && !gateways.contains(address) {
+                gateways.push(address.clone());
+            }
+        }
+        let mark = if let Pin::Trustees(mark) = self.hands.trust.pin { Some(mark) } else { None };
+        Link {
+            gateways,
+            mark,
+            checkpoint: self.hands.trust.checkpoints.last().copied(),
+            ..self.link.clone()
+        }
+    }
+
+    fn wake(&mut self, now: Time) {
+        if now.since(self.now) > 3 * TICK {
+            self.connections.forgive(now);
+        }
+        (self.now, self.wake_at) = (now, now);
+    }
+
+    fn deal_with(&mut self, at_hand: Option<ConnectionId>, outcome: Result<(), Trouble>) {
+        match (outcome, at_hand) {
+            (Ok(()), _) | (Err(Trouble::Gateway(_)), None) => {}
+            (Err(Trouble::Gateway(fault)), Some(id)) => {
+                if fault == Fault::Lacks {
+                    self.hands.trust.renew();
+                }
+                self.connections.leave(self.now, id, fault);
+            }
+            (Err(Trouble::Liar(id)), _) => self.connections.leave(self.now, id, Fault::Lied),
+            (Err(Trouble::End(ended)), _) => {
+                self.hands.outbox.give_up(Refused::NotLive(Phase::Stopped));
+                self.hands.outbox.flush(&mut self.connections);
+                self.connections.close_all();
+                self.connections.outputs.push_back(Output::Ended(ended));
+                (self.ended, self.phase) = (Some(ended), Phase::Stopped);
+            }
+        }
+    }
+
+    fn choose(&mut self) -> Result<(), Trouble> {
+        let server = self.connections.server();
+        let has_moved = std::mem::replace(&mut self.server, server.map(|it| it.id)) != self.server;
+        let Some(server) = server else {
+            let verdict = self.connections.directory.verdict().filter(|_| self.ended.is_none());
+            return verdict.map_or(Ok(()), |it| Err(Ended::TurnedAway(it).into()));
+        };
+        if has_moved {
+            self.reader.on_move(&server.standing);
+            self.hands.outbox.on_move();
+        }
+        if self.hands.trust.needs().is_some() {
+            return Ok(());
+        } else if !self.hands.trust.knows_its_history() {
+            return Err(Fault::Lacks.into());
+        }
+        self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
+        let is_last_hope = self.connections.directory.is_last_hope(&server.address);
+        self.reader.choose(&self.hands.trust, &server.standing, is_last_hope)
+    }
+
+    fn on_reply(&mut self, id: ConnectionId, mut reply: Reply) -> Result<(), Trouble> {
+        let is_server = self.connections.server().is_some_and(|it| it.id == id);
+        let connection = self.connections.get(id).expect("the caller has found it");
+        match &mut reply {
+            Reply::Challenge(VERSION, challenge) if connection.greeted.is_none() => {
+                connection.greeted = Some(self.now);
+                let hello = Hello::new(&self.link.pass, &self.identity, challenge);
+                self.connections.send(id, &Request::Hello(Box::new(hello), self.topics.clone()));
+            }
+            Reply::Challenge(VERSION, _) => return Err(Malformed.into()),
+            Reply::Challenge(version, _) => return Err(Fault::OtherVersion(*version).into()),
+            Reply::Refused(why) => return Err(Fault::Refused(*why).into()),
+            Reply::NotCarried(key, why) => {
+                self.hands.outbox.on_not_carried(self.now, id, *key, *why)
+            }
+            Reply::Head(round) => {
+                if connection.head.replace(*round).is_none() {
+                    connection.round_trip = self.now.since(connection.greeted.ok_or(Malformed)?);
+                }
+            }
+            Reply::Standing(standing) => self.on_standing(id, std::mem::take(standing))?,
+            Reply::Round(round) => {
+                if round.proof.as_ref().is_some_and(|it| pack(it).len() > MAX_DATAGRAM_BYTES) {
+                    return Err(Malformed.into());
+                }
+                connection.last_proof = round.proof.take().or(connection.last_proof.take());
+                round.proof.clone_from(&connection.last_proof);
+                self.reader.take(&mut self.hands, id, reply)?;
+            }
+            Reply::Object(object, _) if !connection.asked.contains(object) => {}
+            Reply::Object(object, bytes) => {
+                connection.asked.retain(|it| it != object);
+                let is_progress = if self.hands.trust.needs() == Some(*object) {
+                    self.hands.trust.take(bytes.as_deref()).map(|()| true)?
+                } else {
+                    self.reader.take(&mut self.hands, id, reply)?
+                };
+                if is_progress && is_server {
+                    self.connections.note_progress();
+                }
+            }
+            Reply::Lacks(_) if !is_server => {}
+            _ => _ = self.reader.take(&mut self.hands, id, reply)?,
+        }
+        Ok(())
+    }
+
+    fn on_standing(&mut self, id: ConnectionId, mut standing: Standing) -> Result<(), Trouble> {
+        let (known, world) = (self.hands.trust.histories.clone(), &self.link.world);
+        for recovery in std::mem::take(&mut standing.recoveries) {
+            match self.hands.trust.histories.get(recovery.terms.history) {
+                None if !recovery.is_authentic(&world.id(), world.owner) => break,
+                _ => self.hands.trust.histories.insert(&recovery),
+            }
+        }
+        let connection = self.connections.get(id).expect("the caller has found it");
+        let (address, others) = (connection.address.clone(), std::mem::take(&mut standing.others));
+        connection.standing = standing;
+        self.connections.directory.refer(&address, &others);
+        if self.hands.trust.histories != known {
+            self.reader.on_recovery(&mut self.hands.trust);
+            self.reader.cursor().map(|it| it.survives(&self.hands.trust.histories)).transpose()?;
+        }
+        let latest = self.hands.trust.histories.latest();
+        let stale = Vec::from_iter(self.connections.ready().map(|it| it.id).chain([id]));
+        for id in stale {
+            if self.connections.get(id).is_some_and(|it| it.standing.history < latest) {
+                self.connections.leave(self.now, id, Fault::Stalled);
+            }
+        }
+        Ok(())
+    }
+
+    fn review_phase(&mut self, needs: &Needs) {
+        let (now, claim) = (self.now, self.connections.ready().filter_map(|it| it.head).min());
+        if self.progress.0 != needs.head || (needs.is_waiting && self.phase != Phase::Live) {
+            self.progress = (needs.head, now, now);
+        }
+        let standstill = self.link.world.round() * QUIET_BATCH as u32 + STANDSTILL;
+        let slack = if self.phase == Phase::Live { 2 * WINDOW } else { 0 };
+        let own_claim = self.connections.server().and_then(|it| it.head);
+        let claim = if self.phase == Phase::Live { claim } else { own_claim };
+        let phase = match claim {
+            _ if needs.is_waiting && needs.head == Round(0) => Phase::Joining,
+            _ if now.since(self.progress.1) > standstill => Phase::Holding,
+            None => self.phase,
+            Some(claim) if (needs.is_waiting && slack == 0) || needs.head + slack < claim => {
+                Phase::CatchingUp
+            }
+            Some(_) => Phase::Live,
+        };
+        if let Some(server) =
+            self.connections.server().filter(|_| phase == Phase::Live && self.progress.1 == now)
+        {
+            let address = server.address.clone();
+            self.connections.directory.praise(&address);
+        }
+        // Both gateways may be cut off, or in league.
+        if now.since(self.progress.2) > standstill
+            && let Some(standby) =
+                self.connections.standby().filter(|it| it.head <= Some(needs.head))
+        {
+            self.connections.leave(now, standby.id, Fault::Stalled);
+            self.progress.2 = now;
+        }
+        if std::mem::replace(&mut self.phase, phase) != phase {
+            self.connections.outputs.push_back(Output::Phase(phase));
+        }
+    }
+}

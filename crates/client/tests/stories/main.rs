@@ -1,0 +1,11 @@
+//! Clients and gateways on real peers, in virtual time.
+
+mod crowds;
+mod doubles;
+mod hostile;
+mod known_issues;
+mod publishing;
+mod reading;
+mod recoveries;
+mod topics;
+mod town;

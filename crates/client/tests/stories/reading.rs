@@ -1,0 +1,170 @@
+use bytes::Bytes;
+use murmuration_chain::recovery::OwnerCommand;
+use murmuration_chain::types::*;
+use murmuration_client::wire::{Refusal, Reply};
+use murmuration_client::{Bookmark, Config, Delivery, Ended, Fault, Pass, Start};
+
+use crate::town::{Town, owner};
+
+#[test]
+fn a_client_with_an_old_link_sees_the_members_events_at_their_positions() {
+    let mut town = Town::of(1);
+    let old = town.config(Start::After(Bookmark::default()));
+    (0..3).for_each(|_| town.add_member());
+    town.chatter(40.0, 8000);
+    assert_ne!(town.link(0).mark, old.link.mark);
+    let (all, recent) = (town.join(old.clone()), town.join(Config { start: Start::Recent, ..old }));
+    town.chatter(10.0, 10);
+    town.run(2.0);
+    let (world, late) = (&town.houses[0].events, town.players[recent].events());
+    assert_eq!(town.players[all].events(), *world);
+    assert!((100..400).contains(&late.len()) && world.ends_with(&late), "{}", late.len());
+    assert!(
+        town.players
+            .iter()
+            .all(|it| it.gaps().is_empty() && it.client.status().phase == Phase::Live)
+    );
+}
+
+#[test]
+fn a_client_that_is_far_behind_needs_only_late_proofs() {
+    let mut town = Town::of(1);
+    town.houses[0].budget = 100 << 20;
+    town.chatter(60.0, 10);
+    town.houses[0].lie = Some(Box::new(|mut reply| {
+        if let Reply::Round(it) = &mut reply {
+            it.proof.take_if(|_| it.round < Round(600));
+        }
+        Some(reply)
+    }));
+    let player = town.join_from_the_beginning();
+    town.run(2.0);
+    assert_eq!(town.players[player].events(), town.houses[0].events);
+}
+
+#[test]
+fn late_proofs_cover_no_round_that_was_emptied() {
+    let mut town = Town::of(1);
+    town.houses[0].budget = 100 << 20;
+    town.chatter(60.0, 10);
+    town.houses[0].lie = Some(Box::new(|mut reply| {
+        if let Reply::Round(it) = &mut reply
+            && it.round == Round(300)
+        {
+            it.parcels.clear();
+        }
+        Some(reply)
+    }));
+    let player = town.join_from_the_beginning();
+    town.run(2.0);
+    let status = town.players[player].client.status();
+    assert_eq!((status.round, status.last_fault.unwrap().1), (Round(299), Fault::Lied));
+}
+
+#[test]
+fn a_game_that_stops_reading_holds_nothing_up_and_then_misses_nothing() {
+    let mut town = Town::of(1);
+    town.houses[0].budget = 100 << 20;
+    let player = town.join_from_the_beginning();
+    town.players[player].reads = false;
+    town.chatter(220.0, 16_000);
+    assert!(town.players[player].client.status().place.position > Position(2190));
+    town.players[player].reads = true;
+    town.run(0.01);
+    assert!(town.players[player].events().len() < 2190);
+    town.run(5.0);
+    assert!(town.players[player].events() == town.houses[0].events);
+}
+
+#[test]
+fn a_client_goes_on_from_any_place_and_refuses_one_of_other_events() {
+    let mut town = Town::of(2);
+    let first = town.join_from_the_beginning();
+    town.chatter(30.0, 8000);
+    town.run(5.0);
+    let items =
+        town.players[first].items.iter().filter(|it| matches!(it.1.delivery, Delivery::Event(_)));
+    let places = Vec::from_iter(items.map(|it| it.1.place));
+    let edge = town.houses[0].peer.status(town.now).checkpoint.unwrap().position.0 as usize;
+    for count in [1, edge - 1, edge, edge + 1, 300] {
+        let place = places[count - 1];
+        let other = Bookmark { checksum: place.checksum.map(|it| it ^ 2), ..place };
+        let [good, bad] = [place, other].map(|it| town.join(town.config(Start::After(it))));
+        town.run(8.0);
+        assert_eq!(town.players[good].events(), town.houses[0].events[count..], "{count}");
+        assert_eq!(town.players[good].ended, None);
+        assert_eq!(town.players[bad].ended, Some(Ended::GivenUp(Position(0))), "{count}");
+        assert!(town.players[bad].items.is_empty());
+    }
+}
+
+#[test]
+fn history_is_lost_only_if_no_gateway_has_it_and_then_as_one_gap() {
+    let mut town = Town::of(3);
+    town.chatter(20.0, 8000);
+    town.run(8.0);
+    let checkpoint = town.houses[0].peer.status(town.now).checkpoint.unwrap();
+    (town.houses[0].oldest, town.houses[1].oldest) = (checkpoint.round, checkpoint.round);
+    town.run(1.0);
+    let lucky = town.join_from_the_beginning();
+    town.run(8.0);
+    assert_eq!(town.players[lucky].events(), town.houses[0].events);
+
+    town.houses[2].oldest = checkpoint.round;
+    town.run(1.0);
+    let late = town.join_from_the_beginning();
+    town.run(8.0);
+    assert_eq!(
+        town.players[late].gaps(),
+        [Gap::Lost { after: Position(0), through: checkpoint.position }]
+    );
+    assert_eq!(
+        town.players[late].events(),
+        town.houses[0].events[checkpoint.position.0 as usize..]
+    );
+}
+
+#[test]
+fn a_client_starts_from_a_sealed_snapshot_and_never_from_a_gateways_own() {
+    let mut town = Town::of(3);
+    town.chatter(3.0, 10);
+    let snapshot =
+        |byte| Snapshot { position: Position(20), bytes: Bytes::from(vec![byte; 200_000]) };
+    for house in &mut town.houses {
+        house.peer.offer_snapshots(vec![Manifest::of(&snapshot(1)).unwrap()]);
+        house.snapshot = Some(snapshot(1));
+    }
+    town.chatter(10.0, 10);
+    let forged = Manifest::of(&snapshot(2)).unwrap().offer();
+    town.houses[0].snapshot = Some(snapshot(2));
+    town.houses[0].lie = Some(Box::new(move |mut reply| {
+        if let Reply::Standing(it) = &mut reply {
+            it.snapshot = Some(forged);
+        }
+        Some(reply)
+    }));
+    let player = town.join(town.config(Start::Snapshot(Position(0))));
+    town.run(6.0);
+    let (place, bytes) = town.players[player].snapshot.clone().unwrap();
+    assert_eq!((place.position, bytes), (Position(20), snapshot(1).bytes));
+    assert_eq!(town.players[player].events(), town.houses[0].events[20..]);
+}
+
+#[test]
+fn a_link_of_another_world_and_a_ban_end_a_client_with_the_reason() {
+    let mut town = Town::of(2);
+    let (mut stranger, banned) = (town.config(Start::Recent), town.config(Start::Recent));
+    stranger.link.pass = Pass::of(&[2; 32]);
+    let ban = Revocation::sign(&town.world, &owner(), banned.identity.id(), Date(1));
+    let [stranger, banned] = [stranger, banned].map(|it| town.join(it));
+    town.run(2.0);
+    let turned_away = |why| Some(Ended::TurnedAway(Fault::Refused(why)));
+    assert_eq!(town.players[stranger].ended, turned_away(Refusal::OtherWorld));
+    assert_eq!(town.players[banned].client.status().phase, Phase::Live);
+    town.houses[0].peer.enact(town.now, &OwnerCommand::Revoke(ban)).unwrap();
+    town.run(4.0);
+    assert_eq!(
+        town.players[banned].ended,
+        turned_away(Refusal::Barred(murmuration_core::Barred::Revoked))
+    );
+}

@@ -1,0 +1,105 @@
+use std::time::Duration;
+
+use murmuration_chain::topics::Sections;
+use murmuration_chain::types::codec::{pack, unpack};
+use murmuration_chain::types::*;
+use murmuration_client::wire::Reply;
+use murmuration_client::{Bookmark, Delivery, Item, Start};
+
+use crate::town::{Lie, Player, Town, ore};
+
+fn items_of_ore(player: &Player) -> Vec<(Time, Item)> {
+    let is_ore =
+        |it: &&(Time, Item)| matches!(&it.1.delivery, Delivery::Event(it) if it.topic == ore());
+    player.items.iter().filter(is_ore).cloned().collect()
+}
+
+#[test]
+fn a_client_of_one_topic_has_the_same_items_as_any_other_through_handovers_and_from_any_place() {
+    let mut town = Town::of(2);
+    let whole = town.join_from_the_beginning();
+    town.chatter(30.0, 8000);
+    town.run(40.0);
+    let middle = items_of_ore(&town.players[whole])[69].1.place;
+    let starts = [Start::After(Bookmark::default()), Start::After(middle), Start::Recent];
+    let players = starts.map(|it| town.join_for_ore(it));
+    town.run(5.0);
+    let mark = town.link(0).mark;
+    (0..2).for_each(|_| town.add_member());
+    town.chatter(30.0, 10);
+    town.run(1.0);
+    assert_ne!(town.link(0).mark, mark);
+    let items =
+        |it: usize| Vec::from_iter(items_of_ore(&town.players[it]).into_iter().map(|it| it.1));
+    for (player, skipped) in players.into_iter().zip([0, 70, 100]) {
+        assert_eq!(items(player).len(), 200 - skipped);
+        assert!(items(player) == items(whole)[skipped..] && town.players[player].gaps().is_empty());
+        assert_eq!(town.players[player].events().len(), 200 - skipped);
+    }
+}
+
+#[test]
+fn a_gateway_can_neither_withhold_nor_change_an_event_of_a_topic() {
+    let lies: [Option<Lie>; 5] = [
+        None,
+        Some(Box::new(|it| Some(it).filter(|it| !matches!(it, Reply::SignedHead(_))))),
+        Some(Box::new(|it| {
+            Some(it).filter(|it| !matches!(it, Reply::Slice(_, it) if it.has_events()))
+        })),
+        Some(Box::new(|it| match it {
+            Reply::Slice(after, it) if it.has_events() => {
+                Some(Reply::NoTopics(after, it.end.round))
+            }
+            other => Some(other),
+        })),
+        Some(Box::new(|it| {
+            let mut bytes = pack(&it);
+            let payload = bytes.windows(40).position(|it| it.iter().all(|&byte| byte == it[0]));
+            payload.into_iter().for_each(|at| bytes[at + 5] ^= 1);
+            unpack(&bytes).ok()
+        })),
+    ];
+    for (case, lie) in lies.into_iter().enumerate() {
+        let mut town = Town::of(4);
+        let player = town.join_for_ore(Start::Recent);
+        town.run(4.0);
+        town.chatter(3.0, 40);
+        town.run(0.3);
+        let server = town.server_of(player);
+        (town.houses[server].is_down, town.houses[server].lie) = (lie.is_none(), lie);
+        town.chatter(8.0, 40);
+        town.run(1.0);
+        assert_eq!(town.players[player].events(), town.events_of_ore(), "{case}");
+        // An event of the topic comes every 0.3 s, and the lie began 0.3 s after the last.
+        let pause =
+            items_of_ore(&town.players[player]).windows(2).map(|it| it[1].0.since(it[0].0)).max();
+        assert!(
+            pause < Some(Duration::from_millis(2600)) && town.server_of(player) != server,
+            "{case}: {pause:?}"
+        );
+    }
+}
+
+#[test]
+fn a_client_of_one_topic_fetches_only_its_part_of_a_snapshot() {
+    let mut town = Town::of(2);
+    town.chatter(3.0, 10);
+    let own = Sections {
+        topics: [(ore().unwrap(), vec![1; 100_000].into())].into(),
+        ..Sections::default()
+    };
+    let mut all = Sections { rest: vec![3; 1 << 20].into(), ..own.clone() };
+    all.topics.insert("gold".parse().unwrap(), vec![2; 1 << 20].into());
+    let snapshot = Snapshot { position: Position(21), bytes: all.join() };
+    for house in &mut town.houses {
+        house.peer.offer_snapshots(vec![Manifest::of(&snapshot).unwrap()]);
+        house.snapshot = Some(snapshot.clone());
+    }
+    town.chatter(10.0, 10);
+    let player = town.join_for_ore(Start::Snapshot(Position(0)));
+    town.run(6.0);
+    let (place, bytes) = town.players[player].snapshot.clone().unwrap();
+    assert!(place.position == Position(21) && Sections::split(&bytes) == own);
+    assert_eq!(town.players[player].events(), town.events_of_ore()[7..]);
+    assert!(town.houses.iter().map(|it| it.gateway.stats().bytes_sent).sum::<u64>() < 400_000);
+}

@@ -1,0 +1,72 @@
+//! How a hub learns from the votes that an attempt has failed, long before its seats would time out.
+//!
+//! As in Tendermint, a quorum's prevotes for several sets start a short timer. The hub's word only makes a seat
+//! sign a timeout, which binds it to nothing.
+
+use super::Exchange;
+use crate::chain::council::Council;
+use crate::chain::sum::Statement;
+use crate::council::tally::Tally;
+use crate::net::Net;
+use crate::types::{Round, Time};
+use crate::vote::{Attempt, Digest, Step};
+use crate::wire::Message;
+
+/// Prevotes count as split only once so many of the hubs that answer have sent some.
+const HEARD_PERCENT: usize = 75;
+
+impl Exchange {
+    /// Notes when an attempt's prevotes seem split: most hubs and a quorum of seats have spoken, for several sets.
+    /// The seats of a small council vote far apart in time, so there it must be certain that no set can win.
+    pub(super) fn look_for_split(&mut self, net: &Net, council: &Council, prevote: Statement) {
+        let key = (prevote.last_round(), prevote.attempt);
+        let is_rival =
+            |it: &Statement| (it.last_round(), it.attempt) == key && it.step == Step::Prevote;
+        let rivals = self.counts.iter().filter(|(it, _)| is_rival(it)).map(|(_, it)| &it.tally);
+        if rivals.clone().nth(1).is_some() && !self.splits.contains_key(&key) {
+            let (hubs, seats) = Tally::speakers(rivals.clone(), council);
+            let quorum = council.thresholds().quorum();
+            if !council.is_large() {
+                let unheard = council.len() - seats;
+                if rivals.clone().all(|it| it.seats(council) + unheard < quorum) {
+                    self.splits.insert(key, Some(net.now));
+                }
+            } else if hubs >= self.hubs.living(council) * HEARD_PERCENT / 100 && seats >= quorum {
+                let due = net.now + net.round + 2 * net.slack();
+                self.splits.insert(key, Some(due));
+                // The stragglers may yet make a quorum, and had better do so before the seats give up.
+                for (_, count) in self.counts.iter_mut().filter(|(it, _)| is_rival(it)) {
+                    count.send_at = count.send_at.and(Some(net.now));
+                }
+            }
+        }
+    }
+
+    /// A set that so many have prevoted in a round's first attempt that no other can win it.
+    pub fn front_runner(&self, council: &Council, round: Round) -> Option<Digest> {
+        let spare = council.len() - council.thresholds().quorum();
+        let mut prevotes = self
+            .counts
+            .iter()
+            .filter(|(it, _)| (it.last_round(), it.attempt, it.step) == (round, 0, Step::Prevote));
+        prevotes.find(|(_, it)| it.tally.seats(council) > spare).map(|(it, _)| it.digest)
+    }
+
+    /// Notes that the first attempt at a round is hopeless, since its draft names a parcel that nobody has.
+    pub fn give_up_draft(&mut self, now: Time, round: Round) {
+        self.splits.insert((round, 0), Some(now));
+    }
+
+    /// The attempts that have seemed split for so long that the last votes must have come. It tells its clients.
+    /// The sums are unchecked, but the worst that comes of false ones is a timeout.
+    pub fn take_splits(&mut self, now: Time) -> Vec<(Round, Attempt)> {
+        let is_due =
+            |(&key, due): (_, &mut Option<Time>)| due.take_if(|it| *it <= now).map(|_| key);
+        let splits = Vec::from_iter(self.splits.iter_mut().filter_map(is_due));
+        for &(round, attempt) in &splits {
+            let clients = self.clients.keys().filter(|&&id| id != self.me);
+            self.mail.extend(clients.map(|&to| (to, Message::Split(round, attempt))));
+        }
+        splits
+    }
+}

@@ -1,0 +1,169 @@
+//! A parent's side of the [trees](super::tree): how many children it can afford, and who gets the places.
+//!
+//! Journal 1240 has the runs behind the numbers.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Parcel;
+use crate::gossip::batches::{Batch, Outflow};
+use crate::net::Net;
+use crate::net::link::{Link, LinkId};
+use crate::net::uplink::unpack_rate;
+use crate::params::GIVEN_SHARE;
+use crate::types::stats::quantile;
+use crate::types::{PeerId, Time};
+
+/// The most children of any peer, so that the last is not kept waiting by the others.
+const MAX_CHILDREN: usize = 8;
+/// A child gives way to a peer whose packed uplink is this much higher, which is twice as fast.
+const FASTER_STEPS: u8 = 8;
+/// A child that loses its place is fed for this many more rounds, in which it finds another parent.
+pub(crate) const NOTICE_ROUNDS: u32 = 4;
+/// The stream's rate wavers by this factor, and that must not cost a child its place.
+const WAVERING: f64 = 1.07;
+/// What a peer keeps back from its children for heartbeats, names, proofs and votes, and how much
+/// packet headers and repairs add to a stream of parcels. Both are measured on `skyreach`.
+const FIXED_BYTES_PER_S: f64 = 80e3;
+const PACKET_GROWTH: f64 = 1.1;
+/// With fewer places than this for each peer, trees grow deep and some peers find no parent. To provide
+/// them, a peer gives up to this share of its line.
+const PLACES_PER_PEER: f64 = 2.2;
+const MOST_SHARE: f64 = 0.88;
+/// The trees do without this share of each line, which costs them a level, before any peer goes over its usual share.
+const BORNE_SHORTAGE: f64 = 0.1;
+/// A stream that the mean line cannot carry this many times is a burst, which admission will soon end.
+const LEAST_STREAMS: f64 = 2.6;
+/// What is remembered of the stream's peak halves in 46 rounds.
+const PEAK_FADE: f64 = 0.985;
+
+#[derive(Default)]
+pub(crate) struct Children {
+    /// The links that it pushes to: its children, the most useful first, and then those that have had notice.
+    served: Vec<LinkId>,
+    /// The latter, each with the end of its notice.
+    dismissed: Vec<(LinkId, Time)>,
+    outflow: Outflow,
+    /// The least uplink that a new child must have, packed as in a heartbeat.
+    pub least_uplink: u8,
+    /// Whether this peer is a feeder of any council. It then pushes only that council's rounds.
+    is_feeder: bool,
+    /// The most that the stream has lately been, which the trees are shaped for.
+    peak_bytes_per_s: f64,
+}
+
+/// The mean of all uplinks in bytes a second, as most neighbours reckon it.
+fn mean_uplink(net: &Net) -> f64 {
+    let means = net.witnesses().filter(|link| link.alive).map(|link| link.heartbeat.mean_uplink);
+    quantile(means.filter(|&packed| packed > 0), 0.5).map_or(f64::MAX, unpack_rate)
+}
+
+/// The largest stream that trees are shaped for, in bytes a second.
+pub(crate) fn largest_stream(net: &Net) -> f64 {
+    mean_uplink(net) / LEAST_STREAMS
+}
+
+/// Whether this peer waits for the processor for as long as a hop takes, and most others do not.
+fn is_starved(net: &Net) -> bool {
+    let has_time = |link: &&Link| link.alive && !link.heartbeat.flags.short_of_time;
+    net.cpu_lag.turns(4) > net.round
+        && 2 * net.witnesses().filter(has_time).count() > net.witnesses().count()
+}
+
+impl Children {
+    pub fn is_empty(&self) -> bool {
+        self.served.is_empty()
+    }
+
+    /// Takes a parcel that is new here.
+    pub fn feed(&mut self, parcel: &Arc<Parcel>, is_its_feeder: bool) {
+        if (is_its_feeder || !self.is_feeder) && !self.is_empty() {
+            self.outflow.add(parcel.clone());
+        }
+    }
+
+    /// Pushes those parcels. Call this in every tick.
+    pub fn push(&mut self, net: &mut Net) {
+        self.outflow.send(net, &self.served);
+    }
+
+    /// A batch that was lately pushed to a link.
+    pub fn sent(&self, to: LinkId, number: u16) -> Option<&Batch> {
+        self.outflow.get(number).filter(|_| self.served.contains(&to))
+    }
+
+    /// How many children this peer has uplink for. It keeps to its usual share of the line, unless the trees
+    /// would then have too few places for all. A limit that its player has set always holds.
+    fn streams(&self, net: &Net) -> f64 {
+        let mean = if net.uplink.cap.is_some() { f64::MAX } else { mean_uplink(net) };
+        let stream = self.peak_bytes_per_s.min(mean / LEAST_STREAMS).max(1.0) * PACKET_GROWTH;
+        let needed = (PLACES_PER_PEER * stream + FIXED_BYTES_PER_S) / mean - BORNE_SHORTAGE;
+        let share = needed.clamp(GIVEN_SHARE, MOST_SHARE) * net.uplink.duty().1;
+        (net.uplink.offered_bytes_per_s() * share - FIXED_BYTES_PER_S) / stream
+    }
+
+    /// Gives out the places for a stream of so many `bytes_per_s`, among the `level` links. Fast uplinks come first,
+    /// since they can have children of their own. Call this once a round.
+    pub fn review(
+        &mut self,
+        net: &mut Net,
+        (ledger, me): (&Ledger, PeerId),
+        level: &[LinkId],
+        (bytes_per_s, is_behind): (f64, bool),
+    ) {
+        self.is_feeder = ledger.is_feeder(me);
+        self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * PEAK_FADE);
+        let is_hub = ledger.councils().any(|it| it.has_ingress() && it.is_hub(me));
+        let is_spared = is_behind || net.is_leaf || (is_hub && !self.is_feeder) || is_starved(net);
+        let streams = if is_spared { 0.0 } else { self.streams(net) };
+        let before = Vec::from_iter(level.iter().copied().filter(|&id| net[id].child));
+        let room = before.len().clamp(streams as usize, (streams * WAVERING) as usize);
+        let room = room.min(MAX_CHILDREN);
+
+        let may_ask = |link: &Link| !self.is_feeder || ledger.may_follow_feeders(link.peer);
+        let asks = |id: &LinkId| net[*id].heartbeat.flags.wants_feed && may_ask(&net[*id]);
+        let claim =
+            |link: &Link| link.heartbeat.uplink.saturating_add(FASTER_STEPS * u8::from(link.child));
+        let mut children = Vec::from_iter(level.iter().copied().filter(asks));
+        children.sort_by_key(|&id| (Reverse(claim(&net[id])), net[id].distance()));
+        let refused = children.split_off(room.min(children.len()));
+        self.dismissed
+            .retain(|(id, end)| net.now < *end && level.contains(id) && !children.contains(id));
+        let end = net.now + net.round * NOTICE_ROUNDS;
+        self.dismissed.extend(refused.iter().filter(|id| before.contains(id)).map(|&id| (id, end)));
+        net.links_mut().for_each(|link| link.child = false);
+        children.iter().for_each(|&id| net[id].child = true);
+        let weakest = children.iter().map(|&id| claim(&net[id]).saturating_add(1)).min();
+        self.least_uplink = if children.len() < room { 0 } else { weakest.unwrap_or(u8::MAX) };
+        self.served = children;
+        self.served.extend(self.dismissed.iter().map(|&(id, _)| id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::net::uplink::pack_rate;
+
+    /// The most children that a line keeps among the reference lines.
+    fn kept(mbit_s: f64, peak_bytes_per_s: f64, cap: Option<f64>) -> usize {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        net.uplink.measure_as(0.9 * mbit_s * 125e3);
+        net.uplink.cap = cap;
+        let id = net.open(PeerId([1; 32]));
+        net.neighbours.push(id);
+        (net[id].alive, net[id].heartbeat.mean_uplink) = (true, pack_rate(3.8e6));
+        (Children { peak_bytes_per_s, ..Children::default() }.streams(&net) * WAVERING) as usize
+    }
+
+    #[test]
+    fn a_parent_gives_over_half_of_its_line_only_if_the_trees_need_it_and_its_player_lets_it() {
+        assert_eq!([5.0, 15.0].map(|line| kept(line, 300e3, None)), [0, 2]);
+        assert_eq!(kept(50.0, 730e3, None), 3);
+        assert_eq!(kept(50.0, 1350e3, None), 3);
+        assert_eq!(kept(50.0, 1350e3, Some(2e6)), 1);
+    }
+}

@@ -1,0 +1,99 @@
+//! What a seat puts forward, and what it excuses, once a round's first attempt has failed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::OpenRound;
+use crate::chain::ledger::Ledger;
+use crate::chain::parcel::Parcel;
+use crate::council::seat::Seat;
+use crate::net::Net;
+use crate::order::suggestion::{self, Choice};
+use crate::order::timing::{HASTY_ATTEMPTS, Timing};
+use crate::timeouts;
+use crate::types::Identity;
+
+impl OpenRound {
+    /// The latest certified set that this seat can put forward, in a form that others can accept.
+    pub(super) fn certified(&self) -> Option<Choice> {
+        let certificate = self.seat.as_ref()?.prevotes()?;
+        if certificate.statement.attempt < self.first_sure {
+            self.repair.get(certificate.statement.digest_in(self.round)).cloned().map(Choice::Set)
+        } else {
+            Some(Choice::Certified(certificate.clone()))
+        }
+    }
+
+    /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
+    /// to censor anyone, but seats differ on who was punctual after a cut, and while bars are
+    /// spreading, that is while they are `unsettled`. Publishers that are left out stamp again.
+    pub(super) fn excused_share(&self, net: &Net, unsettled: bool) -> f64 {
+        match self.ended.map(|ended| net.now.since(ended)) {
+            Some(age) if age > 2 * net.time_to_seal() => 1.0,
+            _ if unsettled => 1.0 / 3.0,
+            _ => 0.0,
+        }
+    }
+
+    /// Whether its seat is in the second attempt, and the first lasted as only a cut makes it. Each side
+    /// then has its own parcels and gossip has yet to mend, so seats prevote the empty set, which needs
+    /// no suggestion. The round's calls are by then too old to expire, and are stamped again.
+    pub(super) fn follows_a_cut(&mut self, net: &Net) -> bool {
+        let age = self.ended.map_or(Duration::ZERO, |ended| net.now.since(ended));
+        self.seat.as_mut().filter(|seat| seat.voter().attempt() == 1).is_some_and(|seat| {
+            age.saturating_sub(seat.waited(net.now)) > net.duration(timeouts::ABANDON_ROUND)
+        })
+    }
+
+    /// The parcels of this peer's own suggestion, if one is due and the lot has drawn it.
+    pub fn suggest(
+        &mut self,
+        net: &mut Net,
+        (ledger, identity): (&Ledger, &Identity),
+        timing: Timing,
+        unsettled: bool,
+    ) -> Vec<Arc<Parcel>> {
+        let (excused, follows_a_cut) =
+            (self.excused_share(net, unsettled), self.follows_a_cut(net));
+        // A split may be known before the parcels are here, and seats take no suggestion that slights those.
+        let mut drafted = self.draft.iter().flat_map(|it| &it.names).copied();
+        let is_ready = !self.seat.iter().any(Seat::is_split)
+            || self.is_stable(net.now, timing.stable_age)
+            || drafted.all(|name| self.pool.versions(name).next().is_some());
+        let seat = self.seat.as_mut().filter(|seat| !follows_a_cut || seat.prevotes().is_some());
+        let Some(seat) = seat.filter(|_| is_ready) else { return Vec::new() };
+        // The first suggestions travel while the timeouts are collected. One that came late would
+        // divide the seats, so each suggester starts a little early, or as soon as another has.
+        let own = seat.voter().attempt();
+        let is_due = own < HASTY_ATTEMPTS
+            && (seat.is_overdue(net.now, timing.patience * 3 / 4)
+                || (seat.has_begun() && own == 0 && self.suggestions.latest() > 0));
+        let attempt = own + u32::from(is_due);
+        let has_waited = seat.waited(net.now) >= timing.suggesting_pause(attempt);
+        // One made long before its attempt began, as during a cut, may have reached few.
+        let began = net.now.since(self.suggested.1).saturating_sub(seat.waited(net.now));
+        let is_stale = attempt == seat.voter().attempt() && began > 2 * timing.patience;
+        if (attempt <= self.suggested.0 && !is_stale) || attempt == 0 || !has_waited {
+            return Vec::new();
+        }
+        self.suggested = (attempt, net.now);
+        let slot = ledger.term(self.round).council.slots()[usize::from(seat.number)];
+        if !suggestion::suggesters(ledger, self.round, attempt).contains(&slot) {
+            return Vec::new();
+        }
+        let listed =
+            || Choice::Set(self.suggestions.worth_suggesting(attempt, &self.pool, excused));
+        let choice = self.certified().unwrap_or_else(listed);
+        let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
+        // It stands by a suggestion that it has made already, in this run or before.
+        let made = Vec::from_iter(suggestion::parts(&self.pool, slot, attempt).cloned());
+        if !made.is_empty() {
+            return made;
+        }
+        for parcel in &parcels {
+            self.pool.insert(net, parcel.clone(), None);
+            self.suggestions.on_parcel(&mut self.pool, parcel.header.name, Some(own));
+        }
+        parcels
+    }
+}

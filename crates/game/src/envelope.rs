@@ -1,0 +1,93 @@
+//! A move as an event's payload. `docs/wire.md` has the format.
+
+use bytes::Bytes;
+use murmuration_chain::types::{AccountProof, Identity, MAX_PAYLOAD_BYTES, Signature, World};
+use murmuration_client::showdown::SHOWDOWN_PREFIX;
+use serde::{Deserialize, Serialize};
+
+/// The first byte occurs in no UTF-8 text, and the second is the format.
+const PREFIX: &[u8] = b"\xfe\x01";
+pub(crate) const MAX_MOVE_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
+
+/// What an outbox holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Move(Bytes),
+    /// The owner's word that the world plays by this version from here on.
+    Activation(u32, Signature),
+    /// The account that the player's certificate names, for its later moves.
+    Account(Box<AccountProof>),
+}
+
+/// A move's place among its player's moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Turn {
+    /// Each move of a player has a greater one than the last.
+    pub number: u64,
+    /// The move that must have had its turn first, or zero.
+    pub follows: u64,
+    /// The player's first move whose outcome it lacks.
+    pub unsettled: u64,
+}
+
+impl Turn {
+    /// That of an event which no outbox holds, and which counts whenever it comes.
+    pub const ANY: Self = Self { number: 0, follows: 0, unsettled: 0 };
+
+    /// Whether the move has not had its turn, and has overtaken no earlier one.
+    pub fn is_next_after(self, last: u64) -> bool {
+        (self.follows..self.number).contains(&last)
+    }
+}
+
+impl Body {
+    pub fn activation(world: &World, owner: &Identity, version: u32) -> Self {
+        Self::Activation(version, owner.sign(&activation_text(world, version)))
+    }
+
+    pub fn json(&self) -> Bytes {
+        match self {
+            Self::Move(json) => json.clone(),
+            Self::Activation(..) | Self::Account(_) => Bytes::from_static(b"null"),
+        }
+    }
+}
+
+pub(crate) fn activation_text(world: &World, version: u32) -> Vec<u8> {
+    [&b"murmuration activate rules"[..], &world.id(), &version.to_le_bytes()].concat()
+}
+
+pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> Bytes {
+    let back = if follows == 0 { 0 } else { number - follows };
+    let fields = (number, back, number - unsettled, body);
+    postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes").into()
+}
+
+/// What any payload means, unless it is a showdown's. One with no envelope is a move as it stands, so that
+/// a client with no outbox can play.
+pub(crate) fn unwrap(payload: &Bytes) -> Option<(Option<Turn>, Body)> {
+    let wrapped = || {
+        let (number, back, open, body): (u64, u64, u64, Body) =
+            postcard::from_bytes(payload.strip_prefix(PREFIX)?).ok()?;
+        let follows = if back == 0 { 0 } else { number.checked_sub(back)? };
+        let turn = Turn { number, follows, unsettled: number.checked_sub(open)? };
+        Some((Some(turn).filter(|it| *it != Turn::ANY), body))
+    };
+    let bare =
+        || (!payload.starts_with(SHOWDOWN_PREFIX)).then(|| (None, Body::Move(payload.clone())));
+    wrapped().or_else(bare)
+}
+
+#[cfg(test)]
+#[test]
+fn an_envelopes_bytes_are_pinned_and_any_part_of_one_is_a_bare_move() {
+    let turn = Turn { number: 300, follows: 299, unsettled: 297 };
+    let payload = wrap(turn, &Body::Move("[7]".into()));
+    assert_eq!(payload[..], *b"\xfe\x01\xac\x02\x01\x03\x00\x03[7]");
+    assert!(
+        matches!(unwrap(&payload), Some((Some(it), Body::Move(json))) if it == turn && json == "[7]")
+    );
+    for end in 0..payload.len() {
+        assert!(matches!(unwrap(&payload.slice(..end)), Some((None, Body::Move(_)))));
+    }
+}

@@ -1,0 +1,316 @@
+//! A game as a pure function of the stream. It reads no peer, clock or disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use murmuration_chain::topics::Sections;
+use murmuration_chain::types::{AccountProof, Event, PeerId, Position, Signature, Topic, World};
+use murmuration_client::Presence;
+use murmuration_client::showdown::{Revealed, Showdown};
+
+use crate::envelope::{Body, activation_text, unwrap};
+use crate::host::{Call, Host, Occasion, Refusal};
+use crate::record::{Record, TimerId};
+use crate::{GameError, News, Outcome};
+
+/// A reason is stored, and may quote what a player sent.
+const MAX_REASON_BYTES: usize = 200;
+
+pub(crate) struct Replica {
+    pub world: World,
+    /// With one, it is given only that topic's events, and its state is one section of each snapshot.
+    pub topic: Option<Topic>,
+    /// How far the stream has got. Without a topic, that is the record's position.
+    pub passed: Position,
+    /// How far it had got when each open showdown began. A quiet topic's last event may be older than any log.
+    pub began: BTreeMap<TimerId, Position>,
+    pub record: Record,
+    pub news: VecDeque<News>,
+    /// The showdowns that have opened since this was last emptied.
+    pub opened: Vec<TimerId>,
+    /// The snapshot of the last position, if one was due there.
+    pub snapshot: Option<Bytes>,
+}
+
+/// A showdown that has opened, with the topic of its events and the position after which they come.
+pub(crate) struct Opened {
+    pub id: TimerId,
+    pub terms: Showdown,
+    pub events: (Option<Topic>, Position),
+}
+
+pub(crate) fn other_topics() -> GameError {
+    GameError::Broken(
+        "cannot load this world's snapshot, which a game with other topics made".into(),
+    )
+}
+
+/// The version that a world begins with: the number at the end of its rules' name, or else 1.
+pub(crate) fn first_version(world: &World) -> u32 {
+    world.rules.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0).max(1)
+}
+
+fn require(host: &dyn Host, version: u32) -> Result<(), GameError> {
+    match host.versions().into_inner() {
+        (_, has) if has < version => Err(GameError::NeedsUpdate { needs: version, has }),
+        (oldest, _) if version < oldest => Err(GameError::NeedsOlderRules(version)),
+        _ => Ok(()),
+    }
+}
+
+impl Replica {
+    pub fn new(world: World) -> Self {
+        let (topic, passed, began, record, news, opened) = Default::default();
+        Self { world, topic, passed, began, record, news, opened, snapshot: None }
+    }
+
+    pub fn begin(&mut self, host: &mut dyn Host, version: u32) -> Result<(), GameError> {
+        require(host, version)?;
+        host.load(version, None)?;
+        (self.record, self.passed, self.began) =
+            (Record::new(version), Position(0), BTreeMap::new());
+        self.news.push_back(News::Loaded(Position(0)));
+        let refusal = self.run(host, self.occasion(None), &Call::Start)?;
+        refusal.map_or(Ok(()), |why| Err(GameError::Broken(format!("failed to start: {why}"))))
+    }
+
+    pub fn restore(&mut self, host: &mut dyn Host, snapshot: &Bytes) -> Result<(), GameError> {
+        match &self.topic {
+            None => self.load(host, snapshot).map(|()| self.passed = self.record.position)?,
+            Some(topic) => {
+                let section = Sections::split(snapshot).topics.remove(topic);
+                self.restore_section(host, &section.ok_or_else(other_topics)?)?;
+            }
+        }
+        self.news.push_back(News::Loaded(self.passed));
+        Ok(())
+    }
+
+    pub fn restore_section(
+        &mut self,
+        host: &mut dyn Host,
+        section: &[u8],
+    ) -> Result<(), GameError> {
+        let rest;
+        ((self.passed, self.began), rest) =
+            postcard::take_from_bytes(section).map_err(|_| other_topics())?;
+        self.load(host, rest)
+    }
+
+    /// Its topic's section of a snapshot.
+    #[cfg(feature = "member")]
+    pub fn section(&self, host: &mut dyn Host) -> Result<Bytes, GameError> {
+        let start =
+            postcard::to_stdvec(&(self.passed, &self.began)).expect("plain data always encodes");
+        Ok([start, self.record.encode(), host.save()?].concat().into())
+    }
+
+    fn load(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<(), GameError> {
+        let (record, state) = Record::restore(bytes)?;
+        require(host, record.version)?;
+        host.load(record.version, Some(state))?;
+        (self.opened, self.record) = (record.timers.keys().copied().collect(), record);
+        Ok(())
+    }
+
+    /// The showdown that a timer ends.
+    pub fn showdown(&self, id: TimerId) -> Option<Opened> {
+        let terms = self.record.showdown(id)?;
+        let after = self.began.get(&id).copied().unwrap_or(terms.after);
+        Some(Opened { id, terms, events: (self.topic.clone(), after) })
+    }
+
+    pub fn take_opened(&mut self) -> Vec<Opened> {
+        std::mem::take(&mut self.opened).into_iter().filter_map(|id| self.showdown(id)).collect()
+    }
+
+    /// The next timer, if it comes before whatever happens at `time_ms`.
+    pub fn due(&self, time_ms: u64) -> Option<TimerId> {
+        self.record.timers.keys().next().copied().filter(|id| id.0 <= time_ms)
+    }
+
+    pub fn fire(
+        &mut self,
+        host: &mut dyn Host,
+        revealed: Option<Revealed>,
+    ) -> Result<(), GameError> {
+        let (id, timer) = self.record.timers.pop_first().expect("a timer is due");
+        self.record.time_ms = id.0;
+        self.began.remove(&id);
+        let players = revealed.iter().flat_map(|it| it.values.keys().chain(&it.withheld));
+        let accounts = players.map(|&it| (it, self.record.account(it))).collect();
+        self.run(
+            host,
+            Occasion { revealed, accounts, ..self.occasion(None) },
+            &Call::Timer(timer.json),
+        )
+        .map(drop)
+    }
+
+    pub fn presence(
+        &mut self,
+        host: &mut dyn Host,
+        time_ms: u64,
+        it: Presence,
+    ) -> Result<(), GameError> {
+        self.record.pass(it.position, time_ms, 0);
+        self.record.players.entry(it.peer).or_default();
+        self.greet(host, it.peer, it.joined)?;
+        self.take_snapshot(host, false)
+    }
+
+    /// Whether the rules have yet to see a player join. A client is on no roster, so it joins with its first event.
+    pub fn is_stranger(&self, player: PeerId) -> bool {
+        self.world.presence && !self.record.players.contains_key(&player)
+    }
+
+    pub fn event(
+        &mut self,
+        host: &mut dyn Host,
+        time_ms: u64,
+        event: &Event,
+    ) -> Result<(), GameError> {
+        if self.topic.is_some() {
+            self.record.position = self.record.position.max(event.position - 1);
+        }
+        self.record.pass(event.position, time_ms, event.payload.len());
+        let (player, version) = (event.id.broadcaster, self.record.version);
+        if self.is_stranger(player) {
+            self.record.players.entry(player).or_default();
+            self.greet(host, player, true)?;
+        }
+        if let Some((turn, body)) = unwrap(&event.payload)
+            && turn.is_none_or(|turn| self.record.players.entry(player).or_default().admit(turn))
+        {
+            let outcome = match body {
+                Body::Move(json) => self.play(host, event, json)?,
+                Body::Account(proof) => self.name(host, player, &proof)?,
+                Body::Activation(version, signature) => self.activate(host, version, &signature)?,
+            };
+            if let (Some(_), Outcome::Illegal(reason)) = (turn, outcome) {
+                self.record.players.entry(player).or_default().refuse(&reason);
+            }
+        }
+        // With a snapshot of the new version, newcomers need the old rules no more.
+        self.take_snapshot(host, self.record.version != version)
+    }
+
+    fn play(
+        &mut self,
+        host: &mut dyn Host,
+        event: &Event,
+        json: Bytes,
+    ) -> Result<Outcome, GameError> {
+        let at = self.occasion(Some(event.id.broadcaster));
+        let (position, account, before_told) = (at.position, at.account.clone(), self.news.len());
+        let outcome = match self.run(host, at, &Call::Move(json.clone()))? {
+            None => Outcome::Taken,
+            Some(Refusal::Failed(_)) => Outcome::Illegal("the rules failed on this move".into()),
+            Some(refusal) => {
+                let reason = refusal.to_string();
+                Outcome::Illegal(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
+            }
+        };
+        let news =
+            News::Move { position, event: event.id, account, json, outcome: outcome.clone() };
+        self.news.insert(before_told, news);
+        Ok(outcome)
+    }
+
+    fn greet(
+        &mut self,
+        host: &mut dyn Host,
+        player: PeerId,
+        joined: bool,
+    ) -> Result<(), GameError> {
+        self.news.push_back(News::Presence { account: self.record.account(player), joined });
+        let call = if joined { Call::Joined } else { Call::Left };
+        self.run(host, self.occasion(Some(player)), &call).map(drop)
+    }
+
+    /// A key joins before it can show its account. So the rules see the old account leave, and the new one join.
+    fn name(
+        &mut self,
+        host: &mut dyn Host,
+        player: PeerId,
+        proof: &AccountProof,
+    ) -> Result<Outcome, GameError> {
+        let Some(name) = proof.account_of(&self.world, player) else {
+            return Ok(Outcome::Illegal("the owner has not named that account".into()));
+        };
+        let has_news = self.world.presence && name != self.record.account(player);
+        if has_news {
+            self.greet(host, player, false)?;
+        }
+        self.record.accounts.insert(player, name.into());
+        if has_news {
+            self.greet(host, player, true)?;
+        }
+        Ok(Outcome::Taken)
+    }
+
+    /// A migration that fails stops the game. Were it skipped, a mended game would replay this differently.
+    fn activate(
+        &mut self,
+        host: &mut dyn Host,
+        version: u32,
+        signature: &Signature,
+    ) -> Result<Outcome, GameError> {
+        if version <= self.record.version {
+            let present = self.record.version;
+            return Ok(Outcome::Illegal(format!("the world plays by version {present} already")));
+        } else if !self.world.owner.signed(&activation_text(&self.world, version), signature) {
+            return Ok(Outcome::Illegal("only the world's owner can activate a version".into()));
+        }
+        require(host, version)?;
+        while self.record.version < version {
+            self.record.version += 1;
+            if let Some(why) = self.run(host, self.occasion(None), &Call::Migrate)? {
+                return Err(migration_failed(self.record.version, &why));
+            }
+        }
+        self.news.push_back(News::Patched(version));
+        Ok(Outcome::Taken)
+    }
+
+    pub fn occasion(&self, player: Option<PeerId>) -> Occasion {
+        let mut at =
+            Occasion::new(None, Duration::from_millis(self.record.time_ms), self.record.position);
+        if let Some(player) = player {
+            (at.player, at.account) = (player, self.record.account(player));
+        }
+        at
+    }
+
+    fn run(
+        &mut self,
+        host: &mut dyn Host,
+        mut at: Occasion,
+        call: &Call,
+    ) -> Result<Option<Refusal>, GameError> {
+        let refusal = host.run(&mut at, call)?;
+        if refusal.is_none() {
+            for (wish, json) in at.timers {
+                let is_showdown = wish.showdown.is_some();
+                let id = self.record.set_timer(wish, json);
+                self.opened.extend(is_showdown.then_some(id));
+                self.began
+                    .extend((is_showdown && self.topic.is_some()).then_some((id, self.passed)));
+            }
+            self.news.extend(at.told.iter().map(|it| News::Told(it.get().to_owned().into())));
+        }
+        Ok(refusal)
+    }
+
+    fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
+        if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
+            self.snapshot = Some(self.record.snapshot(&host.save()?));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn migration_failed(version: u32, why: &Refusal) -> GameError {
+    GameError::Broken(format!("failed to migrate its state to version {version}: {why}"))
+}

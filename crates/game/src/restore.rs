@@ -1,0 +1,101 @@
+//! Storing snapshots, and getting a state back: at the start, and after a gap, a desync or a recovery.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_timer::Delay;
+use futures_util::FutureExt;
+use murmuration::{
+    Bookmark, Bytes, Node, Offer, Pending, Position, Snapshot, SnapshotError, StartError, Stopped,
+};
+use tokio::sync::oneshot;
+
+use crate::GameError;
+
+/// How often to ask for a snapshot that nobody has yet, as [`Node::snapshot`] advises.
+pub(crate) const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+/// Where a game goes on from.
+pub(crate) enum Found {
+    Snapshot(Snapshot),
+    Beginning,
+    /// The same peer, repaired and started again.
+    Peer(Node),
+}
+
+/// The game's newest snapshot, or else the world's.
+pub(crate) async fn newest(node: Node) -> Result<Found, GameError> {
+    Ok(node.snapshot(Position(0)).await?.map_or(Found::Beginning, Found::Snapshot))
+}
+
+/// A snapshot from `at_least` on, however long that takes.
+pub(crate) async fn fetch(node: Node, at_least: Position) -> Result<Found, GameError> {
+    loop {
+        if let Some(snapshot) = node.snapshot(at_least).await? {
+            return Ok(Found::Snapshot(snapshot));
+        }
+        Delay::new(ASK_AGAIN).await;
+    }
+}
+
+/// A snapshot after `position`, where the world played by a `version` that the game has dropped.
+pub(crate) async fn skip_version(
+    node: Node,
+    position: Position,
+    version: u32,
+) -> Result<Found, GameError> {
+    node.live().await?;
+    for _ in 0..5 {
+        if let Some(snapshot) = node.snapshot(position + 1).await? {
+            return Ok(Found::Snapshot(snapshot));
+        }
+        Delay::new(ASK_AGAIN).await;
+    }
+    Err(GameError::NeedsOlderRules(version))
+}
+
+/// Stops a peer whose events were given up, drops those from its folder, and starts it again.
+pub(crate) async fn repair(node: Node) -> Result<Found, GameError> {
+    let mut options = node.options().clone();
+    (options.found, options.trust_folder, options.trust, options.mark) = Default::default();
+    options.join.extend(node.ticket().contacts.into_iter().skip(1));
+    node.stop().await;
+    let (reply, restarted) = oneshot::channel();
+    let restart = move || {
+        reply
+            .send(murmuration::repair(&options.data_dir).and_then(|_| Node::start(options)))
+            .is_ok()
+    };
+    let failed = |error| GameError::Restart(Arc::new(error));
+    std::thread::Builder::new().spawn(restart).map_err(|it| failed(StartError::Thread(it)))?;
+    restarted.await.map_err(|_| Stopped::Panicked)?.map(Found::Peer).map_err(failed)
+}
+
+/// Hands snapshots to the peer one at a time, so that they are stored in order.
+#[derive(Default)]
+pub(crate) struct Saver {
+    pub queue: VecDeque<(Bookmark, Bytes)>,
+    pub storing: Option<Pending<Result<Offer, SnapshotError>>>,
+}
+
+impl Saver {
+    /// It is pending while a snapshot waits for its turn, so a replay cannot outrun the disk.
+    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node) -> Poll<()> {
+        loop {
+            match self.storing.as_mut().map(|it| it.poll_unpin(cx)) {
+                Some(Poll::Pending) if self.queue.is_empty() => return Poll::Ready(()),
+                Some(Poll::Pending) => return Poll::Pending,
+                // The log still has those events, and a desync or a stop is reported in its own way.
+                Some(Poll::Ready(Err(error))) => tracing::warn!(%error, "a snapshot is of no use"),
+                Some(Poll::Ready(Ok(_))) | None => {}
+            }
+            self.storing =
+                self.queue.pop_front().map(|(place, bytes)| node.put_snapshot(place, bytes));
+            if self.storing.is_none() {
+                return Poll::Ready(());
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A session on a member, for a shell in Python, Node.js or C#.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use futures_util::future::OptionFuture;
+use murmuration::{Node, OwnerKey, Stopped};
+use serde_json::json;
+
+use super::orders::{Remote, Second};
+use super::report::Update;
+use super::{Opening, Request, Shell, bytes, check_script, parse};
+use crate::GameError;
+use crate::context::millis;
+use crate::engine::Engine;
+use crate::signal::Signal;
+
+/// A place for one session whose game is in a shell.
+#[derive(Default)]
+pub struct Slot {
+    table: Mutex<Option<Table>>,
+    signal: Mutex<Option<Arc<Signal>>>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Slot {
+    /// Makes a call, and returns its answer. It never waits for the network.
+    ///
+    /// | Verb | Request | Answer |
+    /// |---|---|---|
+    /// | `open` | An `Opening` of this module | The player's account, and how many moves are in the outbox |
+    /// | `call` | A `Request` of this module | The `Update` of `report.rs`, a move's ID, or true or false |
+    /// | `close` | | |
+    /// | `check` | The versions and a script | The `outcomes` and the `digest` |
+    ///
+    /// A session that has repaired its peer puts the new one in `node`.
+    pub fn call(
+        &self,
+        node: &Mutex<Option<Node>>,
+        verb: &str,
+        request: &str,
+        shell: Shell<'_>,
+    ) -> Result<String, GameError> {
+        let mut table = self
+            .table
+            .try_lock()
+            .map_err(|_| GameError::bad_request("a rule cannot use the session"))?;
+        match verb {
+            "check" => check_script(request, shell),
+            "open" => {
+                let opening: Opening = parse(request)?;
+                let (topic, topics) = opening.topics()?;
+                let engine =
+                    Engine::new(lock(node).clone().ok_or(Stopped::Shutdown)?, topic, topics)?;
+                let (signal, answer) =
+                    (engine.signal.clone(), json!([engine.player.account, engine.unsettled()]));
+                *table = Some(Table { engine, versions: [opening.0, opening.1], second: None });
+                *lock(&self.signal) = Some(signal);
+                Ok(answer.to_string())
+            }
+            "call" => {
+                let table = table.as_mut().ok_or(Stopped::Shutdown)?;
+                let answer = table.call(request, shell);
+                *lock(node) = Some(table.engine.node.clone());
+                answer
+            }
+            "close" => {
+                (*table, *lock(&self.signal)) = (None, None);
+                Ok("null".into())
+            }
+            _ => Err(GameError::BadRequest(format!("a game has no call `{verb}`"))),
+        }
+    }
+
+    /// Ends once the session has work that the update which gave `seen` may have missed, or is closed.
+    pub fn changed(&self, seen: u64) -> impl Future<Output = Option<()>> + use<> {
+        OptionFuture::from(lock(&self.signal).as_ref().map(|it| it.changed(seen)))
+    }
+}
+
+struct Table {
+    engine: Engine,
+    versions: [u32; 2],
+    second: Second,
+}
+
+impl Table {
+    fn call(&mut self, request: &str, shell: Shell<'_>) -> Result<String, GameError> {
+        let Self { engine, versions, second } = self;
+        let host = &mut Remote::new(shell, *versions, second);
+        let answer = match parse(request)? {
+            Request::Update => {
+                let (seen, news) = (engine.signal.count(), engine.update(host)?);
+                return Ok(Update::json(
+                    &engine.player,
+                    (seen, millis(engine.time()), engine.is_ready()),
+                    &news,
+                ));
+            }
+            Request::Predict => json!(engine.predict(host)?),
+            Request::ShowTentative(is_wanted) => {
+                engine.show_tentative(is_wanted);
+                json!(true)
+            }
+            Request::Play(json) => json!(engine.play(bytes(json))?),
+            Request::Commit(name, value) => {
+                json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)
+            }
+            Request::Activate(path) => {
+                json!(
+                    engine
+                        .activate(host, &OwnerKey::load(&path).map_err(GameError::bad_request)?)?
+                )
+            }
+        };
+        Ok(answer.to_string())
+    }
+}

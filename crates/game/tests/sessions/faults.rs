@@ -1,0 +1,136 @@
+//! Each move happens exactly once through crashes, backups, long absences and recoveries.
+
+use std::fs;
+use std::path::PathBuf;
+
+use murmuration::MAX_PAYLOAD_BYTES;
+use murmuration_game::*;
+
+use crate::bank::*;
+use crate::support::*;
+
+fn outbox_of(player: &Player) -> PathBuf {
+    player.node().options().data_dir.join(format!("outbox-{}", &player.account()[..16]))
+}
+
+#[test]
+fn moves_keep_their_order_and_happen_once_wherever_a_crash_falls() {
+    let world = World::hosted();
+    let mut ann: Player = world.start("ann", None);
+    let mut coins = 0..;
+    for run in 0..6 {
+        let mut bob: Player = world.start("bob", Some(ann.node()));
+        bob.pay(coins.by_ref().take(20));
+        until!(ann, bob => run == 0 || bob.game.is_ready());
+        until!(ann, bob => (bob.pay(coins.next()), bob.outcomes().len() >= run / 2 * 30).1);
+        bob.crash();
+    }
+    let mut bob: Player = world.start("bob", None);
+    // More than a window, and more than the peer takes at once.
+    bob.pay(coins.by_ref().take(10_000));
+    until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
+    assert!(ann.game.state().paid[&bob.account()].iter().copied().eq(0..coins.start));
+    assert_eq!(ann.game.state(), bob.game.state());
+}
+
+#[test]
+fn moves_that_a_busy_peer_refuses_are_sent_again_in_order() {
+    let mut world = World::new();
+    world.file.world.publisher_bytes_per_s = 60_000;
+    let mut ann: Player = world.start("ann", None);
+    until!(ann => ann.game.is_ready());
+    let crowd = Vec::from_iter((0..600).map(|_| ann.node().publish(vec![0; 1000])));
+    ann.pay(0..500);
+    until!(ann => ann.game.unsettled() == 0);
+    assert!(crowd.into_iter().any(|it| it.wait().is_err()));
+    assert!(ann.game.state().paid[&ann.account()].iter().copied().eq(0..500));
+}
+
+#[test]
+fn an_outbox_that_is_restored_or_lost_doubles_no_move_and_swallows_none() {
+    let world = World::new();
+    let mut ann: Player = world.start("ann", None);
+    until!(ann => ann.game.is_ready());
+    ann.pay([1]);
+    let (path, backup) = (outbox_of(&ann), fs::read(outbox_of(&ann)).unwrap());
+    until!(ann => ann.game.unsettled() == 0);
+    ann.pay(2..600);
+    // A crash loses a snapshot that the log has yet to list.
+    until!(ann => ann.game.unsettled() == 0 && ann.node().status().sealed_snapshot.is_some());
+    ann.crash();
+
+    fs::write(&path, backup).unwrap();
+    let mut ann: Player = world.start("ann", None);
+    ann.pay([600]);
+    until!(ann => ann.game.unsettled() == 0);
+    assert_eq!(ann.outcomes(), [Outcome::Forgotten, Outcome::Taken]);
+    ann.crash();
+
+    fs::remove_file(&path).unwrap();
+    let mut ann: Player = world.start("ann", None);
+    ann.pay([601]);
+    until!(ann => ann.game.unsettled() == 0);
+    assert_eq!(ann.game.state().paid[&ann.account()], Vec::from_iter(1..602));
+}
+
+#[test]
+fn a_player_learns_its_outcomes_from_a_snapshot_when_their_events_are_gone() {
+    let mut world = World::hosted();
+    (world.file.world.publisher_bytes_per_s, world.file.world.capacity_bytes_per_s) =
+        (4_000_000, 8_000_000);
+    let mut ann: Player = world.start("ann", None);
+    let mut bob: Player = world.start("bob", Some(ann.node()));
+    until!(ann, bob => bob.game.is_ready());
+    bob.pay([1]);
+    bob.game.play(&Move::Steal).unwrap();
+    let (path, at_the_crash) = (outbox_of(&bob), fs::read(outbox_of(&bob)).unwrap());
+    until!(ann, bob => bob.game.unsettled() == 0);
+    bob.crash();
+    fs::write(path, at_the_crash).unwrap();
+
+    while ann.game.position().0 <= 2 * SNAPSHOT_STEP {
+        let calls = [(); 20].map(|()| ann.node().publish(vec![0; MAX_PAYLOAD_BYTES]));
+        calls.into_iter().for_each(|it| drop(it.wait()));
+        ann.game.update().unwrap();
+    }
+    fs::remove_dir_all(world.dir.path().join("bob/log")).unwrap();
+    let mut bob: Player = world.start("bob", Some(ann.node()));
+    bob.pay([2]);
+    until!(ann, bob => bob.game.unsettled() == 0);
+    assert_eq!(bob.outcomes(), [Outcome::Taken, Outcome::Illegal("no".into()), Outcome::Taken]);
+    assert!(
+        !bob.news.iter().any(|it| matches!(it, News::Move { position, .. } if position.0 <= 2))
+    );
+    assert_eq!(bob.game.state().paid[&bob.account()], [1, 2]);
+}
+
+#[test]
+fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
+    let world = World::new();
+    let go_on_alone = |player: &mut Player, coins| {
+        let node = player.node().clone();
+        until!(player => node.recover(&world.owner, &node.call_roll().wait().unwrap()).wait().is_ok());
+        player.pay(coins);
+        until!(player => player.game.unsettled() == 0);
+    };
+    let mut ann: Player = world.start("ann", None);
+    let mut bob: Player = world.start("bob", Some(ann.node()));
+    bob.pay([1]);
+    until!(ann, bob => ann.game.state().payments() == 1 && bob.node().status().council.seated);
+    ann.crash();
+    go_on_alone(&mut bob, 100..700);
+    until!(bob => !bob.node().snapshots().is_empty());
+    bob.crash();
+    let mut ann: Player = world.start("ann", None);
+    go_on_alone(&mut ann, 2..3);
+
+    let mut bob: Player = world.start("bob", Some(ann.node()));
+    until!(ann, bob => bob.has_waited_for(Wait::Recovery));
+    bob.pay([3]);
+    until!(ann, bob => bob.game.unsettled() == 0 && ann.game.position() == bob.game.position());
+    assert_eq!(
+        bob.game.state().paid,
+        [(ann.account(), vec![2]), (bob.account(), vec![1, 3])].into()
+    );
+    assert_eq!(ann.game.state(), bob.game.state());
+}
