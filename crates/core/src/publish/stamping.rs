@@ -48,6 +48,8 @@ pub(crate) struct Publishing {
     last_look: (Time, Option<i64>),
     /// When it last signed anything. Peers that are short of time put more under one signature.
     stamped: Time,
+    /// The hubs have failed, and what they were given has yet to be stamped again.
+    must_rescue: bool,
 }
 
 /// Whether paths are too long for the world's rounds. The window is then full but for a moment in each
@@ -65,6 +67,7 @@ impl Publishing {
             clients: ClientShares::default(),
             last_look: (cx.net.now, None),
             stamped: cx.net.now,
+            must_rescue: false,
         }
     }
 
@@ -237,7 +240,7 @@ impl Publishing {
     ) {
         self.look_for_resume(cx, replica);
         let may_publish = fence.may_publish(replica.ledger().head);
-        let expiry = self.call_expiry(cx, spread, replica.ledger().head);
+        let mut expiry = self.call_expiry(cx, spread, replica.ledger().head);
         self.publisher.expire(&mut cx.net, expiry);
         // A peer that is short of time signs seldom and seals slowly, so a backlog would use up the deadline.
         if cx.net.cpu_lag.is_felt() && self.publisher.has_backlog() {
@@ -248,7 +251,12 @@ impl Publishing {
         if spread.take_hubs_failure() {
             // To learn of a loss from its sealed round would cost a call the whole stall once more.
             let is_in_doubt = |it: &(Round, u16)| replica.window().proof(it.0).is_none();
-            lost = self.publisher.in_flight().find(is_in_doubt);
+            // One call that is too old would void all those behind it, so it needs only the time for a seal.
+            let needed = spread.gossip().ingress.lead() + cx.net.time_to_seal();
+            let spare = (cx.net.round * params::DEADLINE_ROUNDS).saturating_sub(needed);
+            expiry = expiry.max(spare.min(cx.net.duration(timeouts::CALL_EXPIRY)));
+            lost = self.publisher.repeatable(&cx.net, expiry).find(is_in_doubt);
+            self.must_rescue = lost.is_some();
         }
         if let Some(lost) = lost {
             self.publisher.repeat_from(&mut cx.net, lost, expiry);
@@ -354,15 +362,17 @@ impl Publishing {
             && let Some(open) = window.open_mut(round)
         {
             self.stamped = net.now;
-            let allowance =
-                self.admission.allowance((ledger, spread.flood_guard()), (slot, round), next);
+            let limit = self.admission.limit((ledger, spread.flood_guard()), (slot, round), next);
+            let allowance = limit.min(self.admission.wanted(next));
             // As in TCP, only so much may be in flight. Heavy publishers thus pause when sealing does.
             let timing = cx.timing;
             let rounds = (timing.stable_age + timing.patience).div_duration_f64(net.round);
             let most = (rounds + SPARE_FLIGHT_ROUNDS) * allowance as f64;
             let has_room = self.publisher.unsealed_bytes() as f64 <= most;
             let allowance = if has_room { allowance } else { 0 };
-            for parcel in self.publisher.stamp(ledger, (slot, allowance), stamp) {
+            // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
+            let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };
+            for parcel in self.publisher.stamp(ledger, (slot, allowance, for_repeats), stamp) {
                 open.pool.insert(net, parcel.clone(), None);
                 self.admission.stamped.add(round, parcel.bytes.len());
                 spread.publish(ledger, parcel);

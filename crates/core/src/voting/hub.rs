@@ -13,7 +13,7 @@ use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
-use crate::types::{PeerId, Time};
+use crate::types::{PeerId, Round, Time};
 use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
@@ -40,16 +40,26 @@ impl Voting {
 
     /// Does without the hubs if a round is waiting, and no certificate of any round has come for as long as a step of
     /// the vote may take. Hubs that are only late go on sending some. Call this once a round.
-    pub fn look_for_silence(&mut self, cx: &Context, replica: &mut Replica) {
+    /// Only seats get drafts, but a round has one if this peer `has_submitted` a parcel for it.
+    pub fn look_for_silence(
+        &mut self,
+        cx: &Context,
+        replica: &mut Replica,
+        has_submitted: impl Fn(Round) -> bool,
+    ) {
         let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
-        let (ledger, _, window) = replica.split();
+        let (ledger, clock, window) = replica.split();
         let awaited = window.next_awaited().filter(|it| it.proof.is_none());
         let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
         let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
         // A round that has no draft is voted on only when the wait for one is over.
         let least = net.duration(timeouts::MUTE_HUBS);
-        let voted = cx.timing.stable_age + least * u32::from(open.draft().is_none());
-        let since = open.ended.map_or(net.now, |end| self.certified.max(end + voted));
+        let is_drafted =
+            open.draft().is_some() || (open.seat.is_none() && has_submitted(open.round));
+        let voted = cx.timing.stable_age + least * u32::from(!is_drafted);
+        let is_overtaken = self.latest_certified[1] >= open.round;
+        let heard = if is_overtaken { self.certified } else { self.answered };
+        let since = open.ended.map_or(net.now, |end| heard.max(end + voted));
         if net.now.since(since) > cx.timing.patience.max(least)
             && !net.is_sluggish()
             && !net.is_swamped()
@@ -57,6 +67,8 @@ impl Voting {
         {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
+            let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
+            window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
         }
     }
 

@@ -44,6 +44,8 @@ pub(crate) struct Voting {
     exchange: Exchange,
     /// When it last learnt of a certificate.
     certified: Time,
+    /// The same, without the proofs of first attempts that gossip has brought. Those may have been made long before.
+    answered: Time,
     /// The latest rounds that it has had a certificate of prevotes for, and a proof.
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
@@ -67,6 +69,7 @@ impl Voting {
         Self {
             exchange: Exchange::new(me),
             certified: now,
+            answered: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
             busy_round: Round(0),
@@ -195,6 +198,10 @@ impl Voting {
                 && ledger.term(round).council.has_ingress()
                 && undrafted.contains(&round)
                 && open.ended.is_some_and(|end| net.now < end + draft_wait);
+            // Neither a mute hub's draft nor the seats' own pools will get a quorum.
+            if let Some(seat) = open.seat.as_mut().filter(|_| open.is_stranded && !trusts_hubs) {
+                seat.on_split(0);
+            }
             open.gather(net, ledger, &mut cx.notary, timing);
             if open.proof.is_some() {
                 if relies_on_replay {
@@ -259,6 +266,8 @@ impl Voting {
                 || ballot::awaits_company(window, round, net.now, patience);
             let open = window.open_mut(round).expect("the round is in the window");
             let is_sealed = open.proof.is_some();
+            // Standbys that have only just been called lose votes and sums to their handshakes.
+            let may_queue = may_queue && !(open.is_stranded && self.exchange.hubs.are_failing());
             let Some(seat) = open.seat.as_mut().filter(|_| !is_held) else { continue };
             // As in TCP's RACK, a vote has failed if a later one has been answered, or if none is.
             // Otherwise it is waiting its turn, and a timeout or a repeat would lengthen the queue.
@@ -518,6 +527,9 @@ impl Voting {
         }
         if let Some(round) = news {
             self.certified = cx.net.now;
+            if is_direct || statement.attempt > 0 {
+                self.answered = cx.net.now;
+            }
             if let Some(latest) = self.latest_certified.get_mut(statement.step as usize) {
                 *latest = round.max(*latest);
             }

@@ -30,6 +30,7 @@ impl OpenRound {
     pub(super) fn excused_share(&self, net: &Net, unsettled: bool) -> f64 {
         match self.ended.map(|ended| net.now.since(ended)) {
             Some(age) if age > 2 * net.time_to_seal() => 1.0,
+            _ if self.is_stranded => 1.0,
             _ if unsettled => 1.0 / 3.0,
             _ => 0.0,
         }
