@@ -195,9 +195,10 @@ impl Publishing {
     ) -> Outcome {
         let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
         let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
-        // A first miss by a clock that lags, or in a sluggish or crowded world, is no fault of the hubs.
+        // A first miss by a clock that lags, or in a sluggish, crowded or newly flooded world, is no fault of the hubs.
         let is_excused = !replica.clock().uncertainty(net.now).is_zero()
             || net.is_sluggish()
+            || spread.flood_guard().has_just_begun(replica.ledger())
             || spread.gossip().ingress.needs_trees;
         if outcome == Outcome::LeftOut
             && spread.gossip().ingress.is_in_use()

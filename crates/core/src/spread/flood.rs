@@ -53,7 +53,8 @@ pub(crate) struct FloodGuard {
 
 #[derive(Default)]
 struct Throttle {
-    /// The last head at which it is enforced.
+    /// The head at which it began, and the last at which it is enforced.
+    start: Round,
     end: Round,
     /// How often the world has flooded in spite of it, and the head at which that is forgotten.
     halvings: (u32, Round),
@@ -102,6 +103,11 @@ impl Throttle {
 impl FloodGuard {
     pub fn is_throttled(&self, ledger: &Ledger) -> bool {
         self.throttle.as_ref().is_some_and(|throttle| ledger.head <= throttle.end)
+    }
+
+    /// Whether a throttle is so new that the flood may still be in the lines, and peers differ on what is barred.
+    pub fn has_just_begun(&self, ledger: &Ledger) -> bool {
+        self.throttle.as_ref().is_some_and(|it| ledger.head <= it.start + THROTTLE_ROUNDS)
     }
 
     /// Whether to tell links that the world is flooded.
@@ -172,7 +178,7 @@ impl FloodGuard {
         let throttle = self.throttle.get_or_insert_with(|| {
             let usages = ledger.usages().filter(|&(_, usage)| usage > 0);
             let usual = usages.map(|(slot, _)| (slot, ledger.account(slot).usage)).collect();
-            Throttle { usual, ..Throttle::default() }
+            Throttle { start: ledger.head, usual, ..Throttle::default() }
         });
         throttle.end = ledger.head + THROTTLE_ROUNDS;
         match (is_flooded, was_throttled) {

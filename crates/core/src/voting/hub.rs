@@ -232,15 +232,22 @@ impl Voting {
     }
 
     /// Has its seats give up a draft whose set they will never have, and doubts whoever caused that.
-    pub(super) fn look_for_phantoms(&mut self, cx: &Context, replica: &mut Replica) {
+    pub(super) fn look_for_phantoms(
+        &mut self,
+        cx: &Context,
+        replica: &mut Replica,
+        spread: &Spread,
+    ) {
+        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
         let (now, window) = (cx.net.now, replica.split().2);
         let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
         for open in
             window.rounds_mut().filter(|it| it.is_stable(now, age) && !it.pool.awaits_parent)
         {
-            let phantoms = open.admissions.take_phantoms(&open.pool);
+            let mut phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
                 self.exchange.give_up_draft(now, open.round);
+                phantoms.retain(|&it| !(is_excused && open.admissions.is_seconded(it)));
                 for hub in open.admissions.false_reporters(|it| phantoms.binary_search(&it).is_ok())
                 {
                     self.exchange.hubs.doubt(now + cx.net.time_to_seal(), hub);
@@ -264,7 +271,7 @@ impl Voting {
     }
 
     /// Judges this peer's hub by the next round, which is about to be delivered.
-    pub fn judge_hub(&mut self, cx: &Context, replica: &Replica) {
+    pub fn judge_hub(&mut self, cx: &Context, replica: &Replica, spread: &Spread) {
         let window = replica.window();
         let open = window.next();
         let Some(sealed) = open.proof.as_ref().map(|proof| proof.statement) else { return };
@@ -275,8 +282,13 @@ impl Voting {
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
-        let never_came = |parcel| has_not_come(&open.pool, parcel);
-        let until = cx.net.now + cx.net.duration(timeouts::DOUBT_REPORTS);
+        // The start of a flood keeps honest hubs' parcels from coming too.
+        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
+        let never_came = |parcel| {
+            has_not_come(&open.pool, parcel) && !(is_excused && open.admissions.is_seconded(parcel))
+        };
+        let span = if is_excused { timeouts::SEAL } else { timeouts::DOUBT_REPORTS };
+        let until = cx.net.now + cx.net.duration(span);
         open.admissions.false_reporters(never_came).for_each(|hub| hubs.doubt(until, hub));
     }
 }

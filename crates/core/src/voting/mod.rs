@@ -123,7 +123,7 @@ impl Voting {
         (spread, restart): (&mut Spread, &mut Restart),
         catchup: &Catchup,
     ) {
-        self.look_for_phantoms(cx, replica);
+        self.look_for_phantoms(cx, replica, spread);
         for split in self.exchange.take_splits(cx.net.now) {
             self.on_split(cx, replica, cx.me, split);
         }
