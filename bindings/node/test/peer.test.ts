@@ -182,7 +182,13 @@ test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
   for (const reader of [peer, daemon.client]) {
     const [stream, story] = [reader.events(), [] as unknown[]];
     [terms.revealByMs, terms.commitByMs, terms.commitByMs].forEach(stream.wakeAt);
+    let first: Event | undefined;
     for await (const item of stream) {
+      if (item.type === "event" && item.broadcaster !== peer.id && item.time_ms < terms.commitByMs) {
+        // A daemon that died before it saw its commitment makes another, with a new nonce. The first counts.
+        if (first && !first.payload.equals(item.payload)) continue;
+        first = item;
+      }
       if (item.type !== "gap" && story.push(item.type === "time" ? item.time_ms : item.type) === 6) break;
     }
     assert.deepEqual(story, ["event", "event", terms.commitByMs, "event", "event", terms.revealByMs]);

@@ -56,7 +56,12 @@ def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(peers: list[Daemon]
         stream = reader.events()
         for time_ms in (terms.reveal_by_ms, terms.commit_by_ms, terms.commit_by_ms):
             stream.wake_at(time_ms)
-        items = itertools.islice((it for it in stream if not isinstance(it, LateGap)), 6)
+        rest = (it for it in stream if not isinstance(it, LateGap))
+        items = list(itertools.islice(rest, 6))
+        early = [it for it in items if isinstance(it, Event) and it.time_ms < terms.commit_by_ms]
+        # A daemon that died before it saw its commitment makes another, with a new nonce.
+        if len({it.payload for it in early}) == 3 and early[2].broadcaster != peer.id:
+            items = [*items[:2], *items[3:], next(rest)]
         story = [it.time_ms if isinstance(it, Time) else type(it) for it in items]
         assert story == [Event, Event, terms.commit_by_ms, Event, Event, terms.reveal_by_ms]
     ours, theirs = (result.result(120) for result in results)
