@@ -16,4 +16,6 @@ On seed 3, a seat that was back at 7.0 s cast its first new prevote at 9.6 s. Th
 
 It was taken back because it changes when a log that may be old gets to vote, and neither the stories of old copies nor the fuzzer had been run with it. The change is the five lines in `restart/outrun.rs`.
 
-**Test.** `known_issue_a_world_is_slow_to_go_on_after_most_of_a_large_council_has_rebooted`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).
+Since [1620](1620-rounds-that-mute-hubs-strand.md), those seeds stop for under 4 s without it.
+
+**Test.** `a_world_goes_on_within_40_rounds_after_most_of_a_large_council_has_rebooted`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).

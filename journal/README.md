@@ -490,3 +490,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1443](1443-repeats-to-dead-hubs.md) Repeats to dead hubs, and sources behind a full downlink
 - [1403](1403-contested-rounds-in-a-famine.md) Contested rounds in a famine
 - [1404](1404-ten-thousand-again.md) Ten thousand again
+- [1620](1620-rounds-that-mute-hubs-strand.md) Rounds that mute hubs strand
+- [1621](1621-honest-hubs-in-a-flood.md) A flood brought honest hubs into doubt
+- [1622](1622-starved-machines-in-the-simulator.md) The simulator's full machines do not fall behind
