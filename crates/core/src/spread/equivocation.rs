@@ -2,6 +2,8 @@
 //!
 //! The two signatures are the proof, and gossip shows it to everyone. A bar is this peer's own
 //! opinion and cannot touch order: it still fetches and delivers whatever is sealed.
+//!
+//! An honest machine that is resumed from a copy of its memory does the same once, so a first bar is short.
 
 use std::collections::BTreeMap;
 
@@ -12,21 +14,29 @@ use crate::order::window::Window;
 use crate::params::WINDOW;
 use crate::types::{PeerId, Round};
 
-/// How long a proof bars its author. A guess: ten minutes of 100 ms rounds.
+/// How long a first proof bars its author. It outlasts all rounds that the author can have signed for by then.
+const FIRST_BAR_ROUNDS: u64 = 3 * WINDOW;
+/// How long a later one does, and how long a bar is remembered after its end. A guess: ten minutes of 100 ms rounds.
 const BAR_ROUNDS: u64 = 6000;
 
-/// Each equivocator's key, and the round of the proof against it.
+struct Bar {
+    author: PeerId,
+    /// The round of the proof.
+    proved: Round,
+    until: Round,
+}
+
 #[derive(Default)]
-pub(crate) struct Equivocators(BTreeMap<Slot, (PeerId, Round)>);
+pub(crate) struct Equivocators(BTreeMap<Slot, Bar>);
 
 impl Equivocators {
     pub fn bars(&self, round: Round, name: ParcelId) -> bool {
-        name.is_ordinary() && self.0.get(&name.slot).is_some_and(|it| round < it.1 + BAR_ROUNDS)
+        name.is_ordinary() && self.0.get(&name.slot).is_some_and(|it| round < it.until)
     }
 
     /// Whether a proof is so new that others may have barred a publisher that this peer has not.
     pub fn is_unsettled(&self, ledger: &Ledger) -> bool {
-        self.0.values().any(|&(_, proved)| ledger.head < proved + WINDOW)
+        self.0.values().any(|it| ledger.head < it.proved + WINDOW)
     }
 
     /// Bars the author of a parcel that has two versions. Returns whether that is news.
@@ -34,17 +44,19 @@ impl Equivocators {
         let (round, name) = (parcel.header.round, parcel.header.name);
         let news = name.is_ordinary() && !self.bars(round, name);
         if news {
-            self.0.insert(name.slot, (parcel.author, round));
+            let is_first = !self.0.contains_key(&name.slot);
+            let until = round + if is_first { FIRST_BAR_ROUNDS } else { BAR_ROUNDS };
+            self.0.insert(name.slot, Bar { author: parcel.author, proved: round, until });
             window.rounds_mut().for_each(|open| open.pool.set_aside_all_of(name.slot));
         }
         news
     }
 
-    /// Forgets bars that have run out, and slots that have changed hands. Call this once a round.
+    /// Forgets bars that ran out long ago, and slots that have changed hands. Call this once a round.
     pub fn review(&mut self, ledger: &Ledger) {
-        self.0.retain(|&slot, &mut (author, proved)| {
+        self.0.retain(|&slot, &mut Bar { author, until, .. }| {
             let member = ledger.roster.member(slot);
-            ledger.head < proved + BAR_ROUNDS && member.is_some_and(|it| it.contact.id == author)
+            ledger.head < until + BAR_ROUNDS && member.is_some_and(|it| it.contact.id == author)
         });
     }
 }

@@ -378,8 +378,7 @@ fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_t
 
 /// It takes that for a pause, and signs other parcels for rounds in which it has published.
 #[test]
-#[should_panic(expected = "it is barred")]
-fn known_issue_a_machine_that_goes_back_by_a_moment_is_barred_from_publishing() {
+fn a_machine_that_goes_back_by_a_moment_soon_publishes_again() {
     let [mut village, mut earlier] = [3, 3].map(Village::of);
     for village in [&mut village, &mut earlier] {
         village.houses[1].expired = Some(Vec::new());
