@@ -182,11 +182,16 @@ impl Disk {
 
     fn persist(&mut self, now: Micros, count: usize) {
         for record in self.pending.drain(..count) {
-            if let Some(retained_blocks) = self.retained_blocks.filter(|_| is_checkpoint(&record)) {
-                if !self.may_rewind {
-                    supersede(&mut self.durable);
+            match (&record, self.retained_blocks) {
+                (Record::Checkpoint(_), Some(_)) if !self.may_rewind => {
+                    supersede(&mut self.durable)
                 }
-                trim(&mut self.durable, retained_blocks);
+                (Record::Block(block), Some(count))
+                    if block.round().0.is_multiple_of(BLANK_ROUNDS) =>
+                {
+                    trim(&mut self.durable, block.round(), count)
+                }
+                _ => {}
             }
             self.durable.push((now, record));
         }
@@ -202,9 +207,14 @@ fn supersede(durable: &mut Vec<(Micros, Record)>) {
     }
 }
 
-/// Drops all but the newest blocks.
-fn trim(durable: &mut Vec<(Micros, Record)>, retained_blocks: usize) {
-    let blocks = (0..durable.len()).filter(|&index| matches!(durable[index].1, Record::Block(_)));
+/// The two terms that come with a checkpoint. Like the library's log, this drops nothing for it until they are over.
+const BLANK_ROUNDS: u64 = 64;
+
+/// Drops all but the newest blocks before the last checkpoint that is that old at `head`.
+fn trim(durable: &mut Vec<(Micros, Record)>, head: Round, retained_blocks: usize) {
+    let is_old = |it: &Record| matches!(it, Record::Checkpoint(it) if head.since(it.round()) >= BLANK_ROUNDS);
+    let end = durable.iter().rposition(|it| is_old(&it.1)).unwrap_or(0);
+    let blocks = (0..end).filter(|&index| matches!(durable[index].1, Record::Block(_)));
     if let Some(last_dropped) = blocks.rev().nth(retained_blocks) {
         durable.drain(..=last_dropped);
     }

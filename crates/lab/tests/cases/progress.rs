@@ -66,10 +66,9 @@ fn two_lasting_contacts_that_were_away_together_come_back() {
     assert_recover([0, 3, 6].map(|seed| file("two-lasting-contacts-behind", seed)).into());
 }
 
-/// These logs retain fewer rounds than the two terms in which a seat that has skipped is blank.
+/// The retention is shorter than the two terms in which a seat that has skipped is blank.
 #[test]
-#[should_panic(expected = "Stuck")]
-fn known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log() {
+fn five_seats_go_on_when_two_have_skipped_and_one_has_lost_its_log() {
     assert_recover([0, 3, 6, 9, 12].map(|seed| file("two-skip-one-wiped", seed)).into());
 }
 
