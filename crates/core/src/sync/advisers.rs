@@ -21,6 +21,8 @@ pub(super) const BEFORE_FOUNDING: Duration = Duration::from_secs(5);
 /// A skip loses events. Lasting contacts, and members while few have answered, have the first of these to answer.
 /// Advisers that do not say that they lack the next round have the second to serve it, unless they are a few whom nobody named.
 const BEFORE_LOSS: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(60));
+/// One that has named nothing, and then answers nothing for this long, has gone. It is called at least every 3 s.
+const GONE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Advisers {
@@ -31,9 +33,11 @@ pub(super) struct Advisers {
     /// Most of those that had answered at some time lacked that.
     was_lacked: bool,
     all: Vec<Adviser>,
+    /// Those that went before they gave any advice. Each counts again once it is heard.
+    gone: Vec<PeerId>,
     /// With fewer than this, others may yet answer that have the next round.
     enough: usize,
-    /// When the first of them answered.
+    /// When the first of them answered, or when one that has gone last did.
     since: Option<Time>,
     /// The checkpoint to skip to, and whether that could not be fetched.
     pub choice: Option<(CheckpointId, bool)>,
@@ -51,6 +55,7 @@ struct Adviser {
     has_given: Option<bool>,
     /// How often its advice could not be fetched.
     failures: u32,
+    heard: Time,
 }
 
 impl Adviser {
@@ -86,6 +91,9 @@ impl Advisers {
     pub fn enlist(&mut self, now: Time, rule: Rule, own: Option<&Ledger>, way: &Bootstrap) {
         self.enough = own.map_or(0, |it| it.members().saturating_sub(1).min(MAX_UNNAMED));
         for &(contact, head) in way.answers.iter().filter(|it| Some(it.1) >= self.next) {
+            if self.gone.contains(&contact.id) {
+                continue;
+            }
             let unnamed = self.all.iter().filter(|it| !rule.roots.names(it.contact.id)).count();
             let is_known = own.is_some_and(|it| it.roster.address(contact.id).is_some());
             if let Some(known) = self.all.iter_mut().find(|it| it.contact.id == contact.id) {
@@ -100,10 +108,36 @@ impl Advisers {
                     lacks_next,
                     has_given: None,
                     failures: 0,
+                    heard: now,
                 });
                 self.since.get_or_insert(now);
             }
         }
+        if self.next.is_none() {
+            self.forget_the_gone(now);
+        }
+    }
+
+    /// One that has gone would seem to object for ever. It gets as long to come back as one that never answered.
+    fn forget_the_gone(&mut self, now: Time) {
+        let is_gone = |it: &mut Adviser| {
+            it.named.is_empty() && it.failures == 0 && now.since(it.heard) > GONE
+        };
+        for it in Vec::from_iter(self.all.extract_if(.., is_gone)) {
+            self.gone.push(it.contact.id);
+            self.since = self.since.max(Some(it.heard));
+            self.count_lacking();
+        }
+    }
+
+    fn count_lacking(&mut self) {
+        self.was_lacked |= 2 * self.saying_of_given(false) > self.all.len();
+    }
+
+    /// A peer has shown that it runs.
+    pub fn on_heard(&mut self, now: Time, from: PeerId) {
+        self.gone.retain(|&it| it != from);
+        self.all.iter_mut().filter(|it| it.contact.id == from).for_each(|it| it.heard = now);
     }
 
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
@@ -141,7 +175,7 @@ impl Advisers {
             Message::Chunk(ref it) if Some(it.object) == next => adviser.lacks_next = false,
             _ => {}
         }
-        self.was_lacked |= 2 * self.saying_of_given(false) > self.all.len();
+        self.count_lacking();
     }
 
     pub fn on_unserved(&mut self, id: CheckpointId) {

@@ -264,6 +264,11 @@ impl Search {
         }
     }
 
+    /// A peer has shown that it runs.
+    pub fn on_heard(&mut self, now: Time, from: PeerId) {
+        self.advisers.on_heard(now, from);
+    }
+
     pub fn on_message(&mut self, from: PeerId, message: &Message) {
         if matches!(message, Message::Checkpoint(..)) && self.main.is_witness(from) {
             self.heard.insert(from, self.asked_at);

@@ -290,6 +290,19 @@ fn a_ticket_outlasts_every_seat_of_a_council_that_is_drawn_by_lot() {
     village.assert_skipped_once(holder, 12);
 }
 
+#[test]
+fn a_small_worlds_ticket_names_a_checkpoint_only_once_its_blank_terms_are_over() {
+    let mut village = Village::of(3);
+    let [older, newer] = [(); 2].map(|()| pass_checkpoint(&mut village, HOST));
+    let named = |village: &mut Village, oldest| {
+        village.with(HOST, |peer, _| peer.newcomers_checkpoint(oldest)).unwrap()
+    };
+    assert_eq!(named(&mut village, older.round), older);
+    assert_eq!(named(&mut village, newer.round), newer);
+    village.run(6.4);
+    assert_eq!(named(&mut village, older.round), newer);
+}
+
 /// Its keys would have it start at a checkpoint that is gone, and then at each of the next in turn.
 #[test]
 fn a_member_that_lost_its_log_is_advised_only_what_is_retained() {
@@ -307,4 +320,17 @@ fn a_member_that_lost_its_log_is_advised_only_what_is_retained() {
     village.start(2, HOST);
     village.run(1.0);
     assert_eq!(lost_gaps(&village, 2).len(), 1);
+}
+
+#[test]
+fn a_ticket_works_although_its_issuer_answers_once_and_then_goes() {
+    for step in 1..=6 {
+        let mut village = much_later();
+        village.more_contacts = vec![SURVIVOR, AWAY];
+        let holder = village.add(7);
+        village.run(0.1 * f64::from(step));
+        village.cut_power(7);
+        village.run(25.0);
+        assert_eq!(village.phase(holder), Phase::Live, "step {step}: {}", village.reason(holder));
+    }
 }

@@ -156,6 +156,7 @@ impl Catchup {
         if own.is_some() && cx.is_stalled() {
             cx.net.send_message(from, None, Message::AddressHints(vec![self.bootstrap.me]));
         }
+        self.skip.iter_mut().for_each(|skip| skip.on_heard(cx.net.now, from));
         self.bootstrap.on_info(&mut cx.net, &self.roots, from, info)
     }
 
