@@ -9,3 +9,5 @@ It has no test, since the run takes 50 core-minutes:
 ```
 murmuration-lab sim scenarios/skyreach.toml --peers 10000 --seconds 15 --seed 14301
 ```
+
+[1660](1660-an-adviser-that-goes.md) has the likely cause, and its cure.

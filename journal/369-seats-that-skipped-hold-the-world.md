@@ -13,3 +13,5 @@ We tried keeping those 64 rounds however many checkpoints they span. The lab's c
 
 Counting a skipped seat in full if seats had named its checkpoint would end the hold, but one misled seat could then make liars of others. That trades a stall for a wrong answer, and was not built.
 Nor was a vote that signs its council's hash, with which a false checkpoint could not borrow a true anchor. The seat would still check parcels against a roster that it took on trust.
+
+[1661](1661-two-stuck-rows-fewer.md) has since closed this, but for a checkpoint that a player gives by hand.

@@ -100,6 +100,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1460](1460-lasting-contacts-that-have-left.md) | Lasting contacts that have signed that they left | Yes |
 | [1461](1461-the-slowest-joins-of-a-wave.md) | The slowest joins of a login wave | Yes |
 | [1462](1462-a-search-under-the-new-rule-of-trust.md) | A search under the new rule of trust, and the rows that are still stuck | Yes |
+| [1660](1660-an-adviser-that-goes.md) | A contact that answers once, and then goes | Yes |
+| [1661](1661-two-stuck-rows-fewer.md) | Two stuck rows fewer, and why the rest stay | Yes |
+| [1662](1662-more-seeds-and-a-larger-wave.md) | More seeds under the rule of trust, and a login wave among 3,000 | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |

@@ -1,6 +1,6 @@
 //! Worlds in which every running peer must get its events in.
 
-use murmuration_lab::fuzz::{Outcome, scenario, trial};
+use murmuration_lab::fuzz::{Outcome, old_disks, scenario, trial};
 use murmuration_lab::run::simulate;
 use murmuration_lab::scenario::{Scenario, Scope};
 use murmuration_lab::sim::{Options, Trace};
@@ -90,4 +90,13 @@ fn a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily() {
 #[should_panic(expected = "no contact has answered yet")]
 fn known_issue_a_newcomer_joins_through_contacts_that_had_no_relay() {
     assert_recover([5_931_766, 5_931_087].map(scenario).into());
+}
+
+/// In the first, ten newcomers wait. In the others, one of two seats has lost its log, and names only newcomers.
+#[test]
+#[should_panic(expected = "Stuck")]
+fn known_issue_peers_join_whose_contacts_are_mostly_each_other() {
+    let mut worlds = [1_380_097, 1_420_613, 1_420_835].map(old_disks);
+    worlds[1..].iter_mut().for_each(|it| it.churn.stale_contacts = 2);
+    assert_recover(worlds.into());
 }
