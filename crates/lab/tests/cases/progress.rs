@@ -1,6 +1,6 @@
 //! Worlds in which every running peer must get its events in.
 
-use murmuration_lab::fuzz::{Outcome, scenario, trial};
+use murmuration_lab::fuzz::{Outcome, old_disks, scenario, trial};
 use murmuration_lab::run::simulate;
 use murmuration_lab::scenario::{Scenario, Scope};
 use murmuration_lab::sim::{Options, Trace};
@@ -66,10 +66,9 @@ fn two_lasting_contacts_that_were_away_together_come_back() {
     assert_recover([0, 3, 6].map(|seed| file("two-lasting-contacts-behind", seed)).into());
 }
 
-/// These logs retain fewer rounds than the two terms in which a seat that has skipped is blank.
+/// The retention is shorter than the two terms in which a seat that has skipped is blank.
 #[test]
-#[should_panic(expected = "Stuck")]
-fn known_issue_five_seats_hold_when_two_have_skipped_and_one_has_lost_its_log() {
+fn five_seats_go_on_when_two_have_skipped_and_one_has_lost_its_log() {
     assert_recover([0, 3, 6, 9, 12].map(|seed| file("two-skip-one-wiped", seed)).into());
 }
 
@@ -91,4 +90,13 @@ fn a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily() {
 #[should_panic(expected = "no contact has answered yet")]
 fn known_issue_a_newcomer_joins_through_contacts_that_had_no_relay() {
     assert_recover([5_931_766, 5_931_087].map(scenario).into());
+}
+
+/// In the first, ten newcomers wait. In the others, one of two seats has lost its log, and names only newcomers.
+#[test]
+#[should_panic(expected = "Stuck")]
+fn known_issue_peers_join_whose_contacts_are_mostly_each_other() {
+    let mut worlds = [1_380_097, 1_420_613, 1_420_835].map(old_disks);
+    worlds[1..].iter_mut().for_each(|it| it.churn.stale_contacts = 2);
+    assert_recover(worlds.into());
 }
