@@ -13,7 +13,7 @@ use crate::signed_last::SignedLast;
 use crate::sum::{Anchor, Signer, Signers, Statement, Sum};
 use crate::types::bls::Cosigners;
 use crate::types::codec::prefix;
-use crate::types::{Hash, Malformed, PeerId, Scheme, VoteKey, VoteSecret};
+use crate::types::{Hash, Malformed, OwnVotes, PeerId, Scheme, VoteKey, VoteSecret};
 use crate::vote::{Memory, Thresholds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -251,17 +251,19 @@ pub struct Notary {
     /// An estimate, from the measurements in [`params`].
     pub spent_us: u64,
     signed_last: SignedLast,
+    own_votes: Option<Box<OwnVotes>>,
 }
 
 impl Notary {
     pub fn new(world: Hash, scheme: Scheme) -> Self {
-        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default() }
+        Self { world, scheme, spent_us: 0, signed_last: SignedLast::default(), own_votes: None }
     }
 
     /// One seat's vote.
     pub fn sign(&mut self, secret: &VoteSecret, statement: Statement, signer: Signer) -> Sum {
         self.spent_us += params::SIGN_US;
-        let signature = self.scheme.sign(secret, &statement.message(&self.world, signer.memory));
+        let message = statement.message(&self.world, signer.memory);
+        let signature = self.scheme.vote(secret, message, &mut self.own_votes);
         let signers = Signers::pack([signer].into_iter()).expect("one signer fits");
         Sum { statement, signers, signature }
     }
@@ -300,7 +302,7 @@ impl Notary {
         }));
         let additions = groups.iter().map(|it| it.keys.len()).chain(summed.iter().map(|it| it.1));
         self.spent_us += params::check_us(additions.sum());
-        self.scheme.verify(&sum.signature, &groups)
+        self.scheme.verify_with(&sum.signature, &groups, self.own_votes.as_deref())
     }
 
     /// Whether a sum is a certificate of a term's council.

@@ -3,6 +3,7 @@
 //! The scheme is BLS12-381 with signatures in G1 and proofs of possession
 //! (draft-irtf-cfrg-bls-signature, section 3.3), as the `blst` library implements it.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::BLST_ERROR::BLST_SUCCESS;
@@ -15,6 +16,9 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// From this many points on, adding them as a batch is quicker. With 1,200 it takes half of the time.
 const BATCH_POINTS: usize = 24;
+
+/// A seat remembers this many of its votes. Their certificates come within a few rounds.
+const OWN_VOTES: usize = 16;
 
 /// In the lab, a secret that ends like this is the negative of the one that ends in zeros.
 #[cfg(feature = "lab")]
@@ -44,6 +48,17 @@ pub struct Cosigners<'a> {
     pub message: &'a [u8],
     pub keys: Vec<&'a VoteKey>,
     pub times: u8,
+}
+
+/// A seat's latest votes, with which it checks sums of the same messages without hashing those to the curve again.
+///
+/// If its secret is x, it knows x·H and x·G. Then e(sum, x·G) = e(x·H, keys) holds exactly when
+/// e(sum, G) = e(H, keys) does, since x is not zero and the groups' order is prime (journal 1640).
+#[derive(Clone)]
+pub(crate) struct OwnVotes {
+    secret: VoteSecret,
+    minus_key: blst_p2_affine,
+    votes: VecDeque<(Vec<u8>, Signature)>,
 }
 
 /// How votes are signed.
@@ -103,7 +118,17 @@ impl VoteSecret {
             point[0] ^= 1 << 5; // The sign.
             return point;
         }
-        compute(SecretKey::key_gen(&self.0, &[]).expect("32 bytes are enough"))
+        compute(self.scalar())
+    }
+
+    fn scalar(&self) -> SecretKey {
+        SecretKey::key_gen(&self.0, &[]).expect("32 bytes are enough")
+    }
+}
+
+impl OwnVotes {
+    fn vote_for(&self, message: &[u8]) -> Option<Signature> {
+        self.votes.iter().find(|it| it.0 == message).map(|it| it.1)
     }
 }
 
@@ -120,6 +145,29 @@ impl Scheme {
     #[doc(hidden)]
     pub fn sign(self, secret: &VoteSecret, message: &[u8]) -> VoteSignature {
         self.sign_as(VOTE_SUITE, secret, message)
+    }
+
+    /// The same, and remembers the vote in `own`.
+    pub(crate) fn vote(
+        self,
+        secret: &VoteSecret,
+        message: Vec<u8>,
+        own: &mut Option<Box<OwnVotes>>,
+    ) -> VoteSignature {
+        #[cfg(feature = "lab")]
+        if self == Self::Insecure || secret.0.ends_with(&NEGATIVE) {
+            return self.sign(secret, &message);
+        }
+        let scalar = secret.scalar();
+        own.take_if(|it| it.secret.0 != secret.0);
+        let own = own.get_or_insert_with(|| {
+            let minus_key = negative(&scalar.sk_to_pk());
+            Box::new(OwnVotes { secret: *secret, minus_key, votes: VecDeque::new() })
+        });
+        let vote = scalar.sign(&message, VOTE_SUITE, &[]);
+        own.votes.truncate(OWN_VOTES - 1);
+        own.votes.push_front((message, vote));
+        VoteSignature::from_bytes(vote.compress())
     }
 
     /// Shows that a key's owner has its secret, so that the key cannot have been chosen to cancel
@@ -193,8 +241,18 @@ impl Scheme {
     /// Whether `sum` is exactly what these keys signed. Their possession must have been checked.
     #[doc(hidden)]
     pub fn verify(self, sum: &VoteSignature, groups: &[Cosigners]) -> bool {
+        self.verify_with(sum, groups, None)
+    }
+
+    /// The same, which is quicker if `own` has all the messages.
+    pub(crate) fn verify_with(
+        self,
+        sum: &VoteSignature,
+        groups: &[Cosigners],
+        own: Option<&OwnVotes>,
+    ) -> bool {
         match self {
-            Self::Bls => verify_bls(sum, groups).is_some(),
+            Self::Bls => verify_bls(sum, groups, own).is_some(),
             #[cfg(feature = "lab")]
             Self::Insecure => Integers::verify(sum, groups),
         }
@@ -213,12 +271,17 @@ fn add_points(keys: &[&VoteKey]) -> Option<AggregatePublicKey> {
 /// With this, both sides of the pairing's equation share one Miller loop.
 static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
     let one = SecretKey::from_bytes(&[&[0; 31][..], &[1]].concat()).expect("1 is a scalar");
-    let mut point = AggregatePublicKey::from_public_key(&PublicKey::default());
-    point.sub_aggregate(&AggregatePublicKey::from_public_key(&one.sk_to_pk()));
-    point.to_public_key().into()
+    negative(&one.sk_to_pk())
 });
 
-fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
+fn negative(key: &PublicKey) -> blst_p2_affine {
+    let mut point = AggregatePublicKey::from_public_key(&PublicKey::default());
+    point.sub_aggregate(&AggregatePublicKey::from_public_key(key));
+    point.to_public_key().into()
+}
+
+fn verify_bls(sum: &VoteSignature, groups: &[Cosigners], own: Option<&OwnVotes>) -> Option<()> {
+    let own = own.filter(|own| groups.iter().all(|group| own.vote_for(group.message).is_some()));
     let (mut pairing, mut has_keys) = (Pairing::new(true, VOTE_SUITE), false);
     for groups in groups.chunk_by(|a, b| a.message == b.message) {
         // Liars choose the times, so the work must not grow with their sum.
@@ -231,9 +294,15 @@ fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
         }
         // Two liars' keys may cancel, and then so do their signatures. That must not spoil the rest.
         let key = blst_p2_affine::from(total.to_public_key());
-        if key != blst_p2_affine::default() {
-            let added = pairing.aggregate(&key, false, &(), false, groups[0].message, &[]);
-            has_keys = (added == BLST_SUCCESS).then_some(true)?;
+        if key == blst_p2_affine::default() {
+            continue;
+        }
+        has_keys = true;
+        if let Some(own) = own {
+            pairing.raw_aggregate(&key, &own.vote_for(groups[0].message)?.into());
+        } else if pairing.aggregate(&key, false, &(), false, groups[0].message, &[]) != BLST_SUCCESS
+        {
+            return None;
         }
     }
     let sum = sum.point()?;
@@ -243,7 +312,7 @@ fn verify_bls(sum: &VoteSignature, groups: &[Cosigners]) -> Option<()> {
         return (sum == infinity && !groups.is_empty()).then_some(());
     }
     sum.validate(true).ok()?;
-    pairing.raw_aggregate(&MINUS_GENERATOR, &sum.into());
+    pairing.raw_aggregate(own.map_or(&MINUS_GENERATOR, |own| &own.minus_key), &sum.into());
     pairing.commit();
     pairing.finalverify(None).then_some(())
 }
@@ -303,6 +372,24 @@ impl Integers {
 mod tests {
     use super::*;
 
+    /// The verdict on a sum, which must not depend on what the checker has signed, or with which secrets.
+    fn verdict(sum: &VoteSignature, groups: &[Cosigners]) -> bool {
+        static CHECKERS: LazyLock<[Option<Box<OwnVotes>>; 4]> = LazyLock::new(|| {
+            let mut own = None;
+            [(1, b"x"), (1, b"y"), (9, b"y"), (9, b"x")].map(|(by, message)| {
+                let secret = VoteSecret([by; 32]);
+                let vote = Scheme::Bls.vote(&secret, message.to_vec(), &mut own);
+                assert_eq!(vote, Scheme::Bls.sign(&secret, message));
+                own.clone()
+            })
+        });
+        let verdict = Scheme::Bls.verify(sum, groups);
+        for own in &*CHECKERS {
+            assert_eq!(Scheme::Bls.verify_with(sum, groups, own.as_deref()), verdict);
+        }
+        verdict
+    }
+
     #[test]
     fn a_sum_holds_only_for_exactly_those_who_signed() {
         let scheme = Scheme::Bls;
@@ -316,7 +403,7 @@ mod tests {
                 keys: vec![key],
                 times,
             });
-            scheme.verify(&sum.unwrap(), &Vec::from_iter(groups))
+            verdict(&sum.unwrap(), &Vec::from_iter(groups))
         };
         assert!(holds(&[(b"x", a, 1), (b"x", b, 2), (b"y", c, 1)]));
         assert!(!holds(&[(b"x", a, 1), (b"x", b, 1), (b"y", c, 1)]));
@@ -347,9 +434,9 @@ mod tests {
                 times,
             }));
             let sum = scheme.sum(parts).unwrap();
-            assert!(scheme.verify(&sum, &groups), "{times:?}");
+            assert!(verdict(&sum, &groups), "{times:?}");
             let other = if sum == infinity { signatures[0] } else { infinity };
-            assert!(!scheme.verify(&other, &groups), "{times:?}");
+            assert!(!verdict(&other, &groups), "{times:?}");
         }
     }
 
@@ -379,6 +466,11 @@ mod tests {
             let sum = scheme.sum(votes[..signers].iter().copied()).unwrap();
             let group = [Cosigners { message, keys: keys[..signers].iter().collect(), times: 1 }];
             time(&format!("check {signers}"), 1, || assert!(scheme.verify(&sum, &group)));
+            let mut own = None;
+            scheme.vote(&secret(0), message.to_vec(), &mut own);
+            time("and after voting", 1, || {
+                assert!(scheme.verify_with(&sum, &group, own.as_deref()))
+            });
         }
         // The worst that liars can make: each of 255 is in the sum a different number of times.
         let many = |times: u8| std::iter::repeat_n(votes[usize::from(times)], times.into());

@@ -24,6 +24,7 @@ mod world;
 
 pub use self::account::{AccountProof, MAX_ACCOUNT_BYTES};
 pub(crate) use self::batch::all_signed;
+pub(crate) use self::bls::OwnVotes;
 pub use self::bls::{Scheme, VoteKey, VoteSecret, VoteSignature};
 pub use self::cause::Cause;
 pub use self::codec::{ChainHash, Hash, Malformed, ParseError};
