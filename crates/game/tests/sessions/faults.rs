@@ -119,7 +119,7 @@ fn a_game_whose_moves_a_recovery_gave_up_repairs_its_peer_and_plays_on() {
     until!(ann, bob => ann.game.state().payments() == 1 && bob.node().status().council.seated);
     ann.crash();
     go_on_alone(&mut bob, 100..700);
-    until!(bob => !bob.node().snapshots().is_empty());
+    until!(bob => bob.node().status().sealed_snapshot.is_some());
     bob.crash();
     let mut ann: Player = world.start("ann", None);
     go_on_alone(&mut ann, 2..3);

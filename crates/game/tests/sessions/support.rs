@@ -96,6 +96,13 @@ impl<G: Versions> Player<G> {
         self.news.iter().any(|it| matches!(it, News::Waiting(cause, _) if *cause == why))
     }
 
+    /// What to print when a wait fails.
+    pub fn plight(&self) -> String {
+        let (node, news) = (self.node(), &self.news[self.news.len().saturating_sub(6)..]);
+        let (position, log) = (self.game.position(), node.stats().log);
+        format!("{:?}", (&self.error, position, news, node.snapshots(), log, node.status()))
+    }
+
     pub fn crash(self) {
         self.node().stop().wait();
     }
@@ -121,7 +128,7 @@ macro_rules! until {
     ($($player:ident),* => $condition:expr) => {
         $crate::support::patiently(|| {
             $($player.update();)*
-            $condition.then_some(()).ok_or_else(|| format!("{:?}", ($((&$player.error, $player.news.last()),)*)))
+            $condition.then_some(()).ok_or_else(|| <[String]>::join(&[$($player.plight()),*], "\n"))
         })
     };
 }
