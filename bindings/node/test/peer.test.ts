@@ -184,10 +184,10 @@ test("a showdown and its wake-ups outlast a daemon's crash", async (t) => {
     [terms.revealByMs, terms.commitByMs, terms.commitByMs].forEach(stream.wakeAt);
     let first: Event | undefined;
     for await (const item of stream) {
-      if (item.type === "event" && item.broadcaster !== peer.id && item.time_ms < terms.commitByMs) {
-        // A daemon that died before it saw its commitment makes another, with a new nonce. The first counts.
-        if (first && !first.payload.equals(item.payload)) continue;
-        first = item;
+      if (item.type === "event" && item.broadcaster !== peer.id) {
+        // A daemon that died before it saw its commitment makes another, with a new nonce, which may come too late.
+        first ??= item;
+        if (item.payload.length === first.payload.length && !item.payload.equals(first.payload)) continue;
       }
       if (item.type !== "gap" && story.push(item.type === "time" ? item.time_ms : item.type) === 6) break;
     }

@@ -50,18 +50,21 @@ def test_a_showdown_and_its_wake_ups_outlast_a_daemons_crash(peers: list[Daemon]
     wait_until(lambda: peer.status().position == 2)
     daemon.kill()
     daemon.restart()
+    first = next(it for it in peer.events() if isinstance(it, Event) and it.broadcaster != peer.id)
+
+    def counts(item: object) -> bool:
+        # A daemon that died before it saw its commitment makes another, with a new nonce,
+        # which may come too late.
+        if isinstance(item, Event) and item.broadcaster == first.broadcaster:
+            return item.payload == first.payload or len(item.payload) != len(first.payload)
+        return not isinstance(item, LateGap)
 
     readers: list[Peer | Client] = [peer, daemon.client]
     for reader in readers:
         stream = reader.events()
         for time_ms in (terms.reveal_by_ms, terms.commit_by_ms, terms.commit_by_ms):
             stream.wake_at(time_ms)
-        rest = (it for it in stream if not isinstance(it, LateGap))
-        items = list(itertools.islice(rest, 6))
-        early = [it for it in items if isinstance(it, Event) and it.time_ms < terms.commit_by_ms]
-        # A daemon that died before it saw its commitment makes another, with a new nonce.
-        if len({it.payload for it in early}) == 3 and early[2].broadcaster != peer.id:
-            items = [*items[:2], *items[3:], next(rest)]
+        items = itertools.islice(filter(counts, stream), 6)
         story = [it.time_ms if isinstance(it, Time) else type(it) for it in items]
         assert story == [Event, Event, terms.commit_by_ms, Event, Event, terms.reveal_by_ms]
     ours, theirs = (result.result(120) for result in results)
