@@ -68,6 +68,14 @@ impl World {
         self.run(words, b"").unwrap()
     }
 
+    /// Gives the owner's order, and again if the peer was not live, as on a busy machine.
+    pub fn orders(&self, words: &str) {
+        eventually("the peer is live", || match self.run(words, b"") {
+            Err(error) if error.contains("this peer is not live") => None,
+            outcome => Some(outcome.unwrap()),
+        });
+    }
+
     #[track_caller]
     pub fn fails(&self, words: &str, advice: &str) {
         let error = self.run(words, b"").unwrap_err();
@@ -248,11 +256,14 @@ impl Peer {
 
     /// Publishes all of `payloads` in order, waiting whenever the world is busy.
     pub fn publish_all(&self, mut payloads: &[Vec<u8>]) {
+        // Large events can stall a starved machine's world for a second, and then it holds.
+        let may_hold = payloads.iter().any(|it| it.len() >= 16_000);
         eventually("all are accepted", || {
             let answer = self.batch(&payloads[..payloads.len().min(128)]).ok();
             for result in answer["results"].as_array().unwrap() {
                 match result["status"].as_u64().unwrap() {
                     200 => payloads = &payloads[1..],
+                    503 if may_hold => assert_eq!(result["error"], "holding"),
                     status => assert!(matches!(status, 424 | 429), "{result}"),
                 }
             }
