@@ -11,6 +11,9 @@ The test is `a_machine_that_goes_back_by_a_moment_soon_publishes_again`.
 **Cost.** A cheater can contest rounds twice in its first ten seconds, and not once. In the long run it gets no more turns than before.
 A second model noted that it can also divide the peers sooner into those that bar it and those that do not, by showing them proofs of different rounds. That was not tried. No bar can touch the order.
 
+On seeds 1 to 3 of `cheaters --peers 100 --rate 200 --seconds 30 --cheat equivocate`, the p99 rose from 1,205, 721 and 718 ms to 1,259, 859 and 1,350. All six runs passed.
+Of 46 runs of `cheaters` among 30 peers on seed 807222477, the one with all ways and three lasting contacts had a hung call. That seed was not run without the change.
+
 ## Seats that skipped no longer hold the world
 
 A seat that skips is blank for two terms, so it needs a checkpoint that is 64 rounds old ([369](369-seats-that-skipped-hold-the-world.md)). Two things were left.

@@ -4,9 +4,9 @@ All runs here are simulated.
 
 ## The search
 
-The commands and options of [1462](1462-a-search-under-the-new-rule-of-trust.md) ran on 13,460 more seeds, from 1,660,000 and 2,660,000. With its 1,841 that makes 15,301, where the aim was 20,000.
-Of the new ones 10,200 had old disks, 3,260 an adversary, and 6,736 stale contacts. 12,037 ran at `abebf661`, and 1,423 at `5a3612a0`, which has the changes of [1660](1660-an-adviser-that-goes.md) and [1661](1661-two-stuck-rows-fewer.md).
-**None gave a wrong answer within the bound,** and 805 did beyond it. 29 were stuck with a quorum running. Those were neither named nor traced.
+The commands and options of [1462](1462-a-search-under-the-new-rule-of-trust.md) ran on 18,706 more seeds, from 1,660,000 and 2,660,000. With its 1,841 that makes 20,547, where the aim was 20,000.
+Of the new ones 14,250 had old disks, 4,456 an adversary, and 9,376 stale contacts. 12,037 ran at `abebf661`, and 6,669 at `5a3612a0`, which has the changes of [1660](1660-an-adviser-that-goes.md) and [1661](1661-two-stuck-rows-fewer.md).
+**None gave a wrong answer within the bound,** and 1,159 did beyond it. 38 were stuck with a quorum running. Those were neither named nor traced.
 
 The three stuck seeds of 1462 all belong to [330](330-witnesses-that-wait-for-each-other.md), where contacts are mostly each other:
 
@@ -31,3 +31,5 @@ The test is `known_issue_peers_join_whose_contacts_are_mostly_each_other`.
 | 16603 | 6,440 | 9,560 | 877 | 869 | 0 |
 
 99.6% of the calls were accepted, where the limit is 99.9%. No call hung, and no answer was wrong. The slow joins and the misses have not been traced, and no test is large enough to show them.
+
+`old-contacts` passes on the same three seeds, at `5a3612a0`.
