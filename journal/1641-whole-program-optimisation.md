@@ -15,6 +15,17 @@ These are real runs of `scenarios/skyreach.toml --genesis --seconds 8`, on six c
 
 No core was stolen in those two runs. The optimised build was of the program's package alone, and so also lacks the core's `lab` feature. That part of the gain was not measured by itself. Neither was a world with hubs.
 
+A second series, of 24 peers on seed 16402, also tried mimalloc. It was stopped after three of its four runs, so the peers are not paired. Each figure is the median share of a core among six peers, and 1.3, 1.0 and 3.9 of the machine's 32 cores were stolen.
+
+| Build | Three runs |
+|---|---|
+| As before | 14.5; 15.8; 15.2% |
+| Optimised as a whole | 13.9; 14.1; 14.2% |
+| And mimalloc | 13.3; 13.5; 14.0% |
+| And mimalloc with no huge pages | 13.8; 13.8; 14.2% |
+
+That agrees with the 2 to 3% of [1003](1003-a-slower-world-does-less-work.md), where it doubled the memory, so it is still not used.
+
 **The price** is the time to build: 6 minutes from nothing on six busy cores. The checks build with other profiles, and the scripts that fuzz and plant bugs turn it off. A game that embeds the Rust library has its own profile.
 
 ## Not built

@@ -34,6 +34,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 | [1120](1120-attacks-on-votes-of-several-rounds.md) | Attacks on votes of several rounds | Yes |
 | [1200](1200-checking-a-certificate.md) | Checking a certificate | Yes |
+| [1640](1640-checking-against-ones-own-vote.md) | Checking a certificate against one's own vote | Yes |
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
