@@ -34,6 +34,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [92](92-attacking-catch-up-and-evictions.md) | Attacking catch-up and evictions | **In part.** 100 replaced members' vouching for checkpoints |
 | [1120](1120-attacks-on-votes-of-several-rounds.md) | Attacks on votes of several rounds | Yes |
 | [1200](1200-checking-a-certificate.md) | Checking a certificate | Yes |
+| [1640](1640-checking-against-ones-own-vote.md) | Checking a certificate against one's own vote | Yes |
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
@@ -139,8 +140,9 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1081](1081-the-chains-crate.md) | The chain's crate, and one definition of sealed | Yes |
 | [1082](1082-owners-for-the-peers-state.md) | Owners for the peer's state | Yes |
 | [1220](1220-datagrams-beside-quic.md) | Datagrams beside QUIC | Yes |
-| [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | Yes |
+| [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | **In part.** 1641 overturns its verdict on link-time optimisation |
 | [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
+| [1641](1641-whole-program-optimisation.md) | Whole-program optimisation, measured within one swarm | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 | [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
