@@ -490,3 +490,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1443](1443-repeats-to-dead-hubs.md) Repeats to dead hubs, and sources behind a full downlink
 - [1403](1403-contested-rounds-in-a-famine.md) Contested rounds in a famine
 - [1404](1404-ten-thousand-again.md) Ten thousand again
+- [1700](1700-real-tests-under-pauses.md) Real-time tests under pauses
