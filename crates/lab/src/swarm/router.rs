@@ -28,6 +28,9 @@ use crate::schedule::{InForce, Micros, PeerIx, Schedule};
 
 /// The router has a thread, or lane, for this many cores.
 const CORES_PER_LANE: usize = 8;
+/// A lane does the work of several peers. With one peer's share of a full machine it would delay and drop packets as
+/// no scenario says (journal 1800). This gives it the share of nine, which only root may ask for.
+const LANE_NICENESS: i32 = -10;
 /// A lane reads no more packets than this before it looks for any that are due.
 const BATCH_PACKETS: usize = 256;
 /// A tick is this fraction of the shortest way between two peers, within the limits below.
@@ -148,6 +151,7 @@ impl Router {
             let (tunnel, (distant, held)) = (tunnel.clone(), Default::default());
             let lane = Lane { router: router.clone(), queue, tunnel, distant, held, serial: 0 };
             std::thread::Builder::new().name("router".into()).spawn(move || {
+                _ = rustix::process::setpriority_process(None, LANE_NICENESS);
                 // A lane that died quietly would look like a cut that nobody injected.
                 let outcome = std::panic::catch_unwind(move || lane.run());
                 if let Ok(Err(error)) = outcome {
