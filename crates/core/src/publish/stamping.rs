@@ -24,6 +24,7 @@ use crate::spread::Spread;
 use crate::store::idempotency::IdempotencyKeys;
 use crate::store::record::Checkpoint;
 use crate::timeouts;
+use crate::types::stats::quantile;
 use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket, Time};
 
 /// About what a parcel's header and signature, and the packet around it, add to its events.
@@ -281,7 +282,9 @@ impl Publishing {
         // Its own slack shows a change first, but may be that of its machine alone.
         let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
         let slack = net.slack().clamp(net.slack.usual, most);
+        let voters = net.witnesses().filter(|link| link.alive);
         let pace = Pace {
+            usual: quantile(voters.map(|link| link.heartbeat.doublings), 0.5).unwrap_or(0),
             slack_rounds: slack.div_duration_f64(net.round),
             is_overdue,
             bytes: spread.gossip().bytes_per_s().all * net.round.as_secs_f64(),
