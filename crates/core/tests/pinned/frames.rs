@@ -138,6 +138,7 @@ fn packed_by_hand() -> Vec<Frame<'static>> {
         lag: 3,
         least_uplink: 150,
         delay: 9,
+        doublings: 1,
     };
     vec![
         Frame::Heartbeat(heartbeat),
