@@ -47,6 +47,8 @@ pub(crate) struct Engine {
     states: BoxStream<'static, (Phase, Cause)>,
     /// While the peer is live, the position at which the game has caught up.
     goal: Option<Position>,
+    /// Why it is fetching a snapshot, if it is.
+    fetching: Option<(Wait, String)>,
     /// There is one only while the game is ready.
     sender: Option<Sender>,
     ended: Option<GameError>,
@@ -84,6 +86,7 @@ impl Engine {
             others: Guesses::default(),
             states: states_of(&node),
             goal: None,
+            fetching: None,
             sender: None,
             ended: None,
             waker: signal.clone().into(),
@@ -238,11 +241,15 @@ impl Engine {
     /// Sends moves, and shows the others', while the peer is live and the game has caught up with it.
     fn follow_peer(&mut self, cx: &mut Context<'_>) -> Result<(), GameError> {
         while let Poll::Ready(Some((phase, _))) = self.states.poll_next_unpin(cx) {
+            let was_waiting = self.goal.is_none();
             self.goal = (phase == Phase::Live).then(|| self.node.place().position);
             match phase {
                 Phase::Holding => self.wait(Wait::Holding, self.node.status().reason),
                 Phase::Joining | Phase::CatchingUp => {
                     self.wait(Wait::Joining, self.node.status().reason)
+                }
+                Phase::Live if was_waiting && let Some((why, words)) = self.fetching.clone() => {
+                    self.wait(why, words)
                 }
                 Phase::Diverged => {
                     let stands = self.node.status().stands_through.ok_or(Stopped::Diverged)?;
@@ -324,6 +331,7 @@ impl Engine {
     }
 
     fn resume(&mut self, host: &mut dyn Host, found: Found) -> Result<(), GameError> {
+        self.fetching = None;
         let (replica, topics) = (&mut self.player.replica, &mut self.topics);
         let (place, loaded) = match found {
             Found::Snapshot(it) => {
@@ -388,6 +396,7 @@ impl Engine {
     }
 
     fn fetch(&mut self, why: Wait, words: String, at_least: Position) -> Progress {
+        self.fetching = Some((why, words.clone()));
         self.wait(why, words);
         self.restore(restore::fetch(self.node.clone(), at_least));
         Poll::Ready(Ok(()))

@@ -65,6 +65,28 @@ impl Village {
 }
 
 #[test]
+fn a_newcomer_starts_before_a_snapshot_that_is_on_its_way_when_the_last_has_left_the_log() {
+    let mut village = Village::of(3);
+    village.hand_over(0..3, &snapshot(1, "old", 10));
+    village.fill(200);
+    let newest = |village: &mut Village| village.with(0, |peer, now| peer.status(now).checkpoint);
+    let kept = newest(&mut village).unwrap();
+    for index in 0..3 {
+        village.houses[index].retains_from = kept.round;
+        village.with(index, |peer, _| peer.set_oldest_checkpoint(kept.round));
+    }
+    while newest(&mut village) == Some(kept) {
+        village.fill(20);
+    }
+    let state = snapshot(newest(&mut village).unwrap().position.0 - 1, "new", 10);
+    let newcomer = village.add(0);
+    village.settle();
+    village.hand_over(0..3, &state);
+    let [Gap::Lost { through, .. }] = village.houses[newcomer].gaps[..] else { panic!("one gap") };
+    assert_eq!(village.fetch(newcomer, through.0), Some(state));
+}
+
+#[test]
 fn a_newcomers_stream_starts_before_the_snapshot_and_has_all_after_it() {
     let mut village = Village::of(4);
     village.fill(400);
