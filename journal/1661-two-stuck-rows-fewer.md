@@ -6,7 +6,7 @@
 
 A machine that goes back by a moment signs two parcels for one round, as a cheater does ([905](905-a-machine-that-goes-back-by-a-moment.md)). But it does so once.
 So a first proof now bars its author for 96 rounds, and another within 6,000 rounds of a bar's end bars it for 6,000. What is left is listed as late.
-The test is `a_machine_that_goes_back_by_a_moment_soon_publishes_again`.
+The test is `a_machine_that_goes_back_by_a_moment_soon_publishes_again`, and `known_issue_a_machine_that_goes_back_by_a_moment_is_live_and_barred` expects what is left.
 
 **Cost.** A cheater can contest rounds twice in its first ten seconds, and not once. In the long run it gets no more turns than before.
 A second model noted that it can also divide the peers sooner into those that bar it and those that do not, by showing them proofs of different rounds. That was not tried. No bar can touch the order.

@@ -9,7 +9,7 @@ Where one of the two was the founder (`old_pair`), they sealed 48 empty rounds o
 **Cause.** Their disks name nobody else to ask. [455](455-an-evicted-founder-goes-on-alone.md) had members call and stop only a peer that was once the only seat.
 
 **Fix.** The ledger remembers [past councils of up to eight](../crates/chain/src/small_councils.rs), 128 seats in all, each named by the hash of the history that fixed it. When one ends, each seat signs its name and that round: an *abdication*.
-Two members [call](../crates/core/src/peer/small_councils.rs) the absent seats of any such council of which most are absent. Any member calls a seat whose link shows it astray. After a reboot the seats of a small council wait 2.5 s for such a call.
+Two members [call](../crates/core/src/restart/small_councils.rs) the absent seats of any such council of which most are absent. Any member calls a seat whose link shows it astray. After a reboot the seats of a small council wait 2.5 s for such a call.
 A seat that is called names its council, and is shown its abdication of that one. It logs this, votes no more in that council, and catches up. It stops as `diverged` if it has passed that round, or has had its own nonce sealed, in the same council.
 
 **Why that stops no true peer.** The word must have the peer's own signature, and name the very council in which it sits. It signs only once the round that ended that council is on its disk, so no crash takes it back there. ([551](551-a-misled-peers-abdication.md) found an exception.)

@@ -4,7 +4,7 @@ None of these gives a wrong answer. All runs are simulated.
 
 | Admitted | Now |
 |---|---|
-| The bound of 10⁻⁹ is not met with a quarter of the links dead, or at round trips of six rounds | **Open.** `known_issue_the_chance_of_a_miss…` in [`forecast/mod.rs`](../crates/core/src/forecast/mod.rs) computes it. No design meets a deadline under any loss and delay, but these two may be within reach |
+| The bound of 10⁻⁹ is not met with a quarter of the links dead, or at round trips of six rounds | **Open.** `known_issue_the_chance_of_a_miss…` in [`forecast/mod.rs`](../crates/forecast/src/lib.rs) computes it. No design meets a deadline under any loss and delay, but these two may be within reach |
 | About one stampede in six has hung calls | Not seen: `murmuration-lab suite scenarios/stampede.toml --seed 1 --seeds 12` passes. A rate of one in six would pass that one time in nine |
 | `handovers` once stopped the world for 4,120 ms | Not seen on seeds 1 to 12. That scenario holds up two attempts by 2 s each, and no vote can end before its messages arrive |
 | A peer that lost its log replays ten minutes for its keys | The price of an answer that is true. It says `catching_up` meanwhile, and the deadline is owed only to live peers. [94](94-keys.md) has the figures |

@@ -6,7 +6,7 @@ What [510](510-an-old-council-goes-on-beside-its-friends.md) left. **Fixed for a
 
 **Cause.** Only an abdication could stop a fork. There is none for a council of over eight, or one that a recovery ended, that is forgotten, or whose seats crashed first. And nobody called such seats in time.
 
-**Fix.** [`resealed.rs`](../crates/core/src/peer/resealed.rs) uses evidence that every fork has.
+**Fix.** [`resealed.rs`](../crates/core/src/restart/resealed.rs) uses evidence that every fork has.
 
 - A seat of up to 64 whose log may be old keeps in memory the rounds that it helps to seal until its nonce is sealed. No earlier history has that nonce, so the two part no later than there, in a round that has one council and one anchor in both.
   It names those rounds to every caller. One whose log has another set shows its proof, and the seat stops as `diverged` and passes the proof to the other seats.

@@ -14,7 +14,7 @@ The last also takes a backup from the one term in which a larger council is fixe
 
 **Cause.** 950 only kept a seat from seeing a new stall while it held a round.
 
-**Fix.** [`behind.rs`](../crates/core/src/peer/behind.rs). Once a seat whose log may be old has held the round after its head, it casts no vote before its fence until the head moves, or for 30 s ([993](993-two-more-ways-around-a-held-round.md) mends both ends). That now goes for a blank log too, and for councils of 49 to 64.
+**Fix.** [`behind.rs`](../crates/core/src/sync/catchup/behind.rs). Once a seat whose log may be old has held the round after its head, it casts no vote before its fence until the head moves, or for 30 s ([993](993-two-more-ways-around-a-held-round.md) mends both ends). That now goes for a blank log too, and for councils of 49 to 64.
 
 | Other cure, not built | Why not |
 |---|---|

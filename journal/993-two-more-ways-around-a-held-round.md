@@ -9,7 +9,7 @@ Two faults of [990](990-three-ways-around-a-held-round.md), never released. **Fi
 
 The first needs backups that have the seats' votes in the round that is fetched again. Otherwise its proof shows them that their logs are old.
 
-**Fix.** [`behind.rs`](../crates/core/src/peer/behind.rs). A seat remembers the last round that it has held, and waits until its head is there, or for 30 s from when it began to hold rounds at its latest head. A head that moves does not by itself renew the 30 s.
+**Fix.** [`behind.rs`](../crates/core/src/sync/catchup/behind.rs). A seat remembers the last round that it has held, and waits until its head is there, or for 30 s from when it began to hold rounds at its latest head. A head that moves does not by itself renew the 30 s.
 Nor does it vote while it holds a round that is ready to be delivered.
 
 **Tests.** `nor_the_rest_of_those_once_they_have_fetched_the_first_again` and `seats_that_are_paused_while_they_hold_rounds…` in [`old_copies.rs`](../crates/core/tests/stories/old_copies.rs). Both fail without the fix.

@@ -501,3 +501,6 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1621](1621-honest-hubs-in-a-flood.md) A flood brought honest hubs into doubt
 - [1622](1622-starved-machines-in-the-simulator.md) The simulator's full machines do not fall behind
 - [1700](1700-real-tests-under-pauses.md) Real-time tests under pauses
+- [1900](1900-a-snapshot-on-its-way.md) A newcomer that started just past a snapshot on its way
+- [1901](1901-large-events-at-a-starved-peer.md) Large events at a starved peer
+- [1902](1902-a-second-reading-of-changes.md) A second reading of changed tests, and of changes to the vote and to trust

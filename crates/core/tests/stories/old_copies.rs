@@ -376,9 +376,8 @@ fn known_issue_a_machine_with_its_old_memory_denies_a_call_that_was_made_after_t
     assert_ne!(fate(&mut village, 7), KeyFate::Never, "it denies a delivered call");
 }
 
-/// It takes that for a pause, and signs other parcels for rounds in which it has published.
-#[test]
-fn a_machine_that_goes_back_by_a_moment_soon_publishes_again() {
+/// Peer 1 takes that for a pause, and signs other parcels for rounds in which it has published.
+fn after_a_machine_went_back_by_a_moment() -> Village {
     let [mut village, mut earlier] = [3, 3].map(Village::of);
     for village in [&mut village, &mut earlier] {
         village.houses[1].expired = Some(Vec::new());
@@ -386,9 +385,27 @@ fn a_machine_that_goes_back_by_a_moment_soon_publishes_again() {
     }
     village.run(0.3);
     village.houses[1] = std::mem::take(&mut earlier.houses[1]);
+    village
+}
+
+#[test]
+fn a_machine_that_goes_back_by_a_moment_soon_publishes_again() {
+    let mut village = after_a_machine_went_back_by_a_moment();
     village.run(15.0);
     assert_eq!(village.phase(1), Phase::Live);
     assert!(village.accepts(1, "on we go"), "it is barred");
+}
+
+#[test]
+#[should_panic(expected = "it is barred")]
+fn known_issue_a_machine_that_goes_back_by_a_moment_is_live_and_barred() {
+    let mut village = after_a_machine_went_back_by_a_moment();
+    village.run(4.0);
+    for _ in 0..40 {
+        let is_live = village.phase(1) == Phase::Live;
+        assert!(!is_live || village.accepts(1, "on we go"), "it is barred");
+        village.run(0.25);
+    }
 }
 
 /// A cut looks like a resume, which is no cause to give a call up.
