@@ -56,7 +56,7 @@ pub struct Cosigners<'a> {
 /// e(sum, G) = e(H, keys) does, since x is not zero and the groups' order is prime (journal 1640).
 #[derive(Clone)]
 pub(crate) struct OwnVotes {
-    secret: VoteSecret,
+    secret_hash: blake3::Hash,
     minus_key: blst_p2_affine,
     votes: VecDeque<(Vec<u8>, Signature)>,
 }
@@ -158,11 +158,11 @@ impl Scheme {
         if self == Self::Insecure || secret.0.ends_with(&NEGATIVE) {
             return self.sign(secret, &message);
         }
-        let scalar = secret.scalar();
-        own.take_if(|it| it.secret.0 != secret.0);
+        let (scalar, secret_hash) = (secret.scalar(), blake3::hash(&secret.0));
+        own.take_if(|it| it.secret_hash != secret_hash);
         let own = own.get_or_insert_with(|| {
             let minus_key = negative(&scalar.sk_to_pk());
-            Box::new(OwnVotes { secret: *secret, minus_key, votes: VecDeque::new() })
+            Box::new(OwnVotes { secret_hash, minus_key, votes: VecDeque::new() })
         });
         let vote = scalar.sign(&message, VOTE_SUITE, &[]);
         own.votes.truncate(OWN_VOTES - 1);
