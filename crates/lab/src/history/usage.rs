@@ -28,6 +28,10 @@ pub struct Usage {
     pub peer_cores: f64,
     /// The same for the busiest peer.
     pub busiest_peer_cores: f64,
+    /// The same for a member with no seat, a seat and a hub, on average. A peer counts as a hub in each second
+    /// in which it admits a parcel.
+    #[serde(default)]
+    pub role_cores: BTreeMap<String, f64>,
     /// The share of the time in which a peer was ready to run and had no core, on average.
     pub peer_waiting_share: f64,
     /// The mean sync of any peer's slowest second, with whatever the scenario added.
@@ -83,7 +87,11 @@ impl fmt::Display for Usage {
         write!(f, "(peak {peak_busy_cores:.1}, harness {harness_cores:.2}) ")?;
         write!(f, "and {:.1} stolen; a peer takes ", self.stolen_cores)?;
         let (mean, most) = (self.peer_cores * 100.0, self.busiest_peer_cores * 100.0);
-        write!(f, "{mean:.1}% of a core (most {most:.1}%) and ")?;
+        write!(f, "{mean:.1}% of a core (most {most:.1}%")?;
+        for (role, cores) in &self.role_cores {
+            write!(f, ", a {role} {:.1}%", cores * 100.0)?;
+        }
+        write!(f, ") and ")?;
         let (mean, most) = (self.peer_memory_mib, self.largest_peer_memory_mib);
         write!(f, "{mean:.0} MiB (most {most:.0}), and waits for a core ")?;
         let (waiting, sync_ms) = (self.peer_waiting_share * 100.0, self.slowest_sync_ms);

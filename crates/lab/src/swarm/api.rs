@@ -47,6 +47,15 @@ pub struct Status {
     pub position: Position,
     /// Its counts since it started.
     pub totals: Totals,
+    /// The council of the next round.
+    pub council: Council,
+}
+
+/// What the harness reads of a peer's council.
+#[derive(Deserialize)]
+pub struct Council {
+    /// Whether the peer sits on it.
+    pub seated: bool,
 }
 
 /// What the harness reads of a peer's counts.
@@ -58,6 +67,8 @@ pub struct Totals {
     pub log_syncs: u64,
     /// How long that took.
     pub log_sync_us: u64,
+    /// The parcels that it admitted as a hub.
+    pub admitted_parcels: u64,
 }
 
 impl Api {

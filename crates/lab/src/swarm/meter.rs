@@ -29,6 +29,10 @@ pub struct Sample {
     pub sync_us: u64,
     /// The memory that it held at the end.
     pub memory_bytes: u64,
+    /// Whether it had a seat at the end.
+    pub is_seated: bool,
+    /// The parcels that it admitted as a hub.
+    pub admitted_parcels: u64,
 }
 
 /// The kernel's running totals at one moment.
@@ -55,6 +59,8 @@ pub struct Meter {
     usage: Usage,
     last: Option<Reading>,
     peers: BTreeMap<PeerIx, PeerTotals>,
+    /// The processor time of each second that a peer spent in a role.
+    roles: BTreeMap<&'static str, Spans>,
     busy_s: f64,
     stolen_s: f64,
     harness_s: f64,
@@ -91,7 +97,16 @@ impl Sample {
             waiting_us: self.waiting_us.saturating_sub(earlier.waiting_us),
             syncs: self.syncs - earlier.syncs,
             sync_us: self.sync_us - earlier.sync_us,
-            memory_bytes: self.memory_bytes,
+            admitted_parcels: self.admitted_parcels.saturating_sub(earlier.admitted_parcels),
+            ..*self
+        }
+    }
+
+    fn role(&self) -> &'static str {
+        match (self.admitted_parcels, self.is_seated) {
+            (0, false) => "member",
+            (0, true) => "seat",
+            _ => "hub",
         }
     }
 }
@@ -176,6 +191,7 @@ impl Meter {
         totals.samples += 1;
         totals.cpu_us += sample.cpu_us;
         totals.memory_bytes = totals.memory_bytes.max(sample.memory_bytes);
+        self.roles.entry(sample.role()).or_default().add(1, sample.cpu_us);
         self.waiting_us += sample.waiting_us;
         let sync_ms = sample.sync_us / sample.syncs.max(1) / 1000;
         self.usage.slowest_sync_ms = self.usage.slowest_sync_ms.max(sync_ms);
@@ -222,6 +238,11 @@ impl Meter {
             peer_cores: cpu_us as f64 / 1e6 / samples.max(1) as f64,
             peer_waiting_share: self.waiting_us as f64 / 1e6 / samples.max(1) as f64,
             busiest_peer_cores: peers().map(cores).fold(0.0, f64::max),
+            role_cores: self
+                .roles
+                .iter()
+                .map(|(&role, it)| (role.into(), it.mean_ms() / 1e3))
+                .collect(),
             peer_memory_mib: memory_mib().sum::<f64>() / self.peers.len().max(1) as f64,
             largest_peer_memory_mib: memory_mib().fold(0.0, f64::max),
             ..self.usage.clone()

@@ -106,7 +106,15 @@ async fn watch(
 }
 
 /// What the process has used since it started, unless it has just ended.
-fn totals_of(pid: u32, Status { totals, .. }: &Status) -> Option<Sample> {
+fn totals_of(pid: u32, Status { totals, council, .. }: &Status) -> Option<Sample> {
     let (socket_bytes, syncs, sync_us) = (totals.sent_bytes, totals.log_syncs, totals.log_sync_us);
-    Some(Sample { socket_bytes, syncs, sync_us, ..process_costs(pid).ok()? })
+    let (is_seated, admitted_parcels) = (council.seated, totals.admitted_parcels);
+    Some(Sample {
+        socket_bytes,
+        syncs,
+        sync_us,
+        is_seated,
+        admitted_parcels,
+        ..process_costs(pid).ok()?
+    })
 }
