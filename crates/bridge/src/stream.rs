@@ -1,10 +1,12 @@
 //! The stream and its receipts as JSON. `docs/openapi.yaml` describes them.
 
+use std::fmt::Write;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use murmuration::{
-    Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, KeyFate, Phase, Receipt, Subscription,
-    Topic,
+    Bookmark, Bytes, Cause, Delivery, Desync, EventId, Gap, GivenUp, KeyFate, Phase, Receipt,
+    Subscription, Topic,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -139,6 +141,13 @@ pub enum GapItem {
     },
 }
 
+/// The same as `to_string`, which would allocate three times.
+fn id_text(id: EventId) -> String {
+    let mut text = String::with_capacity(112);
+    write!(text, "{id}").expect("memory takes every write");
+    text
+}
+
 impl Item {
     /// The place to resume after, if this item moves it.
     pub fn resume_after(&self) -> Option<Bookmark> {
@@ -161,7 +170,7 @@ impl Item {
                 place,
                 history: history.0,
                 checksum,
-                id: event.id.to_string(),
+                id: id_text(event.id),
                 timestamp: event.id.timestamp.0,
                 time_ms,
                 broadcaster: event.id.broadcaster.to_string(),

@@ -76,6 +76,12 @@ pub fn pack(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types always encode")
 }
 
+/// The same for a value that is usually small, after its length.
+pub fn put_packed(out: &mut Vec<u8>, value: &impl serde::Serialize) {
+    let packed = postcard::to_io(value, Vec::with_capacity(256));
+    put_sized(out, &packed.expect("our own types always encode"));
+}
+
 /// The value whose postcard form is exactly `bytes`.
 pub fn unpack<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(bytes) {

@@ -41,7 +41,10 @@ pub(super) fn write_line(item: &Item, out: &mut Vec<u8>) {
         out.extend_from_slice(br#","topic":"#);
         serde_json::to_writer(&mut *out, topic).expect("memory takes every write");
     }
-    put(out, r#","payload":""#, &BASE64_STANDARD.encode(&payload.0));
+    out.extend_from_slice(br#","payload":""#);
+    let start = out.len();
+    out.resize(start + payload.0.len().div_ceil(3) * 4, 0);
+    BASE64_STANDARD.encode_slice(&payload.0, &mut out[start..]).expect("there is room");
     out.extend_from_slice(b"\"}\n");
 }
 

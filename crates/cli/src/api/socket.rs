@@ -84,9 +84,9 @@ async fn converse(
         tokio::select! {
             _ = &mut stopped, if !follows => break,
             Some(lines) = OptionFuture::from(reader.as_mut().map(Reader::next_lines)) => {
-                let Some(lines) = lines else { break };
-                for line in lines {
-                    let text = line.slice(..line.len() - 1).try_into().expect("JSON is UTF-8");
+                let Some(mut lines) = lines else { break };
+                while let Some(end) = memchr::memchr(b'\n', &lines) {
+                    let text = lines.split_to(end + 1).slice(..end).try_into().expect("JSON is UTF-8");
                     socket.feed(Message::Text(text)).await?;
                 }
                 socket.flush().await?;

@@ -114,7 +114,7 @@ impl Reader {
 
     /// Waits for the text of the next item, and takes those that are ready with it. `None` once the stream has
     /// ended, which its last item explains. Nothing is lost if the future is dropped.
-    pub async fn next_lines(&mut self) -> Option<Vec<Bytes>> {
+    pub async fn next_lines(&mut self) -> Option<Bytes> {
         if self.has_ended {
             return None;
         }
@@ -136,7 +136,7 @@ impl Reader {
             }
             None => Item::Heartbeat { state: self.state.0, cause: self.state.1 },
         };
-        Some(vec![encode(&item, self.format)])
+        Some(encode(&item, self.format))
     }
 }
 
@@ -145,21 +145,22 @@ async fn read(
     api: &Api,
     (items, format): (&SharedReader, Format),
     unreadable_since: &mut Option<Instant>,
-) -> Result<Vec<Bytes>, Stopped> {
-    let (mut lines, mut bytes) = (Vec::new(), 0);
+) -> Result<Bytes, Stopped> {
+    let mut lines = Vec::new();
     let mut take = |place: Option<Bookmark>, item: &dyn Fn() -> Item| {
-        let own = || {
+        if lines.is_empty() {
+            lines.reserve(CHUNK_BYTES + USUAL_LINE_BYTES);
+        }
+        if let Some(place) = place.filter(|_| api.monitor.streams.get() > 1) {
+            lines.extend_from_slice(&api.fanout.line(place, format, || encode(&item(), format)));
+        } else {
             let item = item();
             if let Item::Gap(gap) = &item {
                 api.monitor.reported(gap);
             }
-            encode(&item, format)
-        };
-        let shared = place.filter(|_| api.monitor.streams.get() > 1);
-        let line = shared.map_or_else(own, |place| api.fanout.line(place, format, own));
-        bytes += line.len();
-        lines.push(line);
-        bytes < CHUNK_BYTES
+            write(&item, format, &mut lines);
+        }
+        lines.len() < CHUNK_BYTES
     };
     loop {
         let outcome = api.fanout.read(items, &mut take).await;
@@ -167,7 +168,7 @@ async fn read(
             || unreadable_since.get_or_insert_with(Instant::now).elapsed() >= REREAD_FOR
         {
             *unreadable_since = None;
-            return outcome.map(|()| lines);
+            return outcome.map(|()| lines.into_boxed_slice().into());
         }
         sleep(REREAD_PAUSE).await;
     }
@@ -210,7 +211,7 @@ pub(super) async fn events(
     };
     let reader = Reader::new(api, after, start.clock, format).await?;
     let chunks = stream::unfold(reader, async |mut reader| {
-        Some((Ok::<_, Infallible>(reader.next_lines().await?.concat()), reader))
+        Some((Ok::<_, Infallible>(reader.next_lines().await?), reader))
     });
     // It reads nothing until its connection has moved to the streams' thread. No call may follow it there.
     let moved = stream::once(tokio::task::yield_now()).flat_map(|()| stream::empty());
@@ -226,11 +227,15 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Bookmark>, ApiError> {
 
 fn encode(item: &Item, format: Format) -> Bytes {
     let mut text = Vec::with_capacity(USUAL_LINE_BYTES);
-    match format {
-        Format::Line => write_line(item, &mut text),
-        Format::ServerSentEvent => write_server_sent_event(item, &mut text),
-    }
+    write(item, format, &mut text);
     text.into_boxed_slice().into()
+}
+
+fn write(item: &Item, format: Format, out: &mut Vec<u8>) {
+    match format {
+        Format::Line => write_line(item, out),
+        Format::ServerSentEvent => write_server_sent_event(item, out),
+    }
 }
 
 fn write_server_sent_event(item: &Item, out: &mut Vec<u8>) {

@@ -114,7 +114,7 @@ impl Arrivals {
                     .window()
                     .open(round)
                     .is_some_and(|open| open.pool.versions(name).next().is_none())
-                && new.iter().all(|parcel| parcel.bytes != bytes)
+                && new.iter().all(|it| it.header.name != name || it.bytes != bytes)
                 && let Some(author) = replica.ledger().roster.active(name.slot, round)
                 && let Ok(parcel) = Parcel::parse(author.contact.id, Bytes::copy_from_slice(bytes))
             {

@@ -63,7 +63,8 @@ impl Spread {
         let net = &mut cx.net;
         let ledger = replica.ledger();
         let author = ledger.roster.active(name.slot, round).map(|member| member.contact.id);
-        let checked = authentic.iter().find(|parcel| parcel.bytes == bytes).cloned();
+        let checked =
+            authentic.iter().find(|it| it.header.name == name && it.bytes == bytes).cloned();
         let Some(parcel) =
             checked.or_else(|| cx.shared.verify(&ledger.scope(round), author?, bytes))
         else {
