@@ -195,8 +195,11 @@ impl Publishing {
     ) -> Outcome {
         let (net, has_held) = (&mut cx.net, block.round() <= replica.held_through());
         let outcome = self.publisher.sealed(net, &mut cx.log, (replica.ledger(), block), has_held);
-        // A first miss by a clock that lags, or in a sluggish, crowded or newly flooded world, is no fault of the hubs.
+        // A first miss by a clock that lags, in a contested round, or in a sluggish, crowded or newly flooded world,
+        // is no fault of this peer's hubs. Nor need one be that leaves time for a second, and gossip takes twice as long.
         let is_excused = !replica.clock().uncertainty(net.now).is_zero()
+            || block.proof.as_ref().is_some_and(|it| it.statement.attempt > 0)
+            || self.publisher.longest_wait(net.now) < net.duration(timeouts::RETRY_HUBS)
             || net.is_sluggish()
             || spread.flood_guard().has_just_begun(replica.ledger())
             || spread.gossip().ingress.needs_trees;
@@ -369,7 +372,9 @@ impl Publishing {
             let timing = cx.timing;
             let rounds = (timing.stable_age + timing.patience).div_duration_f64(net.round);
             let most = (rounds + SPARE_FLIGHT_ROUNDS) * allowance as f64;
-            let has_room = self.publisher.unsealed_bytes() as f64 <= most;
+            // What failed hubs have swallowed says nothing of the lines.
+            let in_flight = self.publisher.unsealed_bytes(spread.gossip().ingress.is_in_use());
+            let has_room = in_flight as f64 <= most;
             let allowance = if has_room { allowance } else { 0 };
             // What the hubs have swallowed has had its allowance, and is worth nothing unless all of it goes.
             let for_repeats = if std::mem::take(&mut self.must_rescue) { limit } else { allowance };

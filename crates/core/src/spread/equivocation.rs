@@ -2,6 +2,7 @@
 //!
 //! The two signatures are the proof, and gossip shows it to everyone. A bar is this peer's own
 //! opinion and cannot touch order: it still fetches and delivers whatever is sealed.
+//! Where hubs draft, it keeps out only what the author hands over itself, since some hubs may not know of it.
 //!
 //! An honest machine that is resumed from a copy of its memory does the same once, so a first bar is short.
 
@@ -40,14 +41,16 @@ impl Equivocators {
     }
 
     /// Bars the author of a parcel that has two versions. Returns whether that is news.
-    pub fn convict(&mut self, window: &mut Window, parcel: &Parcel) -> bool {
+    pub fn convict(&mut self, (ledger, window): (&Ledger, &mut Window), parcel: &Parcel) -> bool {
         let (round, name) = (parcel.header.round, parcel.header.name);
         let news = name.is_ordinary() && !self.bars(round, name);
         if news {
             let is_first = !self.0.contains_key(&name.slot);
             let until = round + if is_first { FIRST_BAR_ROUNDS } else { BAR_ROUNDS };
             self.0.insert(name.slot, Bar { author: parcel.author, proved: round, until });
-            window.rounds_mut().for_each(|open| open.pool.set_aside_all_of(name.slot));
+            let undrafted =
+                window.rounds_mut().filter(|it| !ledger.term(it.round).council.has_ingress());
+            undrafted.for_each(|open| open.pool.set_aside_all_of(name.slot));
         }
         news
     }

@@ -27,6 +27,8 @@ const LEAST_FLOOD_BYTES: u64 = 300 << 10;
 const MARGIN_ROUNDS: u64 = 8;
 /// A throttle lasts this long after the last sign of a flood.
 const THROTTLE_ROUNDS: u64 = WINDOW + MARGIN_ROUNDS;
+/// Only one throttle in this many rounds excuses hubs, since flooders can start one at will. Ten minutes is a guess.
+const SURPRISE_ROUNDS: u64 = 6000;
 /// In a throttle a publisher may stamp this much a round. It halves if the world floods again,
 /// down to one small event, since a thousand flooders fill a world with no more than that.
 const LIGHT_BYTES: u64 = 1000;
@@ -49,6 +51,8 @@ pub(crate) struct FloodGuard {
     /// This peer warns its links until this round, having seen a flood for itself.
     warns_until: Round,
     throttle: Option<Throttle>,
+    /// The start of the last throttle that was [a surprise](Self::is_a_surprise).
+    surprised: Option<Round>,
 }
 
 #[derive(Default)]
@@ -108,6 +112,11 @@ impl FloodGuard {
     /// Whether a throttle is so new that the flood may still be in the lines, and peers differ on what is barred.
     pub fn has_just_begun(&self, ledger: &Ledger) -> bool {
         self.throttle.as_ref().is_some_and(|it| ledger.head <= it.start + THROTTLE_ROUNDS)
+    }
+
+    /// The same, for the first throttle in a long while.
+    pub fn is_a_surprise(&self, ledger: &Ledger) -> bool {
+        self.surprised.is_some_and(|start| ledger.head <= start + THROTTLE_ROUNDS)
     }
 
     /// Whether to tell links that the world is flooded.
@@ -176,6 +185,8 @@ impl FloodGuard {
         }
         let was_throttled = self.is_throttled(ledger);
         let throttle = self.throttle.get_or_insert_with(|| {
+            self.surprised.take_if(|start| ledger.head > *start + SURPRISE_ROUNDS);
+            self.surprised.get_or_insert(ledger.head);
             let usages = ledger.usages().filter(|&(_, usage)| usage > 0);
             let usual = usages.map(|(slot, _)| (slot, ledger.account(slot).usage)).collect();
             Throttle { start: ledger.head, usual, ..Throttle::default() }

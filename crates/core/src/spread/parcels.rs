@@ -27,6 +27,11 @@ pub(super) const FORGERY_COST: Duration = Duration::from_millis(100);
 /// A link that asks for a parcel is taken to depend on asking for this many rounds.
 const PULLING_ROUNDS: u32 = 2;
 
+/// A hub admits a parcel that gossip brings it this many rounds before the end of its round.
+const WATCHED_ROUNDS: u32 = params::EARLY_ROUNDS - 1;
+/// The two versions that prove an equivocation, and one that hubs may have drafted.
+const MAX_VERSIONS: usize = 3;
+
 /// The peer that sent a frame, and the link to it if there is one.
 type Sender = (PeerId, Option<LinkId>);
 
@@ -41,6 +46,28 @@ fn may_exist(ledger: &Ledger, (round, latest): (Round, Attempt), name: ParcelId)
 }
 
 impl Spread {
+    /// Takes a ball that a link wants pushed on. Where hubs draft, none would take what a publisher begins to gossip
+    /// this late. It would fill the lines and divide the seats, and no ledger would charge its publisher for that.
+    pub fn on_push(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from @ (sender, _): Sender,
+        ball @ (_, bytes): (u32, &[u8]),
+    ) {
+        if let Ok(header @ Header { round, name, .. }) = Header::peek(bytes)
+            && name.is_ordinary()
+            && replica.window().open(round).is_some()
+            && replica.ledger().term(round).council.has_ingress()
+            && replica.slot(sender, round) == Some(name.slot)
+            && replica.clock().end_of(round) < cx.net.now + cx.net.round * WATCHED_ROUNDS
+        {
+            cx.net.counters.dropped_over_limit += 1;
+            return Self::turn_away(replica, sender, header, bytes);
+        }
+        self.on_ball(cx, replica, from, ball, &[]);
+    }
+
     /// `authentic` are parcels whose signatures have been checked already.
     pub fn on_ball(
         &mut self,
@@ -99,10 +126,23 @@ impl Spread {
         let needed = novelty == Novelty::Needed;
         let first_hand =
             ledger.roster.active(name.slot, round).is_some_and(|it| it.contact.id == sender);
+        // Peers differ on what is barred, and a round waits for all that any hub has admitted. So where hubs draft, an
+        // equivocator is refused only at first hand, and a throttle spares the trees until they carry all that the world may.
+        let council = &ledger.term(round).council;
+        let may_be_admitted = || {
+            council.has_ingress() && !first_hand && open.pool.versions(name).count() < MAX_VERSIONS
+        };
+        let is_spared = || {
+            let is_fed = from.is_some_and(|link| net[link].parent)
+                || (council.is_feeder(cx.me) && council.is_hub(sender));
+            may_be_admitted()
+                && (open.draft.lists(name)
+                    || (is_fed && open.pool.bytes() < ledger.limits.capacity_per_round))
+        };
         let barred = !needed
             && ((first_hand && self.flood_guard.shuns(ledger, round, name, bytes.len()))
-                || self.barred.bars(round, name)
-                || self.flood_guard.bars(ledger, round, name, bytes.len()));
+                || (self.barred.bars(round, name) && !may_be_admitted())
+                || (self.flood_guard.bars(ledger, round, name, bytes.len()) && !is_spared()));
         if barred {
             open.pool.answered(net, name, None);
         }
@@ -140,7 +180,16 @@ impl Spread {
         let (ledger, clock, window) = replica.split();
         let ahead = clock.end_of(round).since(net.now);
         let Some(open) = window.open_mut(round) else { return };
-        if !open.pool.insert(net, parcel.clone(), from) {
+        let is_first = open.pool.insert(net, parcel.clone(), from);
+        let council = &ledger.term(round).council;
+        let is_barred = (self.barred.bars(round, name) && !council.has_ingress())
+            || self.flood_guard.bars(ledger, round, name, parcel.bytes.len());
+        if (is_barred || !is_first) && name.is_ordinary() && council.has_ingress() {
+            self.gossip.tree.feed(parcel, council.is_feeder(cx.me));
+            self.gossip.announce(net, parcel, open.pool.holders(name));
+            open.pool.set_aside_one(name);
+        }
+        if !is_first {
             // A hello with two versions is left out of this round, by all who hear of that.
             let is_two_faced = name.index == HELLO_INDEX && open.pool.spreadable(name).is_some();
             if is_two_faced {
@@ -148,20 +197,17 @@ impl Spread {
             }
             if is_two_faced
                 || open.suggestions.on_equivocation(name)
-                || self.barred.convict(window, parcel)
+                || self.barred.convict((ledger, window), parcel)
             {
                 Gossip::expose(net, window.parcels(round, name));
             }
-        } else if self.barred.bars(round, name)
-            || self.flood_guard.bars(ledger, round, name, parcel.bytes.len())
-        {
+        } else if is_barred {
             open.pool.set_aside_one(name);
         } else {
             let attempt = open.seat.as_ref().map(|_| open.attempt());
             open.suggestions.on_parcel(&mut open.pool, name, attempt);
             // A publisher that the hubs have failed gossips its parcels, well ahead of their round.
-            if ahead >= net.round * (params::EARLY_ROUNDS - 1) && !name.is_suggestion() {
-                let council = &ledger.term(round).council;
+            if ahead >= net.round * WATCHED_ROUNDS && !name.is_suggestion() {
                 if is_hub && draft::is_watched(parcel, cx.sample_seed, council) {
                     open.admissions.admit(parcel, None);
                 }
@@ -188,8 +234,7 @@ impl Spread {
                 reach = 0;
             }
             let ball = Ball { parcel, reach, members: ledger.roster.listed() };
-            let is_feeder = ledger.term(round).council.is_feeder(cx.me);
-            self.gossip.tree.feed(parcel, is_feeder);
+            self.gossip.tree.feed(parcel, council.is_feeder(cx.me));
             self.gossip.relay(net, ball, first_hand, open.pool.holders(name));
         }
     }
@@ -211,10 +256,13 @@ impl Spread {
         }
         let attempt = open.latest_attempt(&cx.net);
         for &name in names {
+            let is_barred = || {
+                (self.barred.bars(round, name) && !ledger.term(round).council.has_ingress())
+                    || self.flood_guard.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
+            };
             let possible = || {
                 may_exist(ledger, (round, attempt), name)
-                    && !self.barred.bars(round, name)
-                    && !self.flood_guard.bars(ledger, round, name, PARCEL_OVERHEAD_BYTES)
+                    && (!is_barred() || open.draft.lists(name))
             };
             open.pool.offered(&mut cx.net, name, from, possible);
         }

@@ -2,7 +2,7 @@
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Header;
+use crate::chain::parcel::{Header, ParcelSet};
 use crate::context::{Context, REPLY_COST};
 use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
@@ -13,11 +13,13 @@ use crate::params::LEAST_COPIES;
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
-use crate::types::{PeerId, Round, Time};
+use crate::types::{LedgerVersion, PeerId, Round, Time};
 use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
+/// After a round with this many parcels, the next that has any is sure to have a draft.
+const BUSY_PARCELS: usize = 8;
 
 impl Voting {
     /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
@@ -54,8 +56,12 @@ impl Voting {
         let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
         // A round that has no draft is voted on only when the wait for one is over.
         let least = net.duration(timeouts::MUTE_HUBS);
-        let is_drafted =
-            open.draft().is_some() || (open.seat.is_none() && has_submitted(open.round));
+        let is_busy = window
+            .recent(ledger.head)
+            .is_some_and(|it| it.block.set.parcels().len() >= BUSY_PARCELS);
+        let is_drafted = is_busy
+            || open.draft.digest().is_some()
+            || (open.seat.is_none() && has_submitted(open.round));
         let voted = cx.timing.stable_age + least * u32::from(!is_drafted);
         let is_overtaken = self.latest_certified[1] >= open.round;
         let heard = if is_overtaken { self.certified } else { self.answered };
@@ -185,7 +191,13 @@ impl Voting {
         }
         // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
         let mut is_held = false;
-        for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
+        let (mut empty_rounds, mut lulls) = (0, Vec::new());
+        for open in window.rounds_mut() {
+            let lull = DraftPart::of_empty_rounds(open.round, empty_rounds);
+            empty_rounds = if open.admissions.is_empty() { empty_rounds + 1 } else { 0 };
+            if !open.admissions.is_pending() {
+                continue;
+            }
             let council = &ledger.term(open.round).council;
             let cutoff = open.cutoff(net, clock);
             // The round waits for its last parcel, so the earlier ones can wait for company.
@@ -196,7 +208,7 @@ impl Voting {
                 cx.ticks.by(cutoff);
                 continue;
             }
-            open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
+            open.admissions.report(net, (ledger, hubs), (&open.pool, cutoff), cx.me);
             let waits = Waits::of(net, hubs, council);
             if let Some(waits) = waits {
                 let due = cutoff + open.admissions.due(hubs, council, waits);
@@ -223,11 +235,18 @@ impl Voting {
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
+                let lull =
+                    lull.filter(|_| !parts.is_empty() && ledger.version() >= LedgerVersion::V1);
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
-                    net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
+                    let parts = lull.iter().chain(&parts).cloned();
+                    net.send_messages(seat, None, parts.map(Message::Draft));
                 }
-                parts.into_iter().for_each(|part| open.on_draft(part));
+                lulls.extend(lull);
+                parts.into_iter().for_each(|part| open.draft.add(part));
             }
+        }
+        for open in window.rounds_mut() {
+            open.draft.is_empty |= lulls.iter().any(|it| it.empty_rounds().contains(&open.round));
         }
     }
 
@@ -238,11 +257,11 @@ impl Voting {
         replica: &mut Replica,
         spread: &Spread,
     ) {
-        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
+        let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let (now, window) = (cx.net.now, replica.split().2);
         let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
         for open in
-            window.rounds_mut().filter(|it| it.is_stable(now, age) && !it.pool.awaits_parent)
+            window.rounds_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {
             let mut phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
@@ -258,14 +277,22 @@ impl Voting {
 
     /// Takes a part of a draft, if it is from the hub that this seat has chosen.
     pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: DraftPart) {
-        if replica.is_hub(from, part.round)
-            && self.exchange.hubs.is_relied_on(from)
+        if !self.exchange.hubs.is_relied_on(from) {
+            return;
+        }
+        if part.digest == ParcelSet::EMPTY {
+            let (ledger, _, window) = replica.split();
+            for open in window.rounds_mut().filter(|it| part.empty_rounds().contains(&it.round)) {
+                open.draft.is_empty |=
+                    open.ended.is_some() && ledger.term(open.round).council.is_hub(from);
+            }
+        } else if replica.is_hub(from, part.round)
             && let Some(open) = replica.open_mut(part.round)
         {
-            if open.draft().is_none() {
+            if open.draft.digest().is_none() {
                 open.admissions.drafter = Some(from);
             }
-            open.on_draft(part);
+            open.draft.add(part);
             cx.ticks.by(cx.net.now);
         }
     }
@@ -277,13 +304,13 @@ impl Voting {
         let Some(sealed) = open.proof.as_ref().map(|proof| proof.statement) else { return };
         // If the first attempt failed, another hub may have caused that.
         let was_wrong =
-            sealed.attempt == 0 && open.draft().is_some_and(|it| Some(it) != open.sealed());
+            sealed.attempt == 0 && open.draft.digest().is_some_and(|it| Some(it) != open.sealed());
         let hubs = &mut self.exchange.hubs;
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
         // The start of a flood keeps honest hubs' parcels from coming too.
-        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
+        let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let never_came = |parcel| {
             has_not_come(&open.pool, parcel) && !(is_excused && open.admissions.is_seconded(parcel))
         };

@@ -152,7 +152,7 @@ impl Voting {
         let last = |is_it: fn(&OpenRound) -> bool| {
             window.rounds().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
         };
-        let undrafted = last(|it| it.draft().is_some()) + 1..=last(OpenRound::has_substance);
+        let undrafted = last(|it| it.draft.digest().is_some()) + 1..=last(OpenRound::has_substance);
         // Nothing is due in the rounds to come, unless something is known of them.
         let is_known = |it: &OpenRound| {
             it.has_substance() || it.ended.is_some() || it.certificates().next().is_some()

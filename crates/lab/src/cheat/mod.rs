@@ -44,6 +44,7 @@ pub struct Gang {
 /// What all cheaters know.
 struct Plot {
     ways: Vec<Cheat>,
+    flood_ahead_rounds: u64,
     members: BTreeSet<PeerId>,
     /// The members that run as twins, and cheat in no other way.
     twins: BTreeSet<PeerId>,
@@ -85,6 +86,7 @@ impl Gang {
             ),
             victim: those(false).next().unwrap_or(ids[0]),
             ways,
+            flood_ahead_rounds: schedule.scenario.cheaters.flood_ahead_rounds.into(),
             load_begins: micros(options.warm_up_s) + schedule.load.start,
             scheme: options.scheme(),
             snapshot_every: options.snapshot_every,

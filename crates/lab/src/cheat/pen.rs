@@ -67,7 +67,8 @@ impl Cheater {
         let says_hello = self.does(Cheat::TwoFacedHellos);
         let flood = if self.does(Cheat::FloodEvents) { FLOOD_PARCELS } else { 0 };
         for _ in 0..flood {
-            let header = self.pen.header(bearings, slot, bearings.round);
+            let header =
+                self.pen.header(bearings, slot, bearings.round + self.plot.flood_ahead_rounds);
             let some = self.rng.choose_multiple(victims.iter().copied(), FLOOD_COPIES);
             self.publish(Cheat::FloodEvents, header, &[Item::Event(&[0; 1000], None)], &some);
         }

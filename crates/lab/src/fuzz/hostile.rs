@@ -42,7 +42,7 @@ pub fn redraw(medley: Scenario, dice: &mut Dice) -> Scenario {
     if has_pair || (liars > 0 && dice.odds(0.7)) {
         let share = f64::from(liars) / f64::from(scenario.peers);
         let behaviours = if has_pair { vec![Cheat::CancelKeys] } else { ways(dice) };
-        scenario.cheaters = Cheaters { share, behaviours };
+        scenario.cheaters = Cheaters { share, behaviours, ..Cheaters::default() };
         // Whoever founds a world decides all of it.
         scenario.grow_s = None;
     }

@@ -57,7 +57,7 @@ impl OpenRound {
         let (excused, follows_a_cut) =
             (self.excused_share(net, unsettled), self.follows_a_cut(net));
         // A split may be known before the parcels are here, and seats take no suggestion that slights those.
-        let mut drafted = self.draft.iter().flat_map(|it| &it.names).copied();
+        let mut drafted = self.draft.names().iter().copied();
         let is_ready = !self.seat.iter().any(Seat::is_split)
             || self.is_stable(net.now, timing.stable_age)
             || drafted.all(|name| self.pool.versions(name).next().is_some());
