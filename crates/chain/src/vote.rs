@@ -14,7 +14,8 @@
 //! 4. A certificate of precommits is a *proof*: it seals the round.
 //!
 //! Attempts end as in HotStuff-2 (Malkhi and Nayak, ePrint 2023/397): a seat that has waited long
-//! enough signs a *timeout*, and a certificate of timeouts opens the next attempt.
+//! enough signs a *timeout*, and a certificate of timeouts opens the next attempt. A seat may also leave
+//! the first attempt without one, which only progress depends on.
 //! `docs/proof.md` has the proof, and lists each departure from those papers.
 
 use serde::{Deserialize, Serialize};
@@ -182,6 +183,11 @@ impl Voter {
     /// Takes a certificate of timeouts.
     pub fn on_timeouts(&mut self, attempt: Attempt) {
         self.enter(attempt.saturating_add(1));
+    }
+
+    /// Goes on to attempt 1 with no certificate.
+    pub fn leave_first_attempt(&mut self) {
+        self.enter(1);
     }
 
     fn enter(&mut self, attempt: Attempt) {

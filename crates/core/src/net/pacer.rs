@@ -57,6 +57,7 @@ impl Class {
                 | Message::Admitted(..)
                 | Message::CheckSums
                 | Message::Split(..)
+                | Message::Redraft(..)
                 | Message::Surge(_)
                 | Message::Draft(_),
             ) => Self::Vote,

@@ -223,3 +223,31 @@ impl FloodGuard {
         most > LEAST_FLOOD_BYTES.max(FLOOD_ROUNDS * capacity)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::types::{PeerId, Time};
+
+    #[test]
+    fn a_flood_that_is_started_again_excuses_no_hub_for_a_long_while() {
+        let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
+        let (mut ledger, mut guard) = (Ledger::of(4), FloodGuard::default());
+        let mut window = Window::new(&mut net, &ledger, PeerId([0; 32]));
+        let link = net.open(PeerId([1; 32]));
+        net.neighbours.push(link);
+        net[link].alive = true;
+        let excused = [0, 100, 200, SURPRISE_ROUNDS + 1].map(|head| {
+            ledger.head = Round(head);
+            for warns in [false, true] {
+                net[link].heartbeat.flags.flooded = warns;
+                guard.watch(&mut net, &mut window, &ledger, ledger.head);
+            }
+            assert!(guard.has_just_begun(&ledger));
+            guard.is_a_surprise(&ledger)
+        });
+        assert_eq!(excused, [true, false, false, true]);
+    }
+}

@@ -263,9 +263,13 @@ impl Voting {
         for open in
             window.rounds_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {
+            if open.admissions.lacks_common(&open.pool) && !open.has_settled(now, 3 * age / 2) {
+                continue;
+            }
             let mut phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
                 self.exchange.give_up_draft(now, open.round);
+                open.admissions.has_phantoms = true;
                 phantoms.retain(|&it| !(is_excused && open.admissions.is_seconded(it)));
                 for hub in open.admissions.false_reporters(|it| phantoms.binary_search(&it).is_ok())
                 {

@@ -1,6 +1,7 @@
 //! Moving the open rounds along: this peer's own votes, and the certificates that it hears.
 
 mod hub;
+mod splits;
 
 use std::sync::Arc;
 
@@ -24,7 +25,6 @@ use crate::store::record::Votes;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
-use crate::vote::Attempt;
 use crate::wire::Message;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
@@ -126,6 +126,7 @@ impl Voting {
         self.look_for_phantoms(cx, replica, spread);
         for split in self.exchange.take_splits(cx.net.now) {
             self.on_split(cx, replica, cx.me, split);
+            self.redraft(cx, replica, split);
         }
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
@@ -414,31 +415,6 @@ impl Voting {
     pub fn on_check_sums(&mut self, cx: &mut Context, ledger: &Ledger, from: PeerId) {
         if ledger.councils().any(|it| it.seat_of(from).is_some()) {
             self.exchange.be_careful(cx.net.now);
-        }
-    }
-
-    /// Has this seat give an attempt up at once, on the word of its hub. The rounds that rode with it are split too.
-    pub fn on_split(
-        &self,
-        cx: &mut Context,
-        replica: &mut Replica,
-        from: PeerId,
-        (round, attempt): (Round, Attempt),
-    ) {
-        let (ledger, _, window) = replica.split();
-        if window.open(round).is_some()
-            && (from == cx.me
-                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
-        {
-            let rides = |it: &Round| {
-                attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
-            };
-            let riders = Vec::from_iter(window.rounds().map(|it| it.round).filter(rides));
-            for round in riders.into_iter().chain([round]) {
-                let seat = window.open_mut(round).and_then(|open| open.seat.as_mut());
-                seat.into_iter().for_each(|seat| seat.on_split(attempt));
-            }
-            cx.ticks.by(cx.net.now);
         }
     }
 

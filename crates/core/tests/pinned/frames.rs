@@ -54,6 +54,7 @@ fn of_the_vote() -> Vec<Message> {
         Message::Admitted(Report::of(ROUND, vec![(NAME, [8; 32])])),
         Message::CheckSums,
         Message::Split(ROUND, 1),
+        Message::Redraft(DraftPart { round: ROUND, digest, count: 1, names: vec![NAME] }, true),
         Message::Surge(170),
         Message::Gateway("a.example:1".into()),
         Message::Draft(DraftPart { round: ROUND, digest, count: 300, names: vec![NAME] }),

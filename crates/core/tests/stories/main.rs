@@ -47,6 +47,7 @@ mod owner;
 mod presence;
 mod quiet;
 mod rechecks;
+mod redrafts;
 mod reopening;
 mod returning;
 mod roots;

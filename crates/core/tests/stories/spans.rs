@@ -111,9 +111,16 @@ fn a_power_cut_everywhere_amid_a_vote_on_several_rounds_loses_no_set_that_may_be
     }
 }
 
-#[test]
-fn seats_that_join_different_rounds_still_seal_them_within_the_deadline() {
+/// The last rounds of the seats' first votes, when half have a late parcel and their hubs may be `heeded` on that.
+fn ends_of_votes_after_a_late_parcel(heeded: bool) -> BTreeSet<Round> {
     let (mut village, heard) = overheard_world();
+    let mut overhear = village.forger.take();
+    village.forger = Some(Box::new(move |from, to, frame| {
+        if !heeded && matches!(frame, Frame::Message(Message::Draft(it)) if it.names.is_empty()) {
+            *frame = Frame::Have(Round(0), Vec::new());
+        }
+        overhear.iter_mut().for_each(|it| it(from, to, frame));
+    }));
     // A parcel comes too late for a draft, so only half of the seats take its round for one with substance.
     let (round, liar) = (run_into_batch(&mut village, 4) - 1, 0);
     let healed = village.now + Duration::from_millis(600);
@@ -131,13 +138,23 @@ fn seats_that_join_different_rounds_still_seal_them_within_the_deadline() {
     assert!(village.accepts(1, "behind it"));
     village.run(1.0);
     assert_all_have(&village, &["behind it"]);
-    let ends = BTreeSet::from_iter(heard.borrow().iter().filter_map(|it| match &it.2 {
+    BTreeSet::from_iter(heard.borrow().iter().filter_map(|it| match &it.2 {
         Message::Sum { sum, .. } if sum.statement.round == round - 3 => {
             Some(sum.statement.last_round())
         }
         _ => None,
-    }));
+    }))
+}
+
+#[test]
+fn seats_that_join_different_rounds_still_seal_them_within_the_deadline() {
+    let ends = ends_of_votes_after_a_late_parcel(false);
     assert!(ends.len() > 1, "the seats joined the same rounds: {ends:?}");
+}
+
+#[test]
+fn seats_join_the_rounds_that_their_hubs_call_empty_whatever_came_late() {
+    assert_eq!(ends_of_votes_after_a_late_parcel(true).len(), 1);
 }
 
 #[test]

@@ -39,7 +39,9 @@ impl Cheater {
     pub(super) fn abuse_role<'a>(&mut self, to: PeerId, mut frame: Frame<'a>) -> Option<Frame<'a>> {
         let is_child = self.heartbeats.get(&to).is_some_and(|it| it.flags.wants_feed);
         match &mut frame {
-            Frame::Message(Message::Draft(part)) if self.does(Cheat::LieAsHub) => {
+            Frame::Message(Message::Draft(part) | Message::Redraft(part, _))
+                if self.does(Cheat::LieAsHub) =>
+            {
                 part.digest.0[0] ^= to.0[0] | 1;
                 self.count(Cheat::LieAsHub);
             }

@@ -14,6 +14,8 @@ use crate::wire::Message;
 
 /// Prevotes count as split only once so many of the hubs that answer have sent some.
 const HEARD_PERCENT: usize = 75;
+/// A set is taken to win at most this many of the seats that are unheard. Some are dead, or in minorities that no hub passes on.
+const UNHEARD_PERCENT: usize = 75;
 
 impl Exchange {
     /// Notes when an attempt's prevotes seem split: most hubs and a quorum of seats have spoken, for several sets.
@@ -45,14 +47,34 @@ impl Exchange {
         }
     }
 
+    /// Whether no set but a `false_draft` can well win a round's first attempt.
+    pub fn is_hopeless(
+        &self,
+        council: &Council,
+        round: Round,
+        false_draft: Option<Digest>,
+    ) -> bool {
+        let prevotes = self.first_prevotes(round);
+        let heard = Tally::speakers(prevotes.clone().map(|it| it.1), council).1;
+        let true_sets = prevotes.filter(|it| Some(it.0) != false_draft);
+        let most = true_sets.map(|it| it.1.seats(council)).max().unwrap_or(0);
+        most + (council.len() - heard) * UNHEARD_PERCENT / 100 < council.thresholds().quorum()
+    }
+
+    fn first_prevotes(&self, round: Round) -> impl Iterator<Item = (Digest, &Tally)> + Clone {
+        let is_it = move |it: &Statement| {
+            (it.last_round(), it.attempt, it.step) == (round, 0, Step::Prevote)
+        };
+        self.counts
+            .iter()
+            .filter(move |(it, _)| is_it(it))
+            .map(|(it, count)| (it.digest, &count.tally))
+    }
+
     /// A set that so many have prevoted in a round's first attempt that no other can win it.
     pub fn front_runner(&self, council: &Council, round: Round) -> Option<Digest> {
         let spare = council.len() - council.thresholds().quorum();
-        let mut prevotes = self
-            .counts
-            .iter()
-            .filter(|(it, _)| (it.last_round(), it.attempt, it.step) == (round, 0, Step::Prevote));
-        prevotes.find(|(_, it)| it.tally.seats(council) > spare).map(|(it, _)| it.digest)
+        self.first_prevotes(round).find(|it| it.1.seats(council) > spare).map(|it| it.0)
     }
 
     /// Notes that the first attempt at a round is hopeless, since its draft names a parcel that nobody has.

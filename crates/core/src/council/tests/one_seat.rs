@@ -1,7 +1,7 @@
 //! Every state that one shipped [`Seat`] can reach in a round, with its log and its [`Fence`].
 //!
 //! Nothing is assumed of suggesters or clocks: at any moment the seat may be told to prevote any set,
-//! or be shown that any attempt has timed out.
+//! or to leave the first attempt, or be shown that any attempt has timed out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -47,6 +47,7 @@ pub type Choice = (Attempt, usize);
 #[derive(Clone, Copy, Debug)]
 pub enum Input {
     PrevoteSet(usize),
+    GoAhead(usize),
     /// Needs that certificate of prevotes, as does the next.
     PrevoteCertified(Choice),
     Prevotes(Choice),
@@ -183,7 +184,7 @@ impl Machine {
         inputs.extend(
             [Disk::Intact, Disk::Emptied, Disk::Doubted, Disk::RolledBack].map(Input::Restart),
         );
-        inputs.extend((0..size.sets).map(Input::PrevoteSet));
+        inputs.extend((0..size.sets).flat_map(|it| [Input::PrevoteSet(it), Input::GoAhead(it)]));
         inputs.extend((0..size.attempts - 1).map(Input::Timeouts));
         inputs.extend(
             size.choices().flat_map(|it| [Input::Prevotes(it), Input::PrevoteCertified(it)]),
@@ -216,6 +217,7 @@ impl Machine {
         let mut state = state.clone();
         match input {
             Input::PrevoteSet(set) => state.seat.prevote_set(self.sets[set].clone()),
+            Input::GoAhead(set) => state.seat.go_ahead(self.sets[set].clone()),
             Input::PrevoteCertified(choice) => state.seat.prevote_certified(&self.prevotes(choice)),
             Input::Prevotes(choice) => state.seat.on_certificate(&self.prevotes(choice)),
             Input::Timeouts(attempt) => {
@@ -264,6 +266,10 @@ impl Machine {
         let (attempt, known) = (state.seat.voter().attempt(), state.seat.prevotes());
         let mut shown = Seat::new(0, ROUND, NOW);
         state.seat.certificates().for_each(|certificate| shown.on_certificate(certificate));
+        // A seat that has gone ahead times out with those in attempt 0, so they get that certificate.
+        if attempt == 1 && state.clone().will_send((0, Step::Timeout, ParcelSet::EMPTY)) {
+            shown.on_certificate(&certificate(0, Step::Timeout, ParcelSet::EMPTY));
+        }
         assert_eq!(
             shown.voter().attempt(),
             attempt,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::OpenRound;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Parcel;
+use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::council::seat::Seat;
 use crate::net::Net;
 use crate::order::suggestion::{self, Choice};
@@ -22,6 +22,44 @@ impl OpenRound {
         } else {
             Some(Choice::Certified(certificate.clone()))
         }
+    }
+
+    /// The set that its hub has redrafted, if that is here and fair, and no other is certified or about to be.
+    fn redrafted(&mut self) -> Option<Arc<ParcelSet>> {
+        let digest = self.redraft.digest().filter(|_| self.certified().is_none())?;
+        let is_heard_of = |&name| {
+            self.pool.versions(name).next().is_some() || !self.pool.holders(name).is_empty()
+        };
+        if self
+            .first_certificate()
+            .is_some_and(|(it, _)| Some(it.digest_in(self.round)) == self.draft.digest())
+            && self.draft.names().iter().all(is_heard_of)
+        {
+            return None;
+        }
+        if self.repair.get(digest).is_none() {
+            self.repair.keep(Arc::new(self.redraft.gather(&self.pool)?));
+        }
+        let set = self.repair.get(digest)?;
+        let names = set.parcels().iter().map(|parcel| parcel.header.name);
+        (suggestion::may_list(names) && !self.pool.is_censored_by(set)).then(|| set.clone())
+    }
+
+    /// Has its seat prevote that set in attempt 1 if it is time, and says whether it did.
+    pub(super) fn prevote_redraft(&mut self) -> bool {
+        let is_due = self.seat.as_ref().map(Seat::voter).is_some_and(|it| match it.attempt() {
+            0 => self.is_hopeless && !it.has_precommitted(),
+            1 => it.is_undecided() && !self.is_stranded,
+            _ => false,
+        });
+        let set = is_due.then(|| self.redrafted()).flatten();
+        let Some((seat, set)) = self.seat.as_mut().zip(set) else { return false };
+        if seat.voter().attempt() == 0 {
+            seat.go_ahead(set);
+        } else {
+            seat.prevote_set(set);
+        }
+        true
     }
 
     /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
@@ -82,8 +120,9 @@ impl OpenRound {
         if !suggestion::suggesters(ledger, self.round, attempt).contains(&slot) {
             return Vec::new();
         }
-        let listed =
-            || Choice::Set(self.suggestions.worth_suggesting(attempt, &self.pool, excused));
+        let redrafted = self.redrafted().filter(|_| attempt == 1);
+        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, excused);
+        let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
         let choice = self.certified().unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
         // It stands by a suggestion that it has made already, in this run or before.
