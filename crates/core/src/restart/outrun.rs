@@ -110,8 +110,13 @@ impl Restart {
         let is_awaited = council.len() == 2
             && window.next().seat.is_some()
             && (0..2).filter_map(|seat| net.find(council.id(seat))).any(|id| waits(&net[id]));
+        // Proofs of rounds from before its start do not show that a large council can go on without it.
+        let started = cx.progress.started();
+        let ended = window.next_awaited().and_then(|it| it.ended).map(|it| it.max(started));
+        let ended = ended.filter(|it| council.is_large() && it.since(started) < wait);
+        let since = ended.map_or(cx.progress.last(), |it| it.min(cx.progress.last()));
         // Rounds that it holds back for its witnesses are sealed already, so that wait is no stall.
-        let has_stalled = !self.fence.is_held_back && net.now.since(cx.progress.last()) > wait;
+        let has_stalled = !self.fence.is_held_back && net.now.since(since) > wait;
         self.fence.needed |= is_awaited || has_stalled;
         self.fence.needed &= self.outrun.is_none() && !is_outlived;
     }

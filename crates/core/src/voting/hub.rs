@@ -8,8 +8,9 @@ use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
+use crate::order::round::OpenRound;
 use crate::params;
-use crate::params::LEAST_COPIES;
+use crate::params::{LEAST_COPIES, WINDOW};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
@@ -49,11 +50,29 @@ impl Voting {
         replica: &mut Replica,
         has_submitted: impl Fn(Round) -> bool,
     ) {
+        let net = &cx.net;
+        let is_silent =
+            self.awaits_in_vain(cx, replica, has_submitted) || self.is_left_behind(cx, replica);
+        let (_, clock, window) = replica.split();
+        if is_silent && !net.is_sluggish() && !net.is_swamped() && self.exchange.hubs.on_silence() {
+            self.exchange.call_relief(net);
+            window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
+            let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
+            window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
+        }
+    }
+
+    fn awaits_in_vain(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        has_submitted: impl Fn(Round) -> bool,
+    ) -> bool {
         let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
-        let (ledger, clock, window) = replica.split();
+        let (ledger, window) = (replica.ledger(), replica.window());
         let awaited = window.next_awaited().filter(|it| it.proof.is_none());
         let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
-        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
+        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return false };
         // A round that has no draft is voted on only when the wait for one is over.
         let least = net.duration(timeouts::MUTE_HUBS);
         let is_busy = window
@@ -66,16 +85,26 @@ impl Voting {
         let is_overtaken = self.latest_certified[1] >= open.round;
         let heard = if is_overtaken { self.certified } else { self.answered };
         let since = open.ended.map_or(net.now, |end| heard.max(end + voted));
-        if net.now.since(since) > cx.timing.patience.max(least)
-            && !net.is_sluggish()
-            && !net.is_swamped()
-            && self.exchange.hubs.on_silence()
+        net.now.since(since) > cx.timing.patience.max(least)
+    }
+
+    /// Whether no hub has lately sent a certificate, and most publishers have turned to gossip. The standbys' certificates
+    /// would otherwise keep this peer from seeing that its parcels are still swallowed.
+    fn is_left_behind(&self, cx: &Context, replica: &Replica) -> bool {
+        let (net, window) = (&cx.net, replica.window());
+        if net.now.since(self.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
+            || !window.next().joins_votes
         {
-            self.exchange.call_relief(net);
-            window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
-            let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
-            window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
+            return false;
         }
+        let publishers =
+            |it: &OpenRound| it.pool.early().filter(|it| it.header.name.index == 0).count();
+        let gossiping = window.rounds().map(publishers).max().unwrap_or(0);
+        let sealed = (0..WINDOW).filter_map(|back| window.recent(replica.ledger().head - back));
+        let usual = sealed.map(|it| it.block.set.parcels().len()).max().unwrap_or(0);
+        usual >= BUSY_PARCELS
+            && 2 * gossiping > usual
+            && replica.ledger().term(window.next().round).council.has_ingress()
     }
 
     pub fn has_resigned(&self, cx: &Context) -> bool {

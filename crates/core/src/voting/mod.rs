@@ -46,6 +46,8 @@ pub(crate) struct Voting {
     certified: Time,
     /// The same, without the proofs of first attempts that gossip has brought. Those may have been made long before.
     answered: Time,
+    /// When a hub last sent it one.
+    hub_answered: Time,
     /// The latest rounds that it has had a certificate of prevotes for, and a proof.
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
@@ -70,6 +72,7 @@ impl Voting {
             exchange: Exchange::new(me),
             certified: now,
             answered: now,
+            hub_answered: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
             busy_round: Round(0),
@@ -435,6 +438,9 @@ impl Voting {
                 .chain(window.proof(statement.round).map(Proof::sum))
                 .any(|it| it.statement == statement);
             self.exchange.hubs.on_certificate(net.now, from, is_known.then_some(statement));
+            if is_known && self.exchange.hubs.is_relied_on(from) {
+                self.hub_answered = net.now;
+            }
         }
         let conflict = statement.rounds().find_map(|round| {
             let differs = |own: &&Proof| {
@@ -510,6 +516,9 @@ impl Voting {
                 *latest = round.max(*latest);
             }
             let council = &ledger.term(round).council;
+            if is_direct && council.is_hub(from) {
+                self.hub_answered = cx.net.now;
+            }
             // Rounds are delivered in a burst after a stall, and strikes that waited for that would shun a good hub.
             if statement.seals() {
                 self.exchange.hubs.strike(council);

@@ -1,7 +1,6 @@
 //! Ending an attempt early on a hub's word, and the draft that the hub offers for the next.
 
 use super::Voting;
-use crate::chain::parcel::ParcelSet;
 use crate::context::Context;
 use crate::order::draft::Waits;
 use crate::order::window::Window;
@@ -40,7 +39,7 @@ impl Voting {
 
     /// Sends this hub's seats a set for attempt 1, once it has given up attempt 0.
     pub(super) fn redraft(
-        &self,
+        &mut self,
         cx: &mut Context,
         replica: &mut Replica,
         (round, attempt): (Round, Attempt),
@@ -49,6 +48,7 @@ impl Voting {
         let Some(open) = replica.window().open(round).filter(|_| attempt == 0) else { return };
         let council = &ledger.term(round).council;
         if ledger.version() < LedgerVersion::V1
+            || !council.has_ingress()
             || Waits::of(&cx.net, hubs, council).is_none_or(|it| it.is_lossy)
         {
             return;
@@ -61,6 +61,9 @@ impl Voting {
         {
             let messages = parts.iter().map(|part| Message::Redraft(part.clone(), at_once));
             cx.net.send_messages(seat, None, messages);
+        }
+        if !at_once {
+            self.exchange.await_verdict(round);
         }
         parts.into_iter().for_each(|part| self.on_redraft(cx, replica, cx.me, (part, at_once)));
     }
@@ -76,9 +79,9 @@ impl Voting {
         if replica.is_hub(from, part.round)
             && (from == cx.me || self.exchange.hubs.is_relied_on(from))
         {
-            let empty =
-                |round| DraftPart { round, digest: ParcelSet::EMPTY, count: 0, names: Vec::new() };
-            for part in riders(replica.window(), part.round).into_iter().map(empty).chain([part]) {
+            for part in
+                riders(replica.window(), part.round).into_iter().map(DraftPart::empty).chain([part])
+            {
                 if let Some(open) = replica.open_mut(part.round) {
                     open.redraft.add(part);
                     open.is_hopeless |= at_once;

@@ -25,7 +25,10 @@ impl Exchange {
         let is_rival =
             |it: &Statement| (it.last_round(), it.attempt) == key && it.step == Step::Prevote;
         let rivals = self.counts.iter().filter(|(it, _)| is_rival(it)).map(|(_, it)| &it.tally);
-        if rivals.clone().nth(1).is_some() && !self.splits.contains_key(&key) {
+        if self.undecided.contains(&key.0) && key.1 == 0 && self.is_hopeless(council, key.0, None) {
+            self.undecided.remove(&key.0);
+            self.splits.insert(key, Some(net.now));
+        } else if rivals.clone().nth(1).is_some() && !self.splits.contains_key(&key) {
             let (hubs, seats) = Tally::speakers(rivals.clone(), council);
             let quorum = council.thresholds().quorum();
             if !council.is_large() {
@@ -54,16 +57,21 @@ impl Exchange {
         round: Round,
         false_draft: Option<Digest>,
     ) -> bool {
-        let prevotes = self.first_prevotes(round);
+        let prevotes = self.prevotes(round, 0);
         let heard = Tally::speakers(prevotes.clone().map(|it| it.1), council).1;
         let true_sets = prevotes.filter(|it| Some(it.0) != false_draft);
         let most = true_sets.map(|it| it.1.seats(council)).max().unwrap_or(0);
         most + (council.len() - heard) * UNHEARD_PERCENT / 100 < council.thresholds().quorum()
+            || self.hubs_ahead(council, round) > council.hubs().len() / 3
     }
 
-    fn first_prevotes(&self, round: Round) -> impl Iterator<Item = (Digest, &Tally)> + Clone {
+    fn prevotes(
+        &self,
+        round: Round,
+        attempt: Attempt,
+    ) -> impl Iterator<Item = (Digest, &Tally)> + Clone {
         let is_it = move |it: &Statement| {
-            (it.last_round(), it.attempt, it.step) == (round, 0, Step::Prevote)
+            (it.last_round(), it.attempt, it.step) == (round, attempt, Step::Prevote)
         };
         self.counts
             .iter()
@@ -74,7 +82,31 @@ impl Exchange {
     /// A set that so many have prevoted in a round's first attempt that no other can win it.
     pub fn front_runner(&self, council: &Council, round: Round) -> Option<Digest> {
         let spare = council.len() - council.thresholds().quorum();
-        self.first_prevotes(round).find(|it| it.1.seats(council) > spare).map(|it| it.0)
+        self.prevotes(round, 0).find(|it| it.1.seats(council) > spare).map(|it| it.0)
+    }
+
+    /// Gives a round's first attempt up as soon as the seats of a third of the hubs have left it.
+    pub(super) fn look_for_leavers(
+        &mut self,
+        now: Time,
+        council: &Council,
+        round: Round,
+        hubs_before: usize,
+    ) {
+        let few = council.hubs().len() / 3;
+        if hubs_before <= few && self.hubs_ahead(council, round) > few {
+            self.splits.insert((round, 0), Some(now));
+        }
+    }
+
+    /// How many hubs have sent prevotes for a round's second attempt.
+    pub(super) fn hubs_ahead(&self, council: &Council, round: Round) -> usize {
+        Tally::speakers(self.prevotes(round, 1).map(|it| it.1), council).0
+    }
+
+    /// Has it tell of a split in a round's first attempt again, if more votes make that hopeless.
+    pub fn await_verdict(&mut self, round: Round) {
+        self.undecided.insert(round);
     }
 
     /// Notes that the first attempt at a round is hopeless, since its draft names a parcel that nobody has.

@@ -12,6 +12,7 @@ use crate::order::suggestion::{self, Choice};
 use crate::order::timing::{HASTY_ATTEMPTS, Timing};
 use crate::timeouts;
 use crate::types::Identity;
+use crate::vote::Digest;
 
 impl OpenRound {
     /// The latest certified set that this seat can put forward, in a form that others can accept.
@@ -24,9 +25,17 @@ impl OpenRound {
         }
     }
 
+    /// Whether the round is so young that no outage can have parted the seats' and the hubs' steps in it.
+    pub(super) fn is_fresh(&self, net: &Net) -> bool {
+        self.ended.is_some_and(|end| net.now.since(end) < net.time_to_seal())
+            && !net.sees_an_outage()
+    }
+
     /// The set that its hub has redrafted, if that is here and fair, and no other is certified or about to be.
-    fn redrafted(&mut self) -> Option<Arc<ParcelSet>> {
-        let digest = self.redraft.digest().filter(|_| self.certified().is_none())?;
+    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
+        let is_of_use =
+            |_: &Digest| self.is_fresh(net) && !self.is_stranded && self.certified().is_none();
+        let digest = self.redraft.digest().filter(is_of_use)?;
         let is_heard_of = |&name| {
             self.pool.versions(name).next().is_some() || !self.pool.holders(name).is_empty()
         };
@@ -46,13 +55,13 @@ impl OpenRound {
     }
 
     /// Has its seat prevote that set in attempt 1 if it is time, and says whether it did.
-    pub(super) fn prevote_redraft(&mut self) -> bool {
+    pub(super) fn prevote_redraft(&mut self, net: &Net) -> bool {
         let is_due = self.seat.as_ref().map(Seat::voter).is_some_and(|it| match it.attempt() {
             0 => self.is_hopeless && !it.has_precommitted(),
-            1 => it.is_undecided() && !self.is_stranded,
+            1 => it.is_undecided(),
             _ => false,
         });
-        let set = is_due.then(|| self.redrafted()).flatten();
+        let set = is_due.then(|| self.redrafted(net)).flatten();
         let Some((seat, set)) = self.seat.as_mut().zip(set) else { return false };
         if seat.voter().attempt() == 0 {
             seat.go_ahead(set);
@@ -120,7 +129,7 @@ impl OpenRound {
         if !suggestion::suggesters(ledger, self.round, attempt).contains(&slot) {
             return Vec::new();
         }
-        let redrafted = self.redrafted().filter(|_| attempt == 1);
+        let redrafted = self.redrafted(net).filter(|_| attempt == 1);
         let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, excused);
         let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
         let choice = self.certified().unwrap_or_else(listed);
