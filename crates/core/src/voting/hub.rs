@@ -2,22 +2,25 @@
 
 use super::Voting;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Header;
+use crate::chain::parcel::{Header, ParcelSet};
 use crate::context::{Context, REPLY_COST};
 use crate::council::seat::Seat;
 use crate::net::link::{Link, LinkId};
 use crate::net::pacer::Class;
 use crate::order::draft::{Waits, has_not_come};
+use crate::order::round::OpenRound;
 use crate::params;
-use crate::params::LEAST_COPIES;
+use crate::params::{LEAST_COPIES, WINDOW};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
-use crate::types::{PeerId, Round, Time};
+use crate::types::{LedgerVersion, PeerId, Round, Time};
 use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
 const BUSY_ROUNDS: u64 = 5;
+/// After a round with this many parcels, the next that has any is sure to have a draft.
+const BUSY_PARCELS: usize = 8;
 
 impl Voting {
     /// Gives up a hub's work if this peer is too short of processor time for it. Others can do without it,
@@ -47,29 +50,61 @@ impl Voting {
         replica: &mut Replica,
         has_submitted: impl Fn(Round) -> bool,
     ) {
-        let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
-        let (ledger, clock, window) = replica.split();
-        let awaited = window.next_awaited().filter(|it| it.proof.is_none());
-        let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
-        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return };
-        // A round that has no draft is voted on only when the wait for one is over.
-        let least = net.duration(timeouts::MUTE_HUBS);
-        let is_drafted =
-            open.draft().is_some() || (open.seat.is_none() && has_submitted(open.round));
-        let voted = cx.timing.stable_age + least * u32::from(!is_drafted);
-        let is_overtaken = self.latest_certified[1] >= open.round;
-        let heard = if is_overtaken { self.certified } else { self.answered };
-        let since = open.ended.map_or(net.now, |end| heard.max(end + voted));
-        if net.now.since(since) > cx.timing.patience.max(least)
-            && !net.is_sluggish()
-            && !net.is_swamped()
-            && self.exchange.hubs.on_silence()
-        {
+        let net = &cx.net;
+        let is_silent =
+            self.awaits_in_vain(cx, replica, has_submitted) || self.is_left_behind(cx, replica);
+        let (_, clock, window) = replica.split();
+        if is_silent && !net.is_sluggish() && !net.is_swamped() && self.exchange.hubs.on_silence() {
             self.exchange.call_relief(net);
             window.rounds_mut().filter_map(|it| it.seat.as_mut()).for_each(Seat::resend_now);
             let last = clock.read(net.now + net.duration(timeouts::STRANDED)).0;
             window.rounds_mut().filter(|it| it.round <= last).for_each(|it| it.is_stranded = true);
         }
+    }
+
+    fn awaits_in_vain(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        has_submitted: impl Fn(Round) -> bool,
+    ) -> bool {
+        let (net, head_elsewhere) = (&cx.net, replica.head_elsewhere());
+        let (ledger, window) = (replica.ledger(), replica.window());
+        let awaited = window.next_awaited().filter(|it| it.proof.is_none());
+        let awaited = awaited.filter(|it| ledger.term(it.round).council.has_ingress());
+        let Some(open) = awaited.filter(|it| it.round > head_elsewhere) else { return false };
+        // A round that has no draft is voted on only when the wait for one is over.
+        let least = net.duration(timeouts::MUTE_HUBS);
+        let is_busy = window
+            .recent(ledger.head)
+            .is_some_and(|it| it.block.set.parcels().len() >= BUSY_PARCELS);
+        let is_drafted = is_busy
+            || open.draft.digest().is_some()
+            || (open.seat.is_none() && has_submitted(open.round));
+        let voted = cx.timing.stable_age + least * u32::from(!is_drafted);
+        let is_overtaken = self.latest_certified[1] >= open.round;
+        let heard = if is_overtaken { self.certified } else { self.answered };
+        let since = open.ended.map_or(net.now, |end| heard.max(end + voted));
+        net.now.since(since) > cx.timing.patience.max(least)
+    }
+
+    /// Whether no hub has lately sent a certificate, and most publishers have turned to gossip. The standbys' certificates
+    /// would otherwise keep this peer from seeing that its parcels are still swallowed.
+    fn is_left_behind(&self, cx: &Context, replica: &Replica) -> bool {
+        let (net, window) = (&cx.net, replica.window());
+        if net.now.since(self.hub_answered) <= net.duration(timeouts::MUTE_HUBS)
+            || !window.next().joins_votes
+        {
+            return false;
+        }
+        let publishers =
+            |it: &OpenRound| it.pool.early().filter(|it| it.header.name.index == 0).count();
+        let gossiping = window.rounds().map(publishers).max().unwrap_or(0);
+        let sealed = (0..WINDOW).filter_map(|back| window.recent(replica.ledger().head - back));
+        let usual = sealed.map(|it| it.block.set.parcels().len()).max().unwrap_or(0);
+        usual >= BUSY_PARCELS
+            && 2 * gossiping > usual
+            && replica.ledger().term(window.next().round).council.has_ingress()
     }
 
     pub fn has_resigned(&self, cx: &Context) -> bool {
@@ -185,7 +220,13 @@ impl Voting {
         }
         // Drafts leave in order, since a seat stops waiting for one that a later one has overtaken.
         let mut is_held = false;
-        for open in window.rounds_mut().filter(|open| open.admissions.is_pending()) {
+        let (mut empty_rounds, mut lulls) = (0, Vec::new());
+        for open in window.rounds_mut() {
+            let lull = DraftPart::of_empty_rounds(open.round, empty_rounds);
+            empty_rounds = if open.admissions.is_empty() { empty_rounds + 1 } else { 0 };
+            if !open.admissions.is_pending() {
+                continue;
+            }
             let council = &ledger.term(open.round).council;
             let cutoff = open.cutoff(net, clock);
             // The round waits for its last parcel, so the earlier ones can wait for company.
@@ -196,7 +237,7 @@ impl Voting {
                 cx.ticks.by(cutoff);
                 continue;
             }
-            open.admissions.report(net, (ledger, hubs), (open.round, cutoff), cx.me);
+            open.admissions.report(net, (ledger, hubs), (&open.pool, cutoff), cx.me);
             let waits = Waits::of(net, hubs, council);
             if let Some(waits) = waits {
                 let due = cutoff + open.admissions.due(hubs, council, waits);
@@ -223,11 +264,18 @@ impl Voting {
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
+                let lull =
+                    lull.filter(|_| !parts.is_empty() && ledger.version() >= LedgerVersion::V1);
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
-                    net.send_messages(seat, None, parts.iter().cloned().map(Message::Draft));
+                    let parts = lull.iter().chain(&parts).cloned();
+                    net.send_messages(seat, None, parts.map(Message::Draft));
                 }
-                parts.into_iter().for_each(|part| open.on_draft(part));
+                lulls.extend(lull);
+                parts.into_iter().for_each(|part| open.draft.add(part));
             }
+        }
+        for open in window.rounds_mut() {
+            open.draft.is_empty |= lulls.iter().any(|it| it.empty_rounds().contains(&open.round));
         }
     }
 
@@ -238,15 +286,19 @@ impl Voting {
         replica: &mut Replica,
         spread: &Spread,
     ) {
-        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
+        let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let (now, window) = (cx.net.now, replica.split().2);
         let age = cx.timing.stable_age + cx.net.round + 3 * cx.net.slack();
         for open in
-            window.rounds_mut().filter(|it| it.is_stable(now, age) && !it.pool.awaits_parent)
+            window.rounds_mut().filter(|it| it.has_settled(now, age) && !it.pool.awaits_parent)
         {
+            if open.admissions.lacks_common(&open.pool) && !open.has_settled(now, 3 * age / 2) {
+                continue;
+            }
             let mut phantoms = open.admissions.take_phantoms(&open.pool);
             if !phantoms.is_empty() && open.proof.is_none() {
                 self.exchange.give_up_draft(now, open.round);
+                open.admissions.has_phantoms = true;
                 phantoms.retain(|&it| !(is_excused && open.admissions.is_seconded(it)));
                 for hub in open.admissions.false_reporters(|it| phantoms.binary_search(&it).is_ok())
                 {
@@ -258,14 +310,22 @@ impl Voting {
 
     /// Takes a part of a draft, if it is from the hub that this seat has chosen.
     pub fn on_draft(&self, cx: &mut Context, replica: &mut Replica, from: PeerId, part: DraftPart) {
-        if replica.is_hub(from, part.round)
-            && self.exchange.hubs.is_relied_on(from)
+        if !self.exchange.hubs.is_relied_on(from) {
+            return;
+        }
+        if part.digest == ParcelSet::EMPTY {
+            let (ledger, _, window) = replica.split();
+            for open in window.rounds_mut().filter(|it| part.empty_rounds().contains(&it.round)) {
+                open.draft.is_empty |=
+                    open.ended.is_some() && ledger.term(open.round).council.is_hub(from);
+            }
+        } else if replica.is_hub(from, part.round)
             && let Some(open) = replica.open_mut(part.round)
         {
-            if open.draft().is_none() {
+            if open.draft.digest().is_none() {
                 open.admissions.drafter = Some(from);
             }
-            open.on_draft(part);
+            open.draft.add(part);
             cx.ticks.by(cx.net.now);
         }
     }
@@ -277,13 +337,13 @@ impl Voting {
         let Some(sealed) = open.proof.as_ref().map(|proof| proof.statement) else { return };
         // If the first attempt failed, another hub may have caused that.
         let was_wrong =
-            sealed.attempt == 0 && open.draft().is_some_and(|it| Some(it) != open.sealed());
+            sealed.attempt == 0 && open.draft.digest().is_some_and(|it| Some(it) != open.sealed());
         let hubs = &mut self.exchange.hubs;
         if let Some(drafter) = open.admissions.drafter.filter(|_| was_wrong) {
             hubs.on_wrong_draft(drafter);
         }
         // The start of a flood keeps honest hubs' parcels from coming too.
-        let is_excused = spread.flood_guard().has_just_begun(replica.ledger());
+        let is_excused = spread.flood_guard().is_a_surprise(replica.ledger());
         let never_came = |parcel| {
             has_not_come(&open.pool, parcel) && !(is_excused && open.admissions.is_seconded(parcel))
         };

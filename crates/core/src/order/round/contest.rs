@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use super::OpenRound;
 use crate::chain::ledger::Ledger;
-use crate::chain::parcel::Parcel;
+use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::council::seat::Seat;
 use crate::net::Net;
 use crate::order::suggestion::{self, Choice};
 use crate::order::timing::{HASTY_ATTEMPTS, Timing};
 use crate::timeouts;
 use crate::types::Identity;
+use crate::vote::Digest;
 
 impl OpenRound {
     /// The latest certified set that this seat can put forward, in a form that others can accept.
@@ -22,6 +23,52 @@ impl OpenRound {
         } else {
             Some(Choice::Certified(certificate.clone()))
         }
+    }
+
+    /// Whether the round is so young that no outage can have parted the seats' and the hubs' steps in it.
+    pub(super) fn is_fresh(&self, net: &Net) -> bool {
+        self.ended.is_some_and(|end| net.now.since(end) < net.time_to_seal())
+            && !net.sees_an_outage()
+    }
+
+    /// The set that its hub has redrafted, if that is here and fair, and no other is certified or about to be.
+    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
+        let is_of_use =
+            |_: &Digest| self.is_fresh(net) && !self.is_stranded && self.certified().is_none();
+        let digest = self.redraft.digest().filter(is_of_use)?;
+        let is_heard_of = |&name| {
+            self.pool.versions(name).next().is_some() || !self.pool.holders(name).is_empty()
+        };
+        if self
+            .first_certificate()
+            .is_some_and(|(it, _)| Some(it.digest_in(self.round)) == self.draft.digest())
+            && self.draft.names().iter().all(is_heard_of)
+        {
+            return None;
+        }
+        if self.repair.get(digest).is_none() {
+            self.repair.keep(Arc::new(self.redraft.gather(&self.pool)?));
+        }
+        let set = self.repair.get(digest)?;
+        let names = set.parcels().iter().map(|parcel| parcel.header.name);
+        (suggestion::may_list(names) && !self.pool.is_censored_by(set)).then(|| set.clone())
+    }
+
+    /// Has its seat prevote that set in attempt 1 if it is time, and says whether it did.
+    pub(super) fn prevote_redraft(&mut self, net: &Net) -> bool {
+        let is_due = self.seat.as_ref().map(Seat::voter).is_some_and(|it| match it.attempt() {
+            0 => self.is_hopeless && !it.has_precommitted(),
+            1 => it.is_undecided(),
+            _ => false,
+        });
+        let set = is_due.then(|| self.redrafted(net)).flatten();
+        let Some((seat, set)) = self.seat.as_mut().zip(set) else { return false };
+        if seat.voter().attempt() == 0 {
+            seat.go_ahead(set);
+        } else {
+            seat.prevote_set(set);
+        }
+        true
     }
 
     /// The share of the punctual publishers that a suggestion may leave out. A liar must not be able
@@ -57,7 +104,7 @@ impl OpenRound {
         let (excused, follows_a_cut) =
             (self.excused_share(net, unsettled), self.follows_a_cut(net));
         // A split may be known before the parcels are here, and seats take no suggestion that slights those.
-        let mut drafted = self.draft.iter().flat_map(|it| &it.names).copied();
+        let mut drafted = self.draft.names().iter().copied();
         let is_ready = !self.seat.iter().any(Seat::is_split)
             || self.is_stable(net.now, timing.stable_age)
             || drafted.all(|name| self.pool.versions(name).next().is_some());
@@ -82,8 +129,9 @@ impl OpenRound {
         if !suggestion::suggesters(ledger, self.round, attempt).contains(&slot) {
             return Vec::new();
         }
-        let listed =
-            || Choice::Set(self.suggestions.worth_suggesting(attempt, &self.pool, excused));
+        let redrafted = self.redrafted(net).filter(|_| attempt == 1);
+        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, excused);
+        let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
         let choice = self.certified().unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
         // It stands by a suggestion that it has made already, in this run or before.
