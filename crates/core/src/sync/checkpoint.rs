@@ -86,6 +86,10 @@ impl<Id: Outlined> Assembly<Id> {
         true
     }
 
+    pub fn has_outline(&self) -> bool {
+        self.parts[0].1.is_some()
+    }
+
     pub fn is_whole(&self) -> bool {
         self.parts.iter().all(|(_, bytes)| bytes.is_some())
     }

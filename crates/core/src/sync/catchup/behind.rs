@@ -175,10 +175,10 @@ impl Catchup {
         &mut self,
         net: &mut Net,
         caller: Contact,
-        is_lost: bool,
+        current: Option<&Ledger>,
         relays: &[LinkId],
     ) -> Vec<Contact> {
-        self.bootstrap.introduce(net, caller, is_lost, relays)
+        self.bootstrap.introduce(net, caller, current, relays)
     }
 
     pub fn has_had_an_answer(&self) -> bool {
