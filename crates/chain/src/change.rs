@@ -91,6 +91,8 @@ pub enum Change {
     Resign(Box<(Hash, VoteSignature)>),
     /// I have clients of topics, so let the trustees [sign heads](crate::topics) for a while.
     SignHeads,
+    /// I have a seat, and my wall clock reads this.
+    Today(Date),
 }
 
 impl Change {
@@ -101,7 +103,7 @@ impl Change {
             Join(_) | Leave | Accuse(_) | Move(..) | Renew(_) | Revoke(_) | Recovery(_)
             | Hello(_) | Snapshot(_) | Ready | Line(_) | LeaveSoon | Abdicate(_) | Trusted
             | Speaks(_) => LedgerVersion::V0,
-            Amend(_) | Endorse(_) | Resign(_) | SignHeads => LedgerVersion::V1,
+            Amend(_) | Endorse(_) | Resign(_) | SignHeads | Today(_) => LedgerVersion::V1,
         }
     }
 }

@@ -4,7 +4,8 @@
 //! not trusted. So the ledger keeps its own date. It moves on by a round's length each
 //! round, and jumps to any later date that the owner has signed. No cheater can move it. It lags
 //! the real date by any time that the world was stopped since the owner last signed something.
-//! A jump cannot be undone, so an honest peer publishes nothing that its own clock shows to be dated far ahead.
+//! A jump of over a day also needs [the seats' clocks](calendar), but not in version 0. So an honest peer publishes
+//! nothing that its own clock shows to be dated far ahead.
 //!
 //! A barred member must go on voting until it is off the roster, like any leaver: if many expired
 //! at once and lost their links at once, the rest would hold for want of them. So links go by the
@@ -13,12 +14,16 @@
 //! A world that needs no certificates still honours revocations, which ban a key, and a later certificate, which
 //! lifts the ban.
 
+mod calendar;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::calendar::{Calendar, MOST_UNDONE};
+use crate::council::Council;
 pub use crate::types::Barred;
 use crate::types::{
     Certificate, Date, Hash, LedgerVersion, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity,
@@ -48,6 +53,8 @@ pub struct Gate {
     /// Set if the world has come to need certificates since its founding.
     #[serde(skip)]
     pub(crate) grace: Option<Grace>,
+    #[serde(skip)]
+    pub(crate) calendar: Calendar,
     /// That of the round that is being applied.
     #[serde(skip)]
     version: LedgerVersion,
@@ -81,6 +88,7 @@ impl Gate {
             milestones: [Date(0); 2],
             revoked: Arc::default(),
             grace: None,
+            calendar: Calendar::default(),
             version: LedgerVersion::V0,
         }
     }
@@ -186,8 +194,58 @@ impl Gate {
     ) -> Result<Option<Validity>, Barred> {
         let validity = self.verify(player, certificate.filter(|_| self.heeds_the_owner()))?;
         self.standing(player, validity)?;
-        self.date = validity.map_or(self.date, |validity| validity.issued.max(self.date));
+        validity.into_iter().for_each(|it| self.note_signed(it.issued));
         Ok(validity)
+    }
+
+    fn has_calendar(&self) -> bool {
+        self.certified && self.version >= LedgerVersion::V1
+    }
+
+    fn note_signed(&mut self, issued: Date) {
+        if self.has_calendar() && issued > self.date + CLOCK_SLACK {
+            self.calendar.allow_up_to(issued);
+        } else {
+            self.date = self.date.max(issued);
+        }
+    }
+
+    /// The owner has changed the settings on this date.
+    pub(crate) fn note_amended(&mut self, issued: Date) {
+        if self.is_far_past(issued) {
+            self.calendar.allow_back_to(issued, self.date);
+        }
+    }
+
+    /// Whether certificates expire by a date that is over a day past this one.
+    #[doc(hidden)]
+    pub fn is_far_past(&self, date: Date) -> bool {
+        self.certified && date + CLOCK_SLACK < self.date
+    }
+
+    /// Whether a seat should publish what its `clock` reads.
+    #[doc(hidden)]
+    pub fn wants_clock(&self, seat: PeerId, clock: Date) -> bool {
+        self.calendar.wants(self.date, seat, clock)
+    }
+
+    pub(crate) fn note_clock(&mut self, seat: PeerId, clock: Date) {
+        if self.has_calendar() {
+            self.calendar.report(seat, clock);
+        }
+    }
+
+    /// What has been revoked stays so, and a grace gets no longer.
+    fn leap_to(&mut self, date: Date) {
+        if date < self.date {
+            self.milestones = self.milestones.map(|it| it.min(date));
+            let [links, _] = self.milestones;
+            Arc::make_mut(&mut self.revoked)
+                .values_mut()
+                .for_each(|it| it.since = it.since.min(links));
+            self.grace.iter_mut().for_each(|it| it.until = it.until.min(date + CERTIFICATE_GRACE));
+        }
+        self.date = date;
     }
 
     #[doc(hidden)]
@@ -202,7 +260,7 @@ impl Gate {
             && !self.has_revoked(revocation)
             && revocation.is_authentic(&self.world, self.owner);
         if counts {
-            self.date = self.date.max(revocation.issued);
+            self.note_signed(revocation.issued);
             let since = if is_listed { self.date } else { Date(0) };
             let revoked = Revoked { through: revocation.issued, since };
             Arc::make_mut(&mut self.revoked).insert(revocation.player, revoked);
@@ -220,10 +278,15 @@ impl Gate {
         self.date = self.date + Duration::from_millis(self.round_ms.into());
     }
 
+    /// Call this just before [`Self::pass_milestone`], with the council that sits.
+    pub(crate) fn count_clocks(&mut self, council: &Council) {
+        self.calendar.leap(self.date, council).into_iter().for_each(|it| self.leap_to(it));
+    }
+
     pub(crate) fn pass_milestone(&mut self) {
         self.milestones = [self.milestones[1], self.date];
-        let needed =
-            |revoked: &Revoked| revoked.through + MAX_CERTIFICATE_LIFE > self.milestones[0];
+        let life = MAX_CERTIFICATE_LIFE + MOST_UNDONE * self.has_calendar().into();
+        let needed = |revoked: &Revoked| revoked.through + life > self.milestones[0];
         if let Some(grace) = self.grace.as_mut().filter(|it| it.until <= self.milestones[0]) {
             grace.players = Arc::default();
         }

@@ -381,6 +381,7 @@ impl Ledger {
         self.snapshots.count(&self.terms[0].council, round, self.position);
 
         if is_milestone(round) && self.gate.heeds_the_owner() {
+            self.gate.count_clocks(&self.terms[0].council);
             self.gate.pass_milestone();
         }
         if is_milestone(round) && self.gate.is_certified() {
@@ -496,6 +497,7 @@ impl Ledger {
                 Item::Change(Change::SignHeads) => {
                     self.topics.signed_until = round + SIGNING_ROUNDS
                 }
+                Item::Change(Change::Today(clock)) => self.note_clock(parcel.author, clock),
                 Item::Change(Change::Endorse(it)) => self.endorse(parcel, *it, scheme, work),
                 Item::Change(Change::Snapshot(report)) => {
                     self.snapshots.report(parcel.author, report)

@@ -58,9 +58,7 @@ pub(crate) async fn skip_version(
 
 /// Stops a peer whose events were given up, drops those from its folder, and starts it again.
 pub(crate) async fn repair(node: Node) -> Result<Found, GameError> {
-    let mut options = node.options().clone();
-    (options.found, options.trust_folder, options.trust, options.mark) = Default::default();
-    options.join.extend(node.ticket().contacts.into_iter().skip(1));
+    let options = node.options_after_repair();
     node.stop().await;
     let (reply, restarted) = oneshot::channel();
     let restart = move || {

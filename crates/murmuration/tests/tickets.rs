@@ -291,3 +291,43 @@ fn another_players_certificate_for_an_open_world_and_a_misspelt_setting_in_its_f
         Some(owner.certify(&options.world.world, owner.identity().id(), PATIENCE));
     assert_eq!(start(Ok(options)).unwrap_err().code(), ErrorCode::Barred);
 }
+
+#[test]
+fn the_ticket_of_a_guest_that_has_not_joined_yet_leads_to_the_world_without_it() {
+    let [ann_dir, bob_dir, cat_dir, dan_dir] = dirs();
+    let ann = seated(host(&ann_dir));
+    let bob = seated(join(&ann.ticket(), &bob_dir));
+    let mut first = ann.ticket();
+    first.world.lasting_contacts.clear();
+    let cat = start(join(&first, &cat_dir)).unwrap();
+    let second = cat.ticket();
+    answer(cat.stop());
+    let named = Vec::from_iter(second.contacts.iter().map(NamedContact::id));
+    assert!(named.contains(&ann.id()) && named.contains(&bob.id()));
+    seated(join(&second, &dan_dir));
+}
+
+#[test]
+fn a_host_whose_clock_was_years_ahead_takes_the_worlds_date_back_by_itself() {
+    let [ann_dir, bob_dir] = dirs();
+    let certified = |world: &mut World, _| (world.round_ms, world.certified) = (20, true);
+    let mut options = Options::host(ann_dir.path(), certified).unwrap();
+    let key_path = WorldFile::owner_key_path(&ann_dir.path().join(WORLD_FILE));
+    let secret = std::fs::read_to_string(&key_path).unwrap();
+    let signer =
+        murmuration_core::Identity::from_secret(hex::FromHex::from_hex(secret.trim()).unwrap());
+    let since_1970 = std::time::UNIX_EPOCH.elapsed().unwrap();
+    let wrong = murmuration_core::Date(0) + since_1970 + 3 * MAX_CERTIFICATE_LIFE;
+    let (world, day) = (options.world.world.clone(), Duration::from_secs(24 * 3600));
+    let [ann_id, bob_id] = [&ann_dir, &bob_dir].map(|it| peer_id(it.path()).unwrap());
+    options.certificate = Some(Certificate::sign(&world, &signer, ann_id, wrong, day));
+    let own = ann_dir.path().join("certificate");
+    std::fs::remove_file(&own).unwrap();
+    let ann = seated(Ok(options));
+    until(|| own.exists().then_some(()));
+
+    let certificate = Some(OwnerKey::load(&key_path).unwrap().certify(&world, bob_id, day));
+    let mut options = join(&ann.ticket(), &bob_dir).unwrap();
+    options.certificate = certificate;
+    seated(Ok(options));
+}

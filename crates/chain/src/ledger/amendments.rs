@@ -1,9 +1,9 @@
-//! What the owner's change of the settings does.
+//! What the owner's change of the settings does, and the seats' word on the date.
 
 use std::sync::Arc;
 
 use super::{Ledger, Limits};
-use crate::types::Amendment;
+use crate::types::{Amendment, Date, PeerId};
 
 impl Ledger {
     /// How many times the owner has changed the settings.
@@ -19,6 +19,13 @@ impl Ledger {
         settings.doubts_logs() || borne < Some(settings.rollbacks_borne().into())
     }
 
+    /// Takes a member's word on the date, if it has a seat.
+    pub(super) fn note_clock(&mut self, member: PeerId, clock: Date) {
+        if self.terms[0].council.seat_of(member).is_some() {
+            self.gate.note_clock(member, clock);
+        }
+    }
+
     /// Takes an amendment that the round under way has sealed. The councils that are fixed stay as they are.
     pub(super) fn amend(&mut self, amendment: &Amendment) {
         let new = &amendment.settings;
@@ -32,6 +39,7 @@ impl Ledger {
         let parcels_per_round = limits.parcels_per_round.max(self.limits.parcels_per_round);
         self.limits = Limits { parcels_per_round, ..limits };
         self.succession.amend(new.council());
+        self.gate.note_amended(amendment.issued);
         if new.certified && !self.gate.is_certified() {
             self.gate.close(amendment.issued, self.roster.members().map(|(_, it)| it.contact.id));
         }

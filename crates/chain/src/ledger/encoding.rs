@@ -5,6 +5,7 @@
 //! | [`MARK`], and [`Versions`] | Unless the world is in version 0 and no member has spoken of another |
 //! | The world's ID, and the fields of version 0 | Always |
 //! | The fields that each later version adds | From that version on |
+//! | The gate's calendar | In a certified world, from version 1 on |
 //! | What it keeps of clients and topics | Once there is any. [`CLIENTS_MARK`] then stands for [`MARK`] |
 //!
 //! Each field is in its postcard form, so the types inside it are as fixed as the list. New state goes in a new
@@ -69,6 +70,10 @@ layout! {
 }
 
 impl Ledger {
+    fn stores_calendar(&self) -> bool {
+        self.gate.is_certified() && self.version() >= LedgerVersion::V1
+    }
+
     /// The version that it takes to go on from the ledger with these bytes, which may be of a later release.
     pub fn version_needed(bytes: &[u8]) -> LedgerVersion {
         match postcard::take_from_bytes::<(Hash, Versions)>(bytes) {
@@ -88,6 +93,9 @@ impl Serialize for Ledger {
         }
         out.serialize_element(&self.world)?;
         write_fields(self, &mut out)?;
+        if self.stores_calendar() {
+            out.serialize_element(&self.gate.calendar)?;
+        }
         if has_clients {
             out.serialize_element(&(&self.clients, self.topics))?;
         }
@@ -117,6 +125,9 @@ impl<'de> Visitor<'de> for Decoder {
             world => (Versions::new(LedgerVersion::V0), world),
         };
         let mut ledger = read_fields(start, &mut input)?;
+        if ledger.stores_calendar() {
+            ledger.gate.calendar = next(&mut input)?;
+        }
         if mark == CLIENTS_MARK && ledger.version() >= LedgerVersion::V1 {
             (ledger.clients, ledger.topics) = next(&mut input)?;
         }

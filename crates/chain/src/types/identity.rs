@@ -72,7 +72,7 @@ impl std::fmt::Debug for Identity {
 /// The longest that a certificate lasts, so that a revocation need not be remembered for ever.
 pub const MAX_CERTIFICATE_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
 
-/// Milliseconds since 1970, by the owner's clock. No peer's clock ever gives one.
+/// Milliseconds since 1970, by a wall clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Date(pub u64);
 

@@ -201,3 +201,44 @@ fn a_client_from_a_history_that_the_world_does_not_hear_of_gets_an_error_of_its_
     assert_eq!(errors, ["unknown_history"]);
     peer.get("/v1/events?after=1&history=7").is_error(409, "unknown_history", "history 7");
 }
+
+/// Two of three seal empty rounds that the owner then gives up, and one of those two is started again.
+fn return_past_a_recovery(world: &World, meanwhile: fn(&Peer)) -> [Peer; 2] {
+    let a = world.found("a");
+    let [b, c] = world.join_all(["b", "c"], &a);
+    accepted(&b, b"kept");
+    wait_for(&a, "position", 1);
+    let round = || b.status()["round"].as_u64().unwrap();
+    drop(a);
+    let last = round();
+    eventually("they go on", || (round() > last + 64).then_some(()));
+    meanwhile(&b);
+    drop((b, c));
+    let a = world.start("a", "");
+    wait_for(&a, "state", "holding");
+    world.succeeds("world recover --world world --data a --yes");
+    accepted(&a, b"later");
+    let b = world.start("b", &format!("--join {}", a.contact));
+    [a, b]
+}
+
+#[test]
+fn a_daemon_that_sealed_only_empty_rounds_past_a_recovery_joins_again_by_itself() {
+    let world = World::new();
+    let [a, b] = return_past_a_recovery(&world, |_| {});
+    wait_for(&a, "members", 2);
+    accepted(&b, b"back");
+    assert_eq!(story(&b, 3), [&b"kept"[..], b"later", b"back"]);
+    assert!(fs::read_to_string(&b.log).unwrap().contains("only empty rounds"));
+}
+
+#[test]
+fn one_whose_game_was_told_the_time_of_those_rounds_waits_for_its_player() {
+    let world = World::new();
+    let [_a, b] = return_past_a_recovery(&world, |b| {
+        b.items("after=1&clock=true").find(|it| it["type"] == "time").unwrap();
+    });
+    wait_for(&b, "stands_through", 1);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    b.get("/v1/events?after=1").is_error(409, "given_up", "murmuration repair");
+}

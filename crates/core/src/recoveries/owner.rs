@@ -152,7 +152,7 @@ impl OwnerTasks {
         }
     }
 
-    /// Calls the roll if that is due, and returns the commands to publish again until they are sealed.
+    /// Calls the roll if that is due, and returns what to publish again until it is sealed: commands, and the date.
     pub fn review(&mut self, cx: &Context, ledger: &Ledger) -> Vec<Change> {
         let net = &cx.net;
         // Where everyone is linked to everyone, it costs little to know at all times who is missing.
@@ -168,11 +168,15 @@ impl OwnerTasks {
             Change::Amend(amendment) => amendment.settings.revision > ledger.revision(),
             _ => false,
         });
-        if self.commands.is_empty() || net.now < self.publish_at {
+        let clock = self.today.filter(|&it| {
+            ledger.gate.wants_clock(cx.me, it)
+                && ledger.term(ledger.head + 1).council.seat_of(cx.me).is_some()
+        });
+        if (self.commands.is_empty() && clock.is_none()) || net.now < self.publish_at {
             return Vec::new();
         }
         self.publish_at = net.now + net.time_to_seal();
-        self.commands.clone()
+        self.commands.iter().cloned().chain(clock.map(Change::Today)).collect()
     }
 
     /// Takes an answer to the roll call. One who is ahead is asked for its history.

@@ -6,8 +6,8 @@ use murmuration_core::wire::{
     Application, Change, Frame, Header, Item, Message, Parcel, ParcelId, Slot,
 };
 use murmuration_core::{
-    Barred, Certificate, Date, MAX_DATAGRAM_BYTES, OwnerCommand, Phase, Record, Recovery, Rejected,
-    Revocation, Roll, Scheme, Survivor,
+    Amendment, Barred, Certificate, Date, MAX_DATAGRAM_BYTES, OwnerCommand, Phase, Record,
+    Recovery, Rejected, Revocation, Roll, Scheme, Survivor,
 };
 
 use crate::village::{Village, identity};
@@ -182,9 +182,9 @@ fn known_issue_a_recovery_that_the_owner_has_thought_better_of_stops_the_majorit
     assert_ne!(village.phase(2), Phase::Diverged, "the majority is stopped");
 }
 
+/// Its driver can then cut the log unasked, as the daemon does.
 #[test]
-#[should_panic(expected = "it needs a repair")]
-fn known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops() {
+fn a_peer_that_sealed_only_empty_rounds_past_a_recovery_says_that_all_its_events_stand() {
     let mut village = Village::of(3);
     village.isolate(&[0]);
     village.run(3.0);
@@ -194,7 +194,8 @@ fn known_issue_a_peer_that_sealed_only_empty_rounds_past_a_recovery_stops() {
     village.start(1, 0);
     village.run(20.0);
     assert_eq!(village.story(1), village.story(0));
-    assert_ne!(village.phase(1), Phase::Diverged, "it needs a repair");
+    let status = village.with(1, |peer, now| peer.status(now));
+    assert_eq!((status.phase, status.stands_through), (Phase::Diverged, Some(status.position)));
 }
 
 /// Which of a newcomer and so many `returning` lasting contacts get in, after a recovery that left out all three.
@@ -509,15 +510,71 @@ fn a_newcomer_whose_certificate_is_hours_ahead_of_the_world_is_told_nothing_of_c
     assert_eq!(village.phase(2), Phase::Live);
 }
 
-/// The peers cannot tell this from a world that has stood still for a year.
-#[test]
-#[should_panic(expected = "Expired")]
-fn known_issue_a_member_that_shares_the_owners_wrong_clock_expires_all_certificates() {
-    let mut village = certified(&[HOUR, HOUR]);
+fn set_clock(village: &mut Village, index: usize, today_s: u64) {
+    village.with(index, |peer, _| peer.set_date(Date(today_s * 1000)));
+}
+
+/// Restarts peer 0 with a clock and a certificate of next year.
+fn renew_next_year(village: &mut Village) {
     village.cut_power(0);
-    certify(&mut village, 0, NEXT_YEAR_S, HOUR);
+    certify(village, 0, NEXT_YEAR_S, HOUR);
     village.start(0, 1);
-    village.with(0, |peer, _| peer.set_date(Date(NEXT_YEAR_S * 1000)));
-    village.run(10.0);
+    set_clock(village, 0, NEXT_YEAR_S);
+    village.run(30.0);
+}
+
+#[test]
+fn a_member_that_shares_the_owners_wrong_clock_expires_no_certificate() {
+    let mut village = certified(&[HOUR, HOUR]);
+    renew_next_year(&mut village);
     assert_eq!(standing(&mut village, 1), Ok(()));
+    assert!(village.accepts(0, "one") && village.accepts(1, "and the other"));
+}
+
+#[test]
+fn certificates_expire_in_a_world_that_has_stood_still_once_most_seats_say_so() {
+    let mut village = certified(&[HOUR; 3]);
+    renew_next_year(&mut village);
+    // A peer that starts from a checkpoint must know what has been said so far.
+    crate::updates::pass_a_checkpoint(&mut village);
+    village.cut_power(2);
+    village.start(2, 0);
+    village.settle();
+    assert_eq!(standing(&mut village, 2), Ok(()));
+    set_clock(&mut village, 2, NEXT_YEAR_S);
+    village.run(10.0);
+    assert_eq!(standing(&mut village, 2), Err(Barred::Expired));
+}
+
+#[test]
+fn the_clocks_of_all_seats_move_the_date_neither_way_without_the_owner() {
+    let mut village = certified(&[HOUR, HOUR, Duration::from_secs(40)]);
+    (0..3).for_each(|index| set_clock(&mut village, index, NEXT_YEAR_S));
+    village.run(60.0);
+    assert_eq!(standing(&mut village, 1), Ok(()));
+    renew_next_year(&mut village);
+    set_clock(&mut village, 0, 1000);
+    village.run(30.0);
+    assert_eq!(standing(&mut village, 1), Err(Barred::Expired));
+}
+
+#[test]
+fn a_date_that_wrong_clocks_have_moved_goes_back_and_revives_no_revoked_certificate() {
+    let mut village = certified(&[HOUR; 3]);
+    let (owner, today) = (identity(OWNER), Date(1_100_000));
+    let ban = Revocation::sign(&village.world, &owner, identity(2).id(), today);
+    enact(&mut village, 0, &OwnerCommand::Revoke(ban)).unwrap();
+    village.run(20.0);
+    set_clock(&mut village, 1, NEXT_YEAR_S);
+    renew_next_year(&mut village);
+    assert_eq!((standing(&mut village, 1), members(&mut village, 0)), (Err(Barred::Expired), 1));
+
+    (0..2).for_each(|index| set_clock(&mut village, index, 1100));
+    let mut settings = village.with(0, |peer, _| peer.settings());
+    settings.revision += 1;
+    let amendment = Amendment::sign(&village.world, &owner, settings, today);
+    enact(&mut village, 0, &OwnerCommand::Amend(amendment)).unwrap();
+    village.run(40.0);
+    assert!(village.accepts(1, "back"));
+    assert_eq!(standing(&mut village, 2), Err(Barred::Revoked));
 }

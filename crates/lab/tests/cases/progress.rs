@@ -87,8 +87,7 @@ fn a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily() {
 
 /// Each newcomer's contacts are behind NAT, and had no relay when it was given them.
 #[test]
-#[should_panic(expected = "no contact has answered yet")]
-fn known_issue_a_newcomer_joins_through_contacts_that_had_no_relay() {
+fn a_newcomer_joins_through_contacts_that_had_no_relay() {
     assert_recover([5_931_766, 5_931_087].map(scenario).into());
 }
 

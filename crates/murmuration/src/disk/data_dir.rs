@@ -13,6 +13,7 @@ use crate::disk::secret_file::{
 };
 use crate::disk::snapshot_store::SnapshotStore;
 use crate::disk::stamp::{Evidence, Provenance, Stamp, Stamps, Usage};
+use crate::disk::timed::Timed;
 use crate::log::{self, EventMark, Files, Log, Writer};
 use crate::seam::Disk;
 use crate::stream::judge::Doubts;
@@ -171,6 +172,10 @@ impl DataDir {
                 provenance = Provenance::Copy;
             }
             last_event = stamp.last_event;
+        }
+        // An earlier version kept no such note.
+        if log.is_of_earlier_format() {
+            Timed::of(&self.path).note()?;
         }
         // All that follows may write what an earlier version would misread.
         log.upgrade(provenance == Provenance::Copy)?;

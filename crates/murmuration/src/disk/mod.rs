@@ -8,5 +8,6 @@ pub(crate) mod secret_file;
 pub(crate) mod snapshot_store;
 pub(crate) mod stamp;
 pub(crate) mod start;
+pub(crate) mod timed;
 pub(crate) mod watermark;
 pub(crate) mod way_back;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::data_dir::DataDir;
 use crate::disk::secret_file::{if_present, is_present};
 use crate::disk::way_back;
-use crate::{FileError, StartError, log};
+use crate::{Cause, FileError, Node, Options, StartError, lock, log};
 
 const PLAN: &str = "repair";
 
@@ -48,6 +48,44 @@ pub fn repair(data_dir: &Path) -> Result<Option<Repaired>, StartError> {
         dir.store(PLAN, &Plan { branch, head: log.head(), notes })?;
     }
     finish(&dir)
+}
+
+impl Node {
+    /// What to start this peer with again, once it has been stopped and [repaired](repair).
+    pub fn options_after_repair(&self) -> Options {
+        let mut options = self.options().clone();
+        (options.found, options.trust_folder, options.trust, options.mark) = Default::default();
+        options.join.extend(self.ticket().contacts.into_iter().skip(1));
+        options
+    }
+
+    /// Resolves if a recovery has given up only empty rounds of this peer's, and no reader can have had a wake-up in
+    /// those. A [repair] then takes nothing from any game, so nobody need be asked.
+    pub async fn needs_harmless_repair(&self) {
+        let (state, mut phase) = (&self.state, self.state.phase.subscribe());
+        let lost_no_event = || {
+            let peer = lock(&state.peer);
+            peer.given_up().is_some_and(|it| Some(it.position) == peer.players().map(|it| it.0))
+        };
+        loop {
+            let is_given_up = phase.borrow_and_update().1 == Cause::GivenUp;
+            if is_given_up && lost_no_event() && state.timed.is_surely_absent() {
+                return;
+            }
+            phase.changed().await.expect("this handle keeps the sender");
+        }
+    }
+
+    /// Drops what earlier runs have noted of wake-ups, once an event has followed those.
+    pub(crate) fn outdate_times(&self) {
+        let (state, mut feed) = (self.state.clone(), self.state.feed.subscribe());
+        let first = feed.borrow().head;
+        self.until_stopped(async move {
+            if feed.wait_for(|it| it.head > first).await.is_ok() {
+                _ = tokio::task::spawn_blocking(move || state.timed.outdate()).await;
+            }
+        });
+    }
 }
 
 /// Carries out the plan, if there is one. Each step can be repeated.

@@ -29,7 +29,7 @@ mod credentials;
 mod detour;
 pub(crate) mod forwarder;
 mod halves;
-mod homes;
+pub(crate) mod homes;
 mod inbox;
 mod knock;
 pub(crate) mod lan;

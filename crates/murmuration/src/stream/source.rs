@@ -90,6 +90,17 @@ impl Source {
         }
     }
 
+    /// Has the folder say that a reader is told of world time.
+    pub async fn note_time(self) -> Result<(), Stopped> {
+        let state = self.state.clone();
+        if !state.timed.is_noted() {
+            // The runtime of a peer that has stopped may be gone, and its log can still be read.
+            let noted = self.state.runtime.spawn_blocking(move || state.timed.note()).await;
+            noted.unwrap_or_else(|_| self.state.timed.note()).map_err(Stopped::unreadable)?;
+        }
+        Ok(())
+    }
+
     /// Fails if the peer has had the time to hear of a history, for this reader or the last, and has not.
     fn wait_to_hear(&self, history: HistoryId, is_late: bool) -> Result<(), Stopped> {
         let mut judge = lock(&self.state.judge);

@@ -39,6 +39,9 @@ pub struct Subscription {
     woken: Option<Duration>,
     wake_ups: BTreeSet<Duration>,
     follows_clock: bool,
+    /// No time is handed out until the folder [says](crate::disk::timed) that some may have been.
+    is_noted: bool,
+    noting: Option<Wait<()>>,
     /// The peer's clock when it was last read, and the wait for it to move.
     clock: Clock,
     next_round: Option<Pin<Box<dyn Future<Output = Clock> + Send>>>,
@@ -62,6 +65,8 @@ impl Subscription {
             woken: None,
             wake_ups: BTreeSet::new(),
             follows_clock: false,
+            is_noted: false,
+            noting: None,
             clock,
             next_round: None,
         }
@@ -154,6 +159,12 @@ impl Subscription {
             }
         }
         let wants_time = self.follows_clock || !self.wake_ups.is_empty();
+        if wants_time && !self.is_noted {
+            let start = || Box::pin(self.source.clone().note_time()) as _;
+            let outcome = ready!(self.noting.get_or_insert_with(start).as_mut().poll(cx));
+            (self.noting, self.is_noted) = (None, outcome.is_ok());
+            outcome?;
+        }
         let reached = match self.ready.0.front() {
             Some(&(_, moment, _)) => Some(self.clock.time_of(moment)),
             None if wants_time => self.poll_clock(cx),

@@ -2,6 +2,7 @@
 
 pub(crate) mod amending;
 pub(crate) mod founding;
+mod hosting;
 pub(crate) mod owner;
 pub(crate) mod roots;
 pub(crate) mod settings;

@@ -8,14 +8,16 @@ use std::time::Duration;
 use murmuration_client::ticket::Layout;
 use murmuration_core::{Date, RecoverError};
 
-use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
-use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
+use crate::disk::data_dir::create_private_dir;
+use crate::disk::secret_file::{if_present, is_present, set_aside};
+use crate::net::homes::NO_RELAY;
 use crate::node::State;
+use crate::world::hosting::certify_host;
 use crate::world::owner::today;
 use crate::world::settings::check_same;
 use crate::{
-    Address, CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots,
-    Node, Options, OwnerKey, PeerId, StartError, TicketError, World, WorldFile, lock, peer_id,
+    Address, CheckpointId, Contact, FileError, Mark, NamedContact, NewRoots, Node, Options, PeerId,
+    Phase, StartError, TicketError, World, WorldFile, lock, peer_id,
 };
 
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
@@ -26,8 +28,6 @@ const TRUST_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 pub const WORLD_FILE: &str = "world.toml";
 /// What a host relays for guests behind routers: 20 Mbit/s.
 const HOST_RELAY_BYTES_PER_S: u64 = 2_500_000;
-/// A host that starts this close to the end of its own certificate signs a new one.
-const RENEW_BEFORE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// All that a newcomer needs. It holds the world's invite, so share it as you would a password.
 ///
@@ -119,8 +119,8 @@ impl State {
         let (links, players) = (peer.status(now).links, peer.players().unwrap_or_default().1);
         let is_heard = |it: &Contact| links.iter().any(|link| link.alive && link.peer == it.id);
         let mut others = Vec::from_iter(players.into_iter().filter(is_heard));
-        // Those that can be dialled directly come first.
-        others.sort_by_key(|it| it.relay.is_some_and(|relay| relay != it.addr));
+        // Those that can be dialled directly come first, and those that cannot be reached at all last.
+        others.sort_by_key(|it| (!it.can_be_dialled(), it.relay == Some(NO_RELAY)));
         others.truncate(count);
         (peer.newcomers_checkpoint(oldest), others)
     }
@@ -128,6 +128,7 @@ impl State {
 
 impl Node {
     /// A ticket for this peer's world, which names this peer and some that it hears from.
+    /// If none of those can be reached, as before it has joined, it names the contacts that it was given too.
     /// [`Node::reach`] says from where it can be used.
     ///
     /// The world's founder lists itself as the lasting contact, if the world has none.
@@ -147,7 +148,16 @@ impl Node {
         if world.lasting_contacts.is_empty() && world.founder == Some(self.id()) {
             world.lasting_contacts.push(me.clone());
         }
-        let contacts = [me].into_iter().chain(others.into_iter().map(Into::into)).collect();
+        let is_hidden = others.iter().all(|it| it.relay == Some(NO_RELAY));
+        let mut contacts =
+            Vec::from_iter([me].into_iter().chain(others.into_iter().map(Into::into)));
+        let given = self.roots.borrow().clone();
+        // A member that plays alone knows that those have gone.
+        let is_lost = is_hidden && (status.phase != Phase::Live || contacts.len() > 1);
+        for contact in given.join.into_iter().flatten().filter(|_| is_lost).take(1 + OTHER_CONTACTS)
+        {
+            contacts.extend(contacts.iter().all(|it| it.id() != contact.id()).then_some(contact));
+        }
         let (mark, issued) = (lock(&self.state.peer).present_mark(), Some(today()));
         Ticket { world, checkpoint, contacts, mark, issued, gateways: self.gateways() }
     }
@@ -228,23 +238,7 @@ impl Options {
     }
 }
 
-/// A host that holds the owner's key needs nobody else to let it in. It saves the certificate, since the key may
-/// be taken offline later.
-fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
-    let key = WorldFile::owner_key_path(&world_path(data_dir));
-    if !world.certified || !is_present(&key)? {
-        return Ok(());
-    }
-    let has_one =
-        read_certificate(data_dir)?.is_some_and(|it| it.validity.expires > today() + RENEW_BEFORE);
-    if !has_one {
-        let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
-        write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
-    }
-    Ok(())
-}
-
-fn world_path(data_dir: &Path) -> PathBuf {
+pub(super) fn world_path(data_dir: &Path) -> PathBuf {
     data_dir.join(WORLD_FILE)
 }
 

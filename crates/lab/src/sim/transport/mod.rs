@@ -67,6 +67,11 @@ pub fn first_contact(stage: &Stage, peer: PeerIx) -> Contact {
     contact(stage, peer, 1, first_sighting(stage, peer))
 }
 
+/// Whether a contact is behind NAT and names no relay, so that nobody can reach it.
+pub fn is_hidden(contact: Contact) -> bool {
+    contact.addr.port() == PRIVATE_PORT || contact.relay.is_some_and(|it| it.port() == 0)
+}
+
 fn first_sighting(stage: &Stage, peer: PeerIx) -> Option<Sighting> {
     let port = match stage.schedule.peers[peer as usize].reach {
         Reach::PortKeeping => 1,
