@@ -14,7 +14,9 @@ use murmuration_chain::types::{Round, Time};
 
 use super::Output;
 use super::directory::{Directory, Fault};
-use crate::wire::{Frames, MAX_FETCHES, Object, Request, Standing, WINDOW_BYTES, frame};
+use crate::wire::{
+    Frames, MAX_FETCHES, Object, Request, STANDBYS_SILENCE, Standing, WINDOW_BYTES, frame,
+};
 use crate::{Address, ConnectionId};
 
 /// With a beat and a round trip across the globe, a move takes under 2 s. It doubles once both gateways have
@@ -162,13 +164,19 @@ impl Connections {
             _ => None,
         }));
         faults.into_iter().for_each(|(id, fault)| self.leave(now, id, fault));
+        let serving = self.serving;
+        let is_lapsed =
+            |it: &Connection| Some(it.id) != serving && now.since(it.heard) > STANDBYS_SILENCE;
         while self.ready().count() > 2 {
             let others = self.ready().filter(|it| Some(it.id) != self.serving);
-            let spare = others.max_by_key(|it| (it.strikes, it.round_trip)).map(|it| it.id);
+            let spare =
+                others.max_by_key(|it| (is_lapsed(it), it.strikes, it.round_trip)).map(|it| it.id);
             spare.and_then(|id| self.close(id));
         }
-        let counts =
-            |it: &&Connection| it.head.is_some() || now.since(it.dialled) < DIAL_HEAD_START;
+        let counts = |it: &&Connection| match it.head {
+            Some(_) => !is_lapsed(it),
+            None => now.since(it.dialled) < DIAL_HEAD_START,
+        };
         while self.all.iter().filter(counts).count() < 2
             && self.all.len() < MAX_CONNECTIONS
             && let Some(address) =

@@ -81,6 +81,30 @@ fn a_gateway_can_neither_withhold_nor_change_an_event_of_a_topic() {
 }
 
 #[test]
+fn a_client_whose_standby_dies_with_its_gateway_misses_nothing() {
+    for apart_s in [0.0, 0.3, 0.6, 0.9, 1.2] {
+        let mut town = Town::of(4);
+        let player = town.join_for_ore(Start::Recent);
+        town.run(4.0);
+        town.chatter(12.0, 40);
+        let server = town.server_of(player);
+        let stands_by =
+            |it: &usize| *it != server && town.houses[*it].gateway.stats().connections > 0;
+        let standby = (0..4).find(stands_by).unwrap();
+        town.houses[server].lie = Some(Box::new(|_| None));
+        town.chatter(apart_s, 40);
+        town.houses[standby].lie = Some(Box::new(|_| None));
+        town.chatter(8.0, 40);
+        town.run(1.0);
+        assert_eq!(town.players[player].events(), town.events_of_ore());
+        let pause =
+            items_of_ore(&town.players[player]).windows(2).map(|it| it[1].0.since(it[0].0)).max();
+        // An event that waits 4 s is a miss.
+        assert!(pause < Some(Duration::from_millis(3800)), "{apart_s}: {pause:?}");
+    }
+}
+
+#[test]
 fn a_client_of_one_topic_fetches_only_its_part_of_a_snapshot() {
     let mut town = Town::of(2);
     town.chatter(3.0, 10);
