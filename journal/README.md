@@ -45,6 +45,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1481](1481-what-clients-cost.md) | What clients cost the members, and what a page costs its player | Yes |
 | [1482](1482-a-game-in-topics.md) | One copy of a game in each topic | Yes |
 | [1483](1483-clients-on-busy-machines.md) | Clients' events overload members on busy machines | Yes |
+| [1680](1680-a-dead-standby.md) | A client's standby may be dead too | Yes |
 
 ## Gossip, load and cheaters
 
