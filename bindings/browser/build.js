@@ -3,6 +3,7 @@
 
 import { execFileSync, spawnSync } from "node:child_process";
 import { cpSync, existsSync } from "node:fs";
+import { fileURLToPath } from "node:url";
 
 const TARGET = "wasm32-unknown-unknown";
 
@@ -15,13 +16,12 @@ if (!hasTarget && !existsSync("/usr/lib/rustlib/src/rust")) {
   process.exit(1);
 }
 const debian = { RUSTC: "/usr/bin/rustc", RUSTC_BOOTSTRAP: "1", CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER: "wasm-ld" };
-// With no assembly for WebAssembly, blst loops over limbs. Inlining lets those loops be unrolled (journal 1481).
-const inlined = ["mul_mont", "add_mod", "sub_mod", "mul", "redc_mont", "lshift_mod"].map((it) => `-force-attribute=${it}_n:alwaysinline`);
-const CFLAGS_wasm32_unknown_unknown = [...inlined, "-unroll-threshold=1000"].map((it) => `-mllvm ${it}`).join(" ");
+const header = fileURLToPath(new URL("wasm/blst.h", import.meta.url));
+const clang = { CC_SHELL_ESCAPED_FLAGS: "1", CFLAGS_wasm32_unknown_unknown: `-include ${JSON.stringify(header)}` };
 const build = ["build", "--locked", "--profile", "browser", "--target", TARGET, "--message-format=json-render-diagnostics"];
 const cargo = spawnSync("cargo", hasTarget ? build : [...build, "-Zbuild-std=std,panic_abort"], {
   encoding: "utf8",
-  env: { ...process.env, CFLAGS_wasm32_unknown_unknown, ...(hasTarget ? {} : debian) },
+  env: { ...process.env, ...clang, ...(hasTarget ? {} : debian) },
   stdio: ["ignore", "pipe", "inherit"],
   maxBuffer: Infinity,
 });

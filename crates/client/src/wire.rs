@@ -24,8 +24,8 @@ use crate::{Address, Pass};
 pub const VERSION: u32 = 1;
 /// A gateway names its head this often. With the client's patience, it sets how soon a stall is noticed.
 pub const BEAT: Duration = Duration::from_millis(400);
-/// A client looks for another standby once its own has missed three beats, so that it seldom moves to a dead one.
-pub const STANDBYS_SILENCE: Duration = BEAT.saturating_mul(3);
+/// A client replaces a gateway that has missed three beats. One lost packet can hold up two, across the globe.
+pub const SILENCE: Duration = BEAT.saturating_mul(3);
 /// A gateway starts no round or object while this much is unacknowledged: 100 Mbit/s over 80 ms.
 pub const WINDOW_BYTES: u64 = 1 << 20;
 /// The most objects that a client may be waiting for.

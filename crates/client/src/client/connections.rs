@@ -3,6 +3,9 @@
 //! One rule covers a gateway that dies, stalls, trickles or withholds. If the client waits for anything, or either
 //! gateway has named a round that it lacks, and it gets no nearer within its patience, the two change places. A
 //! false claim to be ahead thus earns only the duty to prove it.
+//!
+//! Both may die together, and then neither names a new round. So one that has missed three beats counts for nothing:
+//! the client dials another, and moves to any that speaks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,9 +17,7 @@ use murmuration_chain::types::{Round, Time};
 
 use super::Output;
 use super::directory::{Directory, Fault};
-use crate::wire::{
-    Frames, MAX_FETCHES, Object, Request, STANDBYS_SILENCE, Standing, WINDOW_BYTES, frame,
-};
+use crate::wire::{Frames, MAX_FETCHES, Object, Request, SILENCE, Standing, WINDOW_BYTES, frame};
 use crate::{Address, ConnectionId};
 
 /// With a beat and a round trip across the globe, a move takes under 2 s. It doubles once both gateways have
@@ -55,6 +56,7 @@ pub(super) struct Connection {
     dialled: Time,
     acked: (u64, Time),
     strikes: u32,
+    is_silent: bool,
 }
 
 /// What a client needs of its gateway.
@@ -118,7 +120,9 @@ impl Connections {
     }
 
     pub fn standby(&self) -> Option<&Connection> {
-        self.ready().filter(|it| Some(it.id) != self.serving).max_by_key(|it| it.head)
+        self.ready()
+            .filter(|it| Some(it.id) != self.serving)
+            .max_by_key(|it| (!it.is_silent, it.head))
     }
 
     pub fn send(&mut self, id: ConnectionId, request: &Request) {
@@ -164,17 +168,18 @@ impl Connections {
             _ => None,
         }));
         faults.into_iter().for_each(|(id, fault)| self.leave(now, id, fault));
-        let serving = self.serving;
-        let is_lapsed =
-            |it: &Connection| Some(it.id) != serving && now.since(it.heard) > STANDBYS_SILENCE;
-        while self.ready().count() > 2 {
-            let others = self.ready().filter(|it| Some(it.id) != self.serving);
-            let spare =
-                others.max_by_key(|it| (is_lapsed(it), it.strikes, it.round_trip)).map(|it| it.id);
-            spare.and_then(|id| self.close(id));
+        self.all.iter_mut().for_each(|it| it.is_silent = now.since(it.heard) > SILENCE);
+        while self.ready().count() > 2
+            && let others = self.ready().filter(|it| Some(it.id) != self.serving)
+            && let Some(spare) = others.max_by_key(|it| (it.is_silent, it.strikes, it.round_trip))
+        {
+            match spare.is_silent {
+                true => self.leave(now, spare.id, Fault::Unreachable),
+                false => _ = self.close(spare.id),
+            }
         }
         let counts = |it: &&Connection| match it.head {
-            Some(_) => !is_lapsed(it),
+            Some(_) => !it.is_silent,
             None => now.since(it.dialled) < DIAL_HEAD_START,
         };
         while self.all.iter().filter(counts).count() < 2
@@ -185,6 +190,12 @@ impl Connections {
             self.dial(now, address);
         }
         self.serving = self.serving.or(self.standby().map(|it| it.id));
+        if self.server().is_some_and(|it| it.is_silent)
+            && let Some(id) = self.standby().filter(|it| !it.is_silent).map(|it| it.id)
+        {
+            self.watch = None;
+            self.move_to(id);
+        }
     }
 
     /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
@@ -196,6 +207,7 @@ impl Connections {
             it.round_trip < far * 2 / 3
                 && it.head >= Some(head - QUIET_BATCH)
                 && it.strikes == 0
+                && !it.is_silent
                 && self.directory.is_blameless(&it.address)
         };
         if let Some(id) = self.standby().filter(is_better).map(|it| it.id) {
@@ -241,6 +253,7 @@ impl Connections {
             dialled: now,
             acked: (0, now),
             strikes: 0,
+            is_silent: false,
         });
     }
 
@@ -280,7 +293,11 @@ impl Connections {
     }
 
     fn swap(&mut self, now: Time) {
-        let Some((new, claim)) = self.standby().map(|it| (it.id, it.head)) else { return };
+        let Some((new, claim)) =
+            self.standby().filter(|it| !it.is_silent).map(|it| (it.id, it.head))
+        else {
+            return;
+        };
         self.swaps += 1;
         let Some(server) = self.move_to(new) else { return };
         let old = server.id;

@@ -80,27 +80,35 @@ fn a_gateway_can_neither_withhold_nor_change_an_event_of_a_topic() {
     }
 }
 
+/// The longest that an event comes later than the quickest, if the standby falls silent so long after the gateway.
+fn delay_when_both_die(apart_s: f64) -> Duration {
+    let mut town = Town::of(4);
+    let player = town.join_for_ore(Start::Recent);
+    town.run(4.0);
+    town.chatter(12.0, 40);
+    let server = town.server_of(player);
+    let stands_by = |it: &usize| *it != server && town.houses[*it].gateway.stats().connections > 0;
+    let mut both = [server, (0..4).find(stands_by).unwrap()];
+    both.rotate_left(usize::from(apart_s < 0.0));
+    for (house, seconds) in both.into_iter().zip([apart_s.abs(), 8.0]) {
+        town.houses[house].lie = Some(Box::new(|_| None));
+        town.chatter(seconds, 40);
+    }
+    town.run(1.0);
+    assert_eq!(town.players[player].events(), town.events_of_ore());
+    // The topic has an event every 0.3 s.
+    let items = (0..).zip(items_of_ore(&town.players[player]));
+    let delays_us = items.map(|(number, (at, _))| at.0 - number * 300_000);
+    Duration::from_micros(delays_us.clone().max().unwrap() - delays_us.min().unwrap())
+}
+
+/// The simulator's modelled clients rest on this. They lose 2 s, or up to 3.2 s if they move to a dead standby.
 #[test]
 fn a_client_whose_standby_dies_with_its_gateway_misses_nothing() {
-    for apart_s in [0.0, 0.3, 0.6, 0.9, 1.2] {
-        let mut town = Town::of(4);
-        let player = town.join_for_ore(Start::Recent);
-        town.run(4.0);
-        town.chatter(12.0, 40);
-        let server = town.server_of(player);
-        let stands_by =
-            |it: &usize| *it != server && town.houses[*it].gateway.stats().connections > 0;
-        let standby = (0..4).find(stands_by).unwrap();
-        town.houses[server].lie = Some(Box::new(|_| None));
-        town.chatter(apart_s, 40);
-        town.houses[standby].lie = Some(Box::new(|_| None));
-        town.chatter(8.0, 40);
-        town.run(1.0);
-        assert_eq!(town.players[player].events(), town.events_of_ore());
-        let pause =
-            items_of_ore(&town.players[player]).windows(2).map(|it| it[1].0.since(it[0].0)).max();
-        // An event that waits 4 s is a miss.
-        assert!(pause < Some(Duration::from_millis(3800)), "{apart_s}: {pause:?}");
+    for tenths in (-16..=24).step_by(2) {
+        let delay = delay_when_both_die(f64::from(tenths) / 10.0);
+        let most_ms = if (1..16).contains(&tenths) { 2500 } else { 2000 };
+        assert!(delay < Duration::from_millis(most_ms), "{tenths}: {delay:?}");
     }
 }
 
