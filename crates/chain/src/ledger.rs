@@ -6,6 +6,7 @@
 
 mod accounts;
 mod amendments;
+mod authentic;
 mod clients;
 mod encoding;
 mod founding;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use self::accounts::{Account, Limits, USAGE_ROUNDS, Usage};
+pub use self::authentic::{Authentic, clients_events_in};
 pub use self::sequel::Ending;
 use crate::block::{Block, chained, counting};
 use crate::carried::carried_in;
@@ -328,6 +330,15 @@ impl Ledger {
 
     /// Delivers the next round, which was sealed with `set`.
     pub fn apply(&mut self, set: Arc<ParcelSet>, scheme: Scheme) -> Block {
+        self.apply_knowing(set, scheme, &Authentic::default())
+    }
+
+    pub(crate) fn apply_knowing(
+        &mut self,
+        set: Arc<ParcelSet>,
+        scheme: Scheme,
+        known: &Authentic,
+    ) -> Block {
         let (round, after) = (self.head + 1, self.position);
         if let Some(id) = self.own_id() {
             let checkpoints = Arc::make_mut(&mut self.checkpoints);
@@ -361,7 +372,7 @@ impl Ledger {
         let mut counted: Vec<bool> =
             set.parcels().iter().map(|it| self.count(round, it, scheme, &mut work)).collect();
         let mut carried = carried_in(&counting(&set, &counted));
-        counted.extend(self.judge(&carried));
+        counted.extend(self.judge(&carried, known));
         let mut verdicts = counted[set.parcels().len()..].iter();
         carried.retain(|_| verdicts.next() == Some(&true));
         self.shares.settle(round, &set, self.limits.capacity_per_round);

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::block::Block;
-use crate::ledger::Ledger;
+use crate::client_event::ClientEvent;
+use crate::ledger::{Authentic, Ledger};
 use crate::parcel::{Parcel, ParcelSet, Scope};
 use crate::proof::Sealed;
 use crate::types::{Hash, PeerId, Scheme};
@@ -77,12 +78,33 @@ impl Shared {
 
     /// Applies the next round's sealed set to `ledger`.
     #[doc(hidden)]
-    pub fn apply(&self, ledger: &mut Arc<Ledger>, Sealed { set, proof }: Sealed) -> Arc<Block> {
+    pub fn apply(&self, ledger: &mut Arc<Ledger>, sealed: Sealed) -> Arc<Block> {
+        self.apply_knowing(ledger, sealed, &Authentic::default())
+    }
+
+    /// Checks clients' events ahead of their round. A memo checks each round once for all peers, so it needs none of that.
+    #[doc(hidden)]
+    pub fn authenticate(&self, known: &mut Authentic, ledger: &Ledger, events: Vec<ClientEvent>) {
+        #[cfg(feature = "lab")]
+        if self.remembers() {
+            return;
+        }
+        known.check(ledger, events);
+    }
+
+    /// Applies a set of which some events have been checked so.
+    #[doc(hidden)]
+    pub fn apply_knowing(
+        &self,
+        ledger: &mut Arc<Ledger>,
+        Sealed { set, proof }: Sealed,
+        known: &Authentic,
+    ) -> Arc<Block> {
         #[cfg(feature = "lab")]
         if let Some(tables) = &self.tables {
             return tables.apply(ledger, (set, proof), self.scheme);
         }
-        let mut block = Arc::make_mut(ledger).apply(set, self.scheme);
+        let mut block = Arc::make_mut(ledger).apply_knowing(set, self.scheme, known);
         block.proof = proof;
         Arc::new(block)
     }

@@ -20,8 +20,9 @@ use crate::replica::Replica;
 use crate::types::{PeerId, Round, Time};
 use crate::wire::{Frame, Message};
 
-/// How many collectors a small council has, and a large one. One that works is enough.
-const COLLECTORS: [usize; 2] = [3, 5];
+/// How many collectors a small council has, and a large one. One that works is enough, but a region with
+/// none gets its heads by a detour (journal 1881). A leaf has room to send to only the first few.
+const COLLECTORS: [usize; 2] = [3, 12];
 /// Whoever has a head from a collector pushes it to one near neighbour for each so many members (journal 1361).
 const MEMBERS_PER_NEAR_PUSH: usize = 125;
 /// A trustee that applies many rounds at once signs only the last so many heads.
@@ -99,7 +100,7 @@ impl Heads {
                 && let Some(secret) = cx.identity.vote_secret().filter(|_| has_its_key())
             {
                 let vote = head.sign(&mut cx.notary, (trustees, place), secret);
-                for collector in collectors(ledger) {
+                for collector in collectors(ledger).take(COLLECTORS[usize::from(!cx.net.is_leaf)]) {
                     if collector == cx.me {
                         self.on_vote(cx, ledger, collector, vote);
                     } else {

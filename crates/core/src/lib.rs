@@ -125,6 +125,7 @@
 
 mod context;
 mod council;
+mod forecheck;
 mod gossip;
 mod heads;
 mod io;

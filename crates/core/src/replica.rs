@@ -10,6 +10,7 @@ use crate::chain::ledger::Ledger;
 use crate::chain::marks::Marks;
 use crate::chain::proof::Sealed;
 use crate::context::Context;
+use crate::forecheck::Forecheck;
 use crate::net::Net;
 use crate::net::clock::Clock;
 use crate::order::round::OpenRound;
@@ -28,6 +29,7 @@ pub(crate) struct Replica {
     fell_behind: Option<Time>,
     /// The last round that ended while it was holding.
     held_through: Round,
+    forecheck: Forecheck,
 }
 
 impl Replica {
@@ -41,6 +43,7 @@ impl Replica {
             head_elsewhere: ledger.head,
             fell_behind: None,
             held_through: Round(0),
+            forecheck: Forecheck::default(),
             ledger,
         }
     }
@@ -112,11 +115,25 @@ impl Replica {
         settle: impl FnOnce(&mut Context, &Self, &Arc<Block>) -> T,
     ) -> (T, u64) {
         let term = self.ledger.term(self.ledger.head + 1).clone();
-        let block = cx.shared.apply(&mut self.ledger, round);
-        cx.notary.spent_us += SIGNATURE_US * block.carried() as u64;
+        let block = cx.shared.apply_knowing(&mut self.ledger, round, self.forecheck.authentic());
+        let (carried, tried) = (block.carried(), self.forecheck.tried());
+        self.forecheck = Forecheck::after(&cx.net, carried);
         let settled = settle(cx, self, &block);
         self.marks.note(&self.ledger);
-        (settled, self.window.slide(&mut cx.net, &self.ledger, block, term))
+        let left_out = self.window.slide(&mut cx.net, &self.ledger, block, term);
+        let spared = tried.saturating_sub(left_out as usize);
+        cx.notary.spent_us += SIGNATURE_US * carried.saturating_sub(spared) as u64;
+        (settled, left_out)
+    }
+
+    /// When it would next [`check_ahead`](Self::check_ahead).
+    pub fn next_check(&self) -> Option<Time> {
+        self.forecheck.due()
+    }
+
+    /// Checks a few of the clients' events of the next round, if that is due.
+    pub fn check_ahead(&mut self, cx: &mut Context) {
+        self.forecheck.work(cx, &self.ledger, &self.window.next().pool);
     }
 
     /// Takes what the neighbours say of the world's head.

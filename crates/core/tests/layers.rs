@@ -22,6 +22,7 @@ const CORE: Levels = &[
     &["council"],
     &["order"],
     &["context"],
+    &["forecheck"],
     &["replica"],
     &["sync", "members"],
     &["spread", "restart", "recoveries", "snapshots", "heads"],

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{FALSE_KEY_BYTES, Ledger};
+use super::{Authentic, FALSE_KEY_BYTES, Ledger};
 use crate::block::Block;
 use crate::carried::Carried;
 use crate::client_event::{self, ClientEvent, Key, Terms, Void};
@@ -51,14 +51,12 @@ impl Ledger {
     }
 
     /// Says for each of the next round's carried events whether it counts.
-    pub(super) fn judge(&mut self, carried: &[Carried]) -> Vec<bool> {
-        let are_signed =
-            |it: &Self, some: &[Carried]| it.are_signed(some.iter().map(|it| &it.event));
-        let has_no_forgery = carried.is_empty() || are_signed(self, carried);
+    pub(super) fn judge(&mut self, carried: &[Carried], known: &Authentic) -> Vec<bool> {
+        let has_no_forgery = carried.is_empty() || known.covers(self, carried);
         let (mut verdicts, mut new) = (Vec::new(), BTreeSet::new());
         for own in carried.chunk_by(|a, b| a.gateway == b.gateway) {
             // An honest gateway has checked them, and a forgery has every peer check the round twice.
-            let is_honest = has_no_forgery || are_signed(self, own);
+            let is_honest = has_no_forgery || known.covers(self, own);
             if !is_honest {
                 let round = self.head + 1;
                 self.account_mut(own[0].gateway).usage.add(round, FALSE_KEY_BYTES);
