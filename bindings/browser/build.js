@@ -3,7 +3,6 @@
 
 import { execFileSync, spawnSync } from "node:child_process";
 import { cpSync, existsSync } from "node:fs";
-import { fileURLToPath } from "node:url";
 
 const TARGET = "wasm32-unknown-unknown";
 
@@ -16,12 +15,13 @@ if (!hasTarget && !existsSync("/usr/lib/rustlib/src/rust")) {
   process.exit(1);
 }
 const debian = { RUSTC: "/usr/bin/rustc", RUSTC_BOOTSTRAP: "1", CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER: "wasm-ld" };
-const header = fileURLToPath(new URL("wasm/blst.h", import.meta.url));
-const clang = { CC_SHELL_ESCAPED_FLAGS: "1", CFLAGS_wasm32_unknown_unknown: `-include ${JSON.stringify(header)}` };
+// With no assembly for WebAssembly, blst loops over limbs. Inlining lets those loops be unrolled (journal 1481).
+const inlined = ["mul_mont", "add_mod", "sub_mod", "mul", "redc_mont", "lshift_mod"].map((it) => `-force-attribute=${it}_n:alwaysinline`);
+const CFLAGS_wasm32_unknown_unknown = [...inlined, "-unroll-threshold=1000"].map((it) => `-mllvm ${it}`).join(" ");
 const build = ["build", "--locked", "--profile", "browser", "--target", TARGET, "--message-format=json-render-diagnostics"];
 const cargo = spawnSync("cargo", hasTarget ? build : [...build, "-Zbuild-std=std,panic_abort"], {
   encoding: "utf8",
-  env: { ...process.env, ...clang, ...(hasTarget ? {} : debian) },
+  env: { ...process.env, CFLAGS_wasm32_unknown_unknown, ...(hasTarget ? {} : debian) },
   stdio: ["ignore", "pipe", "inherit"],
   maxBuffer: Infinity,
 });

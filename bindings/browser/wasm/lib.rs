@@ -4,11 +4,7 @@
 
 #![cfg_attr(not(target_arch = "wasm32"), expect(dead_code, reason = "only a browser calls it"))]
 
-#[cfg(target_arch = "wasm32")]
-mod blst;
 mod calls;
 #[cfg(target_arch = "wasm32")]
 mod exports;
-#[cfg(any(test, target_arch = "wasm32"))]
-mod field;
 mod report;
