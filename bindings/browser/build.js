@@ -15,9 +15,9 @@ if (!hasTarget && !existsSync("/usr/lib/rustlib/src/rust")) {
   process.exit(1);
 }
 const debian = { RUSTC: "/usr/bin/rustc", RUSTC_BOOTSTRAP: "1", CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER: "wasm-ld" };
-// With no assembly for WebAssembly, blst loops over limbs. Inlining lets those loops be unrolled (journal 1481).
+// With no assembly for WebAssembly, blst loops over limbs. Inlining lets those loops be unrolled (journal 1880).
 const inlined = ["mul_mont", "add_mod", "sub_mod", "mul", "redc_mont", "lshift_mod"].map((it) => `-force-attribute=${it}_n:alwaysinline`);
-const CFLAGS_wasm32_unknown_unknown = [...inlined, "-unroll-threshold=1000"].map((it) => `-mllvm ${it}`).join(" ");
+const CFLAGS_wasm32_unknown_unknown = [...inlined, "-unroll-threshold=4000"].map((it) => `-mllvm ${it}`).join(" ");
 const build = ["build", "--locked", "--profile", "browser", "--target", TARGET, "--message-format=json-render-diagnostics"];
 const cargo = spawnSync("cargo", hasTarget ? build : [...build, "-Zbuild-std=std,panic_abort"], {
   encoding: "utf8",

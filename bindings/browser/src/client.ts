@@ -188,7 +188,7 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
       const { ok, bytes } = this.#wasm({ turn: Date.now() });
       if (ok.outbox) this.#shelf.setBytes(this.#outboxName, bytes(ok.outbox));
       if (ok.wait_ms === 0) this.#wake();
-      else if (ok.wait_ms) this.#timer = setTimeout(() => this.#wake(), Math.ceil(ok.wait_ms));
+      else if (ok.wait_ms) this.#timer = setTimeout(() => this.#turn(), Math.ceil(ok.wait_ms));
       for (const [kind, id, value] of ok.outputs) this.#carryOut(kind, id, kind === "send" ? bytes(value) : value);
     } catch (error) {
       this.#end(new Stopped(String(error), error instanceof DOMException ? "disk" : "panicked"));
@@ -211,7 +211,9 @@ export class Client implements AsyncDisposable, AsyncIterable<Item> {
   #receive(id: number, bytes?: Uint8Array): void {
     if (this.#ended) return;
     this.#wasm(bytes ? { bytes: id } : { closed: id }, bytes);
-    this.#wake();
+    // Whole rounds are checked faster in a long run. A head is checked by now, so another task would only cost time.
+    if (this.#options.topics) this.#turn();
+    else this.#wake();
   }
 
   #end(why: Stopped): void {

@@ -129,6 +129,8 @@ pub struct Standing {
     pub snapshot: Option<Offer>,
     /// Up to [`MAX_REFERRALS`] other gateways.
     pub others: Vec<Address>,
+    /// Its member is a hub, whose uplink every round waits for. It serves all the same, since it may be the only gateway.
+    pub is_hub: bool,
 }
 
 /// One round, unchecked.

@@ -176,10 +176,9 @@ impl Heads {
                 };
                 if link.child || link.listener || chosen.contains(&id) {
                     net.post(id, &frame);
-                    net[id].urgent = true;
+                    net.flush(id);
                 }
             }
-            cx.tick_soon();
         }
         if self.is_wanted {
             self.early.truncate(WINDOW as usize);

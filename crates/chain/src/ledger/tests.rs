@@ -30,10 +30,14 @@ fn founded(version: LedgerVersion, members: u32) -> Ledger {
 
 /// Seals a round in which one member publishes these items.
 fn seal(ledger: &mut Ledger, member: u32, items: &[u8]) -> Block {
+    ledger.apply(set_of(ledger, member, items), Scheme::Bls)
+}
+
+fn set_of(ledger: &Ledger, member: u32, items: &[u8]) -> Arc<ParcelSet> {
     let (round, name) = (ledger.head + 1, ParcelId { slot: Slot(member), index: 0 });
     let header = Header { round, name, sequence: ledger.account(name.slot).sequence, fraction: 0 };
     let parcel = Parcel::sign(&ledger.scope(round).history, &identity(member), header, items);
-    ledger.apply(Arc::new(vec![Arc::new(parcel)].into()), Scheme::Bls)
+    Arc::new(vec![Arc::new(parcel)].into())
 }
 
 fn publish(ledger: &mut Ledger, member: u32, change: Change) {
@@ -172,6 +176,28 @@ fn a_gateway_that_alters_a_clients_event_has_its_own_voided_for_a_while() {
     assert!(seal(&mut ledger, 0, &altered).events().is_empty());
     assert!(seal(&mut ledger, 0, &real).events().is_empty());
     assert_eq!(seal(&mut ledger, 1, &real).events()[0].payload, "a bid");
+}
+
+#[test]
+fn no_event_that_was_checked_ahead_changes_what_a_round_does() {
+    let [ledger, foreign] = [2, 3].map(|members| founded(LedgerVersion::V1, members));
+    let [real, of_another_world] =
+        [&ledger, &foreign].map(|it| carried(it, Key::Fresh(1), b"a bid"));
+    let mut altered = real.clone();
+    altered[real.len() - 65] ^= 1;
+    let mixed = [carried(&ledger, Key::Fresh(2), b"another"), altered.clone()].concat();
+    let sets = [real, of_another_world, altered, mixed].map(|it| set_of(&ledger, 0, &it));
+    let checks = Vec::from_iter(sets.iter().flat_map(|set| [(&ledger, set), (&foreign, set)]));
+    for both in checks.iter().flat_map(|first| checks.iter().map(move |second| [first, second])) {
+        let mut known = Authentic::default();
+        both.iter().for_each(|(by, set)| known.check(by, clients_events_in(set).collect()));
+        for (set, events) in sets.iter().zip([1, 0, 0, 0]) {
+            let [mut plain, mut knowing] = [ledger.clone(), ledger.clone()];
+            plain.apply(set.clone(), Scheme::Bls);
+            let block = knowing.apply_knowing(set.clone(), Scheme::Bls, &known);
+            assert_eq!((block.events().len(), pack(&knowing)), (events, pack(&plain)));
+        }
+    }
 }
 
 #[test]

@@ -35,6 +35,8 @@ const NEAR: Duration = Duration::from_millis(60);
 /// has answered by the next try, and so many find a region with 7% of the gateways nine times in ten (journal 1481).
 const SCOUTING: (u32, Duration, Duration) =
     (32, Duration::from_millis(200), Duration::from_secs(60));
+/// A hub counts as this much farther, since its clients' packets would delay every member's rounds (journal 1881).
+const HUBS_TOLL: Duration = Duration::from_millis(120);
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
@@ -57,6 +59,12 @@ pub(super) struct Connection {
     acked: (u64, Time),
     strikes: u32,
     is_silent: bool,
+}
+
+impl Connection {
+    fn distance(&self) -> Duration {
+        self.round_trip + HUBS_TOLL * self.standing.is_hub.into()
+    }
 }
 
 /// What a client needs of its gateway.
@@ -171,7 +179,7 @@ impl Connections {
         self.all.iter_mut().for_each(|it| it.is_silent = now.since(it.heard) > SILENCE);
         while self.ready().count() > 2
             && let others = self.ready().filter(|it| Some(it.id) != self.serving)
-            && let Some(spare) = others.max_by_key(|it| (it.is_silent, it.strikes, it.round_trip))
+            && let Some(spare) = others.max_by_key(|it| (it.is_silent, it.strikes, it.distance()))
         {
             match spare.is_silent {
                 true => self.leave(now, spare.id, Fault::Unreachable),
@@ -200,11 +208,11 @@ impl Connections {
 
     /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
     pub fn draw_nearer(&mut self, now: Time, head: Round) {
-        let Some(far) = self.server().map(|it| it.round_trip).filter(|&it| it > NEAR) else {
+        let Some(far) = self.server().map(Connection::distance).filter(|&it| it > NEAR) else {
             return;
         };
         let is_better = |it: &&Connection| {
-            it.round_trip < far * 2 / 3
+            it.distance() < far * 2 / 3
                 && it.head >= Some(head - QUIET_BATCH)
                 && it.strikes == 0
                 && !it.is_silent

@@ -168,3 +168,26 @@ fn a_link_of_another_world_and_a_ban_end_a_client_with_the_reason() {
         turned_away(Refusal::Barred(murmuration_core::Barred::Revoked))
     );
 }
+
+#[test]
+fn a_client_leaves_a_hub_for_a_gateway_that_is_as_near_and_returns_if_no_other_is_left() {
+    let mut town = Town::of(4);
+    let player = town.join_for_ore(Start::Recent);
+    town.run(4.0);
+    town.chatter(3.0, 40);
+    let hub = town.server_of(player);
+    town.houses[hub].is_hub = true;
+    town.chatter(2.0, 40);
+    assert_ne!(town.server_of(player), hub);
+    let times = town.players[player].items.iter().map(|it| it.0);
+    let pause = times.clone().skip(1).zip(times).map(|(next, last)| next.since(last)).max();
+    assert!(pause < Some(Duration::from_millis(500)), "{pause:?}");
+
+    (0..4).filter(|&it| it != hub).for_each(|it| town.houses[it].lie = Some(Box::new(|_| None)));
+    town.chatter(6.0, 40);
+    town.run(1.0);
+    assert_eq!(
+        (town.server_of(player), town.players[player].events()),
+        (hub, town.events_of_ore())
+    );
+}

@@ -36,6 +36,7 @@ pub struct House {
     pub lie: Option<Lie>,
     pub is_down: bool,
     pub censors: bool,
+    pub is_hub: bool,
     /// The members reach it by this.
     pub id: PeerId,
     appended: u64,
@@ -141,6 +142,7 @@ impl House {
             history: status.history,
             recoveries: histories.all().cloned().collect(),
             oldest: self.oldest,
+            is_hub: self.is_hub,
             snapshot: status.sealed_snapshot,
             others: self
                 .peer
@@ -211,6 +213,7 @@ impl Town {
             lie: None,
             is_down: false,
             censors: false,
+            is_hub: false,
             id: identity(index).id(),
             appended: 0,
         });

@@ -32,6 +32,11 @@ impl Peer {
         })
     }
 
+    /// Whether every round waits for this peer's uplink, so that clients had better use another gateway.
+    pub fn is_hub(&self) -> bool {
+        self.replica.as_ref().is_some_and(|it| it.is_hub(self.cx.me, it.ledger().head + 1))
+    }
+
     /// The bytes of a page of handovers, from the trustees of a round toward those who sit.
     pub fn handovers_from(&self, round: Round) -> Option<Bytes> {
         Some(pack(&self.catchup.archive().page(self.ledger()?, round)?).into())

@@ -176,6 +176,11 @@ impl Link {
         }
     }
 
+    /// Another link like this one, with nothing in its queues.
+    pub fn twin(&self, seed: u64) -> Self {
+        Self::new(self.site, Line { other_traffic: None, ..self.line }, seed)
+    }
+
     /// Takes a packet that arrives now. Returns when the peer gets it, unless it is dropped.
     pub fn receive(&mut self, now_us: u64, wire_bytes: usize) -> Option<u64> {
         if self.lost_in_burst(now_us) || self.chance(self.line.down_loss) {

@@ -70,6 +70,8 @@ impl Clients {
 pub struct Guests {
     waiting: Vec<(Topics, usize)>,
     last_sent: Option<Micros>,
+    /// While it is a hub, this stands for the uplinks of the gateways nearby to which its clients have moved.
+    elsewhere: Option<Box<Link>>,
     /// What its shipped gateway has yet to hear, if it runs one for the sample.
     pub news: Option<Vec<(Micros, News)>>,
     /// The events that it carries for that, whose clients need no answer from it.
@@ -133,9 +135,11 @@ impl Guests {
         &mut self,
         now: Micros,
         head: &SignedHead,
-        churn: f64,
+        (churn, is_hub): (f64, bool),
         (link, network, site): (&mut Link, &Network, Site),
     ) -> Served {
+        let link =
+            if is_hub { self.elsewhere.get_or_insert_with(|| link.twin(now).into()) } else { link };
         let minutes = (now - self.last_sent.replace(now).unwrap_or(now)) as f64 / 60e6;
         let (mut served, common) =
             (Served::default(), size(head) + (minutes * churn * WELCOME_BYTES) as usize);

@@ -191,6 +191,7 @@ impl Sample {
                 .into_iter()
                 .map(address)
                 .collect(),
+            is_hub: peer.is_hub(),
             ..Standing::default()
         };
         let (head, gate, seed) = (status.round, peer.gate(), self.rng.random());

@@ -52,6 +52,7 @@ pub(super) fn look_at(state: &State, budget: &mut Budget) -> Member {
         oldest,
         snapshot: held.iter().map(|it| it.offer()).rfind(|it| peer.sealed_snapshots().contains(it)),
         others: other_gateways(&peer),
+        is_hub: peer.is_hub(),
     };
     let sent =
         status.counters.bytes_sent + status.counters.datagrams_sent * PACKET_OVERHEAD_BYTES as u64;

@@ -54,15 +54,19 @@ impl Host {
         outside: &mut Outside,
     ) {
         self.guests.tell(now, || News::Head(head.clone()));
+        let is_hub = self.node().and_then(|it| it.peer()).is_some_and(|it| it.is_hub());
         let (stage, wire) = (outside.stage, self.transport.wire_mut());
         let (scenario, site) = (&stage.schedule.scenario, stage.sites[self.peer as usize]);
         let way = (&mut wire.link, &stage.network, site);
-        let served = self.guests.on_head(now, head, scenario.churn.per_minute, way);
+        let served = self.guests.on_head(now, head, (scenario.churn.per_minute, is_hub), way);
         wire.traffic.wire_packets += served.packets;
         wire.traffic.wire_bytes += served.bytes;
         // Each packet is acknowledged.
         let work_us = 2 * served.packets * scenario.machines.shared.packet_us as Micros;
-        self.process.iter_mut().for_each(|it| it.processor.unreported_us += work_us);
+        self.process
+            .iter_mut()
+            .filter(|_| !is_hub)
+            .for_each(|it| it.processor.unreported_us += work_us);
         if let Some(at) = served.arrival {
             let what = What::Served { delay: at - now, position: head.head.end.position };
             outside.observe(now, self.peer, what);
