@@ -505,3 +505,7 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1900](1900-a-snapshot-on-its-way.md) A newcomer that started just past a snapshot on its way
 - [1901](1901-large-events-at-a-starved-peer.md) Large events at a starved peer
 - [1902](1902-a-second-reading-of-changes.md) A second reading of changed tests, and of changes to the vote and to trust
+- [1800](1800-a-starved-router.md) A starved router, and a wait for silent hubs that was not needed
+- [1801](1801-sums-and-small-regions.md) A wasted sum, and regions that wait for one parcel
+- [1802](1802-one-stride-for-all.md) One stride for all
+- [1803](1803-a-thousand-with-a-prompt-router.md) A thousand real peers, with a prompt router
