@@ -2,12 +2,13 @@
 
 use tokio::runtime::{Builder, Runtime};
 
-/// A runtime of one thread that looks at its sockets, timers and signals between any two tasks.
+/// A runtime of one thread that looks at its sockets, timers and signals after every second task.
 ///
 /// A peer that is short of processor time always has work, in long turns. By default tokio would
-/// give it 61 of them before it noticed a request, a timeout or a signal.
+/// give it 61 of them before it noticed a request, a timeout or a signal. A look after every task would cost an
+/// idle peer a system call each time that it goes to sleep.
 pub fn runtime() -> std::io::Result<Runtime> {
-    Builder::new_current_thread().event_interval(1).enable_all().build()
+    Builder::new_current_thread().event_interval(2).enable_all().build()
 }
 
 #[cfg(test)]

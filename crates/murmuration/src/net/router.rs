@@ -4,11 +4,12 @@ use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use murmuration_core::{Contact, PeerId, Roots};
 
 use super::address_hints::AddressHints;
 use super::certificate_check::CertificateCheck;
+use super::channel;
 use super::credentials::Invite;
 use super::halves::{self, Halves};
 use super::homes::{ASK_EVERY, Homes};
@@ -20,6 +21,8 @@ use crate::seam::{DATAGRAM_OVERHEAD_BYTES, Incoming};
 use crate::world::owner::{SharedFounding, SharedGate};
 use crate::{NewRoots, Options, WireStats, random};
 
+/// Room for about one batch of packets from the socket.
+const RECEIVED_BYTES: usize = 16 << 10;
 /// For this long after its first answer a peer may still be joining. Later, news of a relay must
 /// not silence it, or the first relay in a world would stop everyone.
 const JOINING: Duration = Duration::from_secs(4);
@@ -41,6 +44,7 @@ pub struct Router {
     /// The address and relay last reported to the core.
     contact: (SocketAddr, Option<SocketAddr>),
     incoming: VecDeque<Incoming>,
+    received: BytesMut,
 }
 
 impl Router {
@@ -76,6 +80,7 @@ impl Router {
             next_ask: now,
             first_heard: None,
             incoming: VecDeque::new(),
+            received: BytesMut::new(),
         };
         router.set_roots(&NewRoots::of(options).resolved(&Default::default()));
         router
@@ -269,7 +274,8 @@ impl Router {
         local: Option<IpAddr>,
         packet: &[u8],
     ) {
-        self.links.receive(now, Path::Direct(from), local, packet.into());
+        let packet = self.copy_of(packet);
+        self.links.receive(now, Path::Direct(from), local, packet);
         while let Some(news) = self.links.news.pop_front() {
             match news {
                 News::Datagram { from: Far::Peer(from), bytes } => {
@@ -301,6 +307,18 @@ impl Router {
                 | News::Barred(..) => {}
             }
         }
+    }
+
+    /// Channels' packets are dropped within a turn, so they share a buffer that is used again. QUIC may keep its own.
+    fn copy_of(&mut self, packet: &[u8]) -> BytesMut {
+        if channel::peek(packet).is_none() {
+            return packet.into();
+        }
+        if !self.received.try_reclaim(packet.len()) {
+            self.received = BytesMut::with_capacity(RECEIVED_BYTES);
+        }
+        self.received.extend_from_slice(packet);
+        self.received.split()
     }
 
     fn on_relay(&mut self, now: Instant, relay: SocketAddr, bytes: &[u8]) {
