@@ -281,6 +281,11 @@ impl Peer {
         council.is_some_and(|it| it.is_hub(self.cx.me))
     }
 
+    /// Whether hubs draft the next round.
+    pub fn has_drafts(&self) -> bool {
+        self.ledger().is_some_and(|it| it.term(it.head + 1).council.has_ingress())
+    }
+
     /// Whether it is a feeder of a council that it knows of.
     pub fn feeds(&self) -> bool {
         self.replica.as_ref().is_some_and(|it| it.ledger().is_feeder(self.cx.me))

@@ -206,6 +206,10 @@ impl FloodGuard {
         for open in window.rounds_mut() {
             let round = open.round;
             open.pool.set_aside(net, |name, bytes| self.bars(ledger, round, name, bytes));
+            // There gossip runs some rounds ahead, so the same flood would be found again.
+            if ledger.term(round).council.has_ingress() {
+                open.pool.write_off_claims();
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use crate::chain::parcel::{
     HELLO_INDEX, Header, MAX_HELLO_BYTES, PARCEL_OVERHEAD_BYTES, Parcel, ParcelId,
 };
 use crate::context::Context;
-use crate::gossip::pool::Novelty;
+use crate::gossip::pool::{Novelty, Pool};
 use crate::gossip::push::{Ball, Gossip};
 use crate::net::link::LinkId;
 use crate::net::pacer::{ANSWER_BACKLOG, PACKET_OVERHEAD_BYTES, SPARE_BACKLOG};
@@ -137,6 +137,7 @@ impl Spread {
                 || (council.is_feeder(cx.me) && council.is_hub(sender));
             may_be_admitted()
                 && (open.draft.lists(name)
+                    || open.redraft.lists(name)
                     || (is_fed && open.pool.bytes() < ledger.limits.capacity_per_round))
         };
         let barred = !needed
@@ -180,10 +181,12 @@ impl Spread {
         let (ledger, clock, window) = replica.split();
         let ahead = clock.end_of(round).since(net.now);
         let Some(open) = window.open_mut(round) else { return };
-        let is_first = open.pool.insert(net, parcel.clone(), from);
         let council = &ledger.term(round).council;
         let is_barred = (self.barred.bars(round, name) && !council.has_ingress())
             || self.flood_guard.bars(ledger, round, name, parcel.bytes.len());
+        let insert =
+            if is_barred && council.has_ingress() { Pool::insert_barred } else { Pool::insert };
+        let is_first = insert(&mut open.pool, net, parcel.clone(), from);
         if (is_barred || !is_first) && name.is_ordinary() && council.has_ingress() {
             self.gossip.tree.feed(parcel, council.is_feeder(cx.me));
             self.gossip.announce(net, parcel, open.pool.holders(name));
@@ -262,7 +265,7 @@ impl Spread {
             };
             let possible = || {
                 may_exist(ledger, (round, attempt), name)
-                    && (!is_barred() || open.draft.lists(name))
+                    && (!is_barred() || open.draft.lists(name) || open.redraft.lists(name))
             };
             open.pool.offered(&mut cx.net, name, from, possible);
         }

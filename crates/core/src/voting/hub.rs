@@ -14,7 +14,7 @@ use crate::params::{LEAST_COPIES, WINDOW};
 use crate::replica::Replica;
 use crate::spread::Spread;
 use crate::timeouts;
-use crate::types::{LedgerVersion, PeerId, Round, Time};
+use crate::types::{PeerId, Round, Time};
 use crate::wire::{DraftPart, Frame, Message, Ping, Pong, Report, ReportKind};
 
 /// For this many strides after a round in which most hubs had parcels, each reports even if it has none.
@@ -264,8 +264,7 @@ impl Voting {
             }
             let parts = open.admissions.draft(net.now, (open.round, &open.pool));
             if waits.is_some() && net.now >= self.resigned_until {
-                let lull =
-                    lull.filter(|_| !parts.is_empty() && ledger.version() >= LedgerVersion::V1);
+                let lull = lull.filter(|_| !parts.is_empty());
                 for seat in hubs.subscribers().filter(|&id| council.seat_of(id).is_some()) {
                     let parts = lull.iter().chain(&parts).cloned();
                     net.send_messages(seat, None, parts.map(Message::Draft));

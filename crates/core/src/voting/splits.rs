@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::order::draft::Waits;
 use crate::order::window::Window;
 use crate::replica::Replica;
-use crate::types::{LedgerVersion, PeerId, Round};
+use crate::types::{PeerId, Round};
 use crate::vote::Attempt;
 use crate::wire::{DraftPart, Message};
 
@@ -47,9 +47,7 @@ impl Voting {
         let (ledger, hubs) = (replica.ledger(), &self.exchange.hubs);
         let Some(open) = replica.window().open(round).filter(|_| attempt == 0) else { return };
         let council = &ledger.term(round).council;
-        if ledger.version() < LedgerVersion::V1
-            || !council.has_ingress()
-            || Waits::of(&cx.net, hubs, council).is_none_or(|it| it.is_lossy)
+        if !council.has_ingress() || Waits::of(&cx.net, hubs, council).is_none_or(|it| it.is_lossy)
         {
             return;
         }

@@ -66,9 +66,9 @@ impl Cheater {
         let Some(slot) = self.peer.slot_of(self.identity.id()) else { return };
         let says_hello = self.does(Cheat::TwoFacedHellos);
         let flood = if self.does(Cheat::FloodEvents) { FLOOD_PARCELS } else { 0 };
+        let ahead = if self.peer.has_drafts() { self.plot.flood_ahead_rounds } else { 0 };
         for _ in 0..flood {
-            let header =
-                self.pen.header(bearings, slot, bearings.round + self.plot.flood_ahead_rounds);
+            let header = self.pen.header(bearings, slot, bearings.round + ahead);
             let some = self.rng.choose_multiple(victims.iter().copied(), FLOOD_COPIES);
             self.publish(Cheat::FloodEvents, header, &[Item::Event(&[0; 1000], None)], &some);
         }
