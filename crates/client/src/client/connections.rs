@@ -3,6 +3,9 @@
 //! One rule covers a gateway that dies, stalls, trickles or withholds. If the client waits for anything, or either
 //! gateway has named a round that it lacks, and it gets no nearer within its patience, the two change places. A
 //! false claim to be ahead thus earns only the duty to prove it.
+//!
+//! Both may die together, and then neither names a new round. So one that has missed three beats counts for nothing:
+//! the client dials another, and moves to any that speaks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use murmuration_chain::types::{Round, Time};
 
 use super::Output;
 use super::directory::{Directory, Fault};
-use crate::wire::{Frames, MAX_FETCHES, Object, Request, Standing, WINDOW_BYTES, frame};
+use crate::wire::{Frames, MAX_FETCHES, Object, Request, SILENCE, Standing, WINDOW_BYTES, frame};
 use crate::{Address, ConnectionId};
 
 /// With a beat and a round trip across the globe, a move takes under 2 s. It doubles once both gateways have
@@ -32,6 +35,8 @@ const NEAR: Duration = Duration::from_millis(60);
 /// has answered by the next try, and so many find a region with 7% of the gateways nine times in ten (journal 1481).
 const SCOUTING: (u32, Duration, Duration) =
     (32, Duration::from_millis(200), Duration::from_secs(60));
+/// A hub counts as this much farther, since its clients' packets would delay every member's rounds (journal 1881).
+const HUBS_TOLL: Duration = Duration::from_millis(120);
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
@@ -53,6 +58,13 @@ pub(super) struct Connection {
     dialled: Time,
     acked: (u64, Time),
     strikes: u32,
+    is_silent: bool,
+}
+
+impl Connection {
+    fn distance(&self) -> Duration {
+        self.round_trip + HUBS_TOLL * self.standing.is_hub.into()
+    }
 }
 
 /// What a client needs of its gateway.
@@ -116,7 +128,9 @@ impl Connections {
     }
 
     pub fn standby(&self) -> Option<&Connection> {
-        self.ready().filter(|it| Some(it.id) != self.serving).max_by_key(|it| it.head)
+        self.ready()
+            .filter(|it| Some(it.id) != self.serving)
+            .max_by_key(|it| (!it.is_silent, it.head))
     }
 
     pub fn send(&mut self, id: ConnectionId, request: &Request) {
@@ -162,13 +176,20 @@ impl Connections {
             _ => None,
         }));
         faults.into_iter().for_each(|(id, fault)| self.leave(now, id, fault));
-        while self.ready().count() > 2 {
-            let others = self.ready().filter(|it| Some(it.id) != self.serving);
-            let spare = others.max_by_key(|it| (it.strikes, it.round_trip)).map(|it| it.id);
-            spare.and_then(|id| self.close(id));
+        self.all.iter_mut().for_each(|it| it.is_silent = now.since(it.heard) > SILENCE);
+        while self.ready().count() > 2
+            && let others = self.ready().filter(|it| Some(it.id) != self.serving)
+            && let Some(spare) = others.max_by_key(|it| (it.is_silent, it.strikes, it.distance()))
+        {
+            match spare.is_silent {
+                true => self.leave(now, spare.id, Fault::Unreachable),
+                false => _ = self.close(spare.id),
+            }
         }
-        let counts =
-            |it: &&Connection| it.head.is_some() || now.since(it.dialled) < DIAL_HEAD_START;
+        let counts = |it: &&Connection| match it.head {
+            Some(_) => !it.is_silent,
+            None => now.since(it.dialled) < DIAL_HEAD_START,
+        };
         while self.all.iter().filter(counts).count() < 2
             && self.all.len() < MAX_CONNECTIONS
             && let Some(address) =
@@ -177,17 +198,24 @@ impl Connections {
             self.dial(now, address);
         }
         self.serving = self.serving.or(self.standby().map(|it| it.id));
+        if self.server().is_some_and(|it| it.is_silent)
+            && let Some(id) = self.standby().filter(|it| !it.is_silent).map(|it| it.id)
+        {
+            self.watch = None;
+            self.move_to(id);
+        }
     }
 
     /// Moves to its standby if that is much nearer, and looks for nearer ones. Call it only while the client is live.
     pub fn draw_nearer(&mut self, now: Time, head: Round) {
-        let Some(far) = self.server().map(|it| it.round_trip).filter(|&it| it > NEAR) else {
+        let Some(far) = self.server().map(Connection::distance).filter(|&it| it > NEAR) else {
             return;
         };
         let is_better = |it: &&Connection| {
-            it.round_trip < far * 2 / 3
+            it.distance() < far * 2 / 3
                 && it.head >= Some(head - QUIET_BATCH)
                 && it.strikes == 0
+                && !it.is_silent
                 && self.directory.is_blameless(&it.address)
         };
         if let Some(id) = self.standby().filter(is_better).map(|it| it.id) {
@@ -233,6 +261,7 @@ impl Connections {
             dialled: now,
             acked: (0, now),
             strikes: 0,
+            is_silent: false,
         });
     }
 
@@ -272,7 +301,11 @@ impl Connections {
     }
 
     fn swap(&mut self, now: Time) {
-        let Some((new, claim)) = self.standby().map(|it| (it.id, it.head)) else { return };
+        let Some((new, claim)) =
+            self.standby().filter(|it| !it.is_silent).map(|it| (it.id, it.head))
+        else {
+            return;
+        };
         self.swaps += 1;
         let Some(server) = self.move_to(new) else { return };
         let old = server.id;
