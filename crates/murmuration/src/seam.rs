@@ -57,6 +57,11 @@ pub trait Transport: Send {
         false
     }
 
+    /// The peers to which a connection works, and whether that goes through a relay.
+    fn paths(&self) -> Vec<(PeerId, bool)> {
+        Vec::new()
+    }
+
     /// Totals since the start.
     fn stats(&self) -> WireStats;
 }

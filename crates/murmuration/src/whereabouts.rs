@@ -15,6 +15,7 @@ use crate::{Node, Reach, lock};
 
 /// A router that has just come up, or a name that has just changed, is asked again this soon. The pause then doubles.
 const FIRST_RETRY: Duration = Duration::from_secs(4);
+const REPORT_PATHS_EVERY: Duration = Duration::from_secs(1);
 
 /// Where a peer is on its own network, and how it is reached from outside.
 pub(crate) struct Whereabouts {
@@ -51,6 +52,15 @@ impl Whereabouts {
     }
 }
 
+/// Tells the core which links are relayed.
+async fn report_paths(state: Arc<State>) {
+    loop {
+        sleep(REPORT_PATHS_EVERY).await;
+        let paths = lock(&state.transport).paths();
+        lock(&state.peer).note_paths(&paths);
+    }
+}
+
 impl Node {
     /// From where others can dial this peer. A world needs one peer that all its players can dial.
     pub fn reach(&self) -> Reach {
@@ -61,6 +71,7 @@ impl Node {
     /// Starts the tasks, which end when the peer stops.
     pub(crate) fn keep_in_touch(&self, whereabouts: Whereabouts, search_lan: bool) {
         self.until_stopped(whereabouts.follow(self.state.clone(), self.orders.downgrade()));
+        self.until_stopped(report_paths(self.state.clone()));
         let (key, me, bound) = (self.state.world_file.link_key(), self.id(), self.local_addr());
         if search_lan && !bound.ip().is_loopback() {
             let orders = self.orders.downgrade();

@@ -30,6 +30,13 @@ impl Charges {
     }
 }
 
+impl Member {
+    /// The round of the latest accusation against it, if there is one since it last published.
+    pub fn last_accused(&self) -> Option<Round> {
+        self.accusers.0.last().map(|it| it.1)
+    }
+}
+
 impl Roster {
     /// The members whose accusations count against `slot`. Any number of followers may lie.
     pub fn watchers(&self, slot: Slot, round: Round) -> Vec<Slot> {

@@ -5,3 +5,4 @@ mod eclipse;
 pub(crate) mod membership;
 pub(crate) mod neighbourhood;
 pub(crate) mod roll_call;
+mod slow_relays;

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::gossip::neighbours;
 use crate::members::addresses::AddressHints;
 use crate::members::eclipse::EclipseGuard;
+use crate::members::slow_relays::SlowRelays;
 use crate::net::Net;
 use crate::net::clock::Timer;
 use crate::net::link::Link;
@@ -24,6 +25,7 @@ pub(crate) struct Neighbourhood {
     timer: Timer,
     eclipse_guard: EclipseGuard,
     address_hints: AddressHints,
+    slow_relays: SlowRelays,
     /// When every link was last sent a heartbeat, and whether that said that this peer is busy.
     heartbeat: (Time, bool),
     open_elsewhere: Round,
@@ -49,6 +51,7 @@ impl Neighbourhood {
             timer: Timer::new(now),
             eclipse_guard: EclipseGuard::default(),
             address_hints: AddressHints::default(),
+            slow_relays: SlowRelays::default(),
             heartbeat: (now, false),
             open_elsewhere: Round(0),
             far_until: now,
@@ -76,12 +79,17 @@ impl Neighbourhood {
         self.address_hints.on_hints((cx.net.now, cx.is_stalled()), &ledger.roster, from, contacts)
     }
 
-    /// Chooses neighbours, notices which links are silent, and closes the unneeded.
+    pub fn note_paths(&mut self, paths: &[(PeerId, bool)]) {
+        self.slow_relays.note_paths(paths);
+    }
+
+    /// Chooses neighbours, notices which links are silent, and closes the unneeded. A peer that `is_leaving` must
+    /// hear who stays.
     pub fn review_links(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
-        me: Contact,
+        (me, is_leaving): (Contact, bool),
         fortunes: Fortunes,
     ) {
         let Fortunes { is_live, keeps_missing, doubts_capacity } = fortunes;
@@ -91,6 +99,15 @@ impl Neighbourhood {
         neighbours::choose(net, ledger, cx.me, cx.sample_seed);
         let is_hindered = keeps_missing || doubts_capacity;
         self.eclipse_guard.review(net, ledger, (cx.me, cx.sample_seed), is_hindered);
+        net.spared = self.slow_relays.review(net, ledger, me);
+        // The relay may lie, or lack what this peer needs.
+        if is_leaving || now.since(cx.progress.last()) > net.duration(timeouts::SPARE_RELAY) {
+            net.spared.clear();
+        }
+        for id in Vec::from_iter(net.spared.iter().filter_map(|&it| net.find(it))) {
+            (net[id].is_neighbour, net[id].kept_until) = (false, now);
+            net.neighbours.retain(|&other| other != id);
+        }
         let is_misled = is_hindered || self.open_elsewhere <= ledger.head + QUIET_BATCH / 2;
         if is_misled || !is_live {
             self.note_trouble(net, cx.progress.started(), keeps_missing);

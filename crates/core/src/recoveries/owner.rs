@@ -157,6 +157,7 @@ impl OwnerTasks {
         let net = &cx.net;
         // Where everyone is linked to everyone, it costs little to know at all times who is missing.
         if self.roll_call.is_none()
+            && net.spared.is_empty()
             && ledger.members() <= FULL_MESH
             && cx.progress.is_stalled(net)
             && net.now.since(self.called) >= net.time_to_seal()

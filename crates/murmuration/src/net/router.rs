@@ -131,6 +131,11 @@ impl Router {
         self.links.certificate_check.founding.clone()
     }
 
+    /// As [`Transport::paths`](crate::seam::Transport::paths).
+    pub fn paths(&self, now: Instant) -> Vec<(PeerId, bool)> {
+        self.links.paths(now).collect()
+    }
+
     /// The totals that need no socket.
     pub fn stats(&self) -> WireStats {
         let open = || self.links.connections().filter(|connection| connection.opened.is_some());

@@ -301,6 +301,10 @@ impl Transport for Socket {
         addr.into_iter().for_each(|addr| self.router.advertise(addr));
     }
 
+    fn paths(&self) -> Vec<(PeerId, bool)> {
+        self.router.paths(Instant::now())
+    }
+
     fn has_small_mtu(&self) -> bool {
         self.too_large.is_some_and(|at| at.elapsed() < SMALL_MTU_SHOWN)
     }

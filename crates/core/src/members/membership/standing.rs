@@ -100,11 +100,13 @@ impl Membership {
         // A member is counted on, so a peer first shows that it can follow and has a log.
         let follows = replica.head_elsewhere() <= cx.log.delivered().0 + WINDOW / 2
             && cx.log.delivered().0 > Round(0);
+        let is_gaining =
+            self.is_gaining(replica.head_elsewhere(), cx.log.delivered().0) && net.has_hubs;
         // One that is just back from a cut has shown that, and rejoins while it replays.
         let is_back = |then| {
             self.has_been_live && net.now.since(then) < net.duration(timeouts::APPLY_WHILE_BEHIND)
         };
-        if follows || replica.fell_behind().is_some_and(is_back) {
+        if follows || is_gaining || replica.fell_behind().is_some_and(is_back) {
             let head = if follows { ledger.head } else { replica.head_elsewhere() };
             self.apply(net, (ledger, cx.notary.scheme), &cx.identity, fence, head);
         }
@@ -117,6 +119,15 @@ impl Membership {
         }
         changes.splice(..0, self.sign_as_trustee(cx, ledger, live, &changes));
         changes
+    }
+
+    /// Whether a newcomer will have caught up by the time that a join takes effect. A busy world's rounds are
+    /// replayed at about four times their pace, so it need not wait for the one before it begins the other.
+    fn is_gaining(&mut self, head_elsewhere: Round, delivered: Round) -> bool {
+        let lag = head_elsewhere.since(delivered);
+        let is_replaying = delivered > Round(0) && !self.has_been_live;
+        self.greatest_lag = if is_replaying { self.greatest_lag.max(lag) } else { 0 };
+        lag <= 2 * WINDOW && lag + WINDOW <= self.greatest_lag
     }
 
     /// The signature that it owes as a trustee, and its resignation if it leaves with these `changes`.

@@ -135,6 +135,11 @@ impl Links {
         self.wire.me.run = self.wire.me.run.wrapping_add(1);
     }
 
+    /// The far end of each connection.
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.open.keys().map(|far| far.0)
+    }
+
     /// Whether a connection is answered, if there is one.
     pub fn works(&self, now: Micros, far: Far) -> Option<bool> {
         self.open.get(&far).filter(|open| open.alive(now)).map(|open| !open.is_silent(now))

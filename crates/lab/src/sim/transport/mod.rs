@@ -238,6 +238,14 @@ impl Transport {
         self.post_envelopes(now, outside);
     }
 
+    /// The peers to which a connection works, and whether that is relayed. Only a peer behind NAT has use for them.
+    pub fn paths(&self, now: Micros) -> Vec<(PeerId, bool)> {
+        let peers = self.homes.iter().flat_map(|_| self.links.peers());
+        let ways = peers.map(|id| (id, self.best_way(now, id)));
+        let working = ways.filter(|&(id, way)| self.links.works(now, Far(id, way)) == Some(true));
+        working.map(|(id, way)| (id, way != Way::Direct)).collect()
+    }
+
     /// A connection that is answered, and of those the direct one.
     fn best_way(&self, now: Micros, to: PeerId) -> Way {
         let works = |way| self.links.works(now, Far(to, way));

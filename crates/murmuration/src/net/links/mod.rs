@@ -189,6 +189,15 @@ impl Links {
         self.connections.values()
     }
 
+    /// Each peer whose link works, and whether that is relayed.
+    pub fn paths(&self, now: Instant) -> impl Iterator<Item = (PeerId, bool)> {
+        self.links.iter().filter_map(move |(far, link)| {
+            let Far::Peer(peer) = *far else { return None };
+            let best = &self.connections[&link.best(now, &self.connections)?];
+            (!best.is_silent(now)).then_some((peer, !best.is_direct()))
+        })
+    }
+
     /// The host at the far end of a link's newest connection.
     pub fn host_of(&self, far: Far) -> Option<std::net::IpAddr> {
         Some(self.connections[self.links.get(&far)?.open.last()?].path.host().0)
