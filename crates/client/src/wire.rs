@@ -24,6 +24,8 @@ use crate::{Address, Pass};
 pub const VERSION: u32 = 1;
 /// A gateway names its head this often. With the client's patience, it sets how soon a stall is noticed.
 pub const BEAT: Duration = Duration::from_millis(400);
+/// A client replaces a gateway that has missed three beats. One lost packet can hold up two, across the globe.
+pub const SILENCE: Duration = BEAT.saturating_mul(3);
 /// A gateway starts no round or object while this much is unacknowledged: 100 Mbit/s over 80 ms.
 pub const WINDOW_BYTES: u64 = 1 << 20;
 /// The most objects that a client may be waiting for.
@@ -127,6 +129,8 @@ pub struct Standing {
     pub snapshot: Option<Offer>,
     /// Up to [`MAX_REFERRALS`] other gateways.
     pub others: Vec<Address>,
+    /// Its member is a hub, whose uplink every round waits for. It serves all the same, since it may be the only gateway.
+    pub is_hub: bool,
 }
 
 /// One round, unchecked.

@@ -1,6 +1,7 @@
 //! Moving the open rounds along: this peer's own votes, and the certificates that it hears.
 
 mod hub;
+mod splits;
 
 use std::sync::Arc;
 
@@ -24,7 +25,6 @@ use crate::store::record::Votes;
 use crate::sync::catchup::Catchup;
 use crate::timeouts;
 use crate::types::{PeerId, Round, Time};
-use crate::vote::Attempt;
 use crate::wire::Message;
 
 /// After a stall the whole window is due, which is more than an uplink should be given at once.
@@ -46,6 +46,8 @@ pub(crate) struct Voting {
     certified: Time,
     /// The same, without the proofs of first attempts that gossip has brought. Those may have been made long before.
     answered: Time,
+    /// When a hub last sent it one.
+    hub_answered: Time,
     /// The latest rounds that it has had a certificate of prevotes for, and a proof.
     latest_certified: [Round; 2],
     /// It has been too short of processor time for a hub's work, and does none until then.
@@ -70,6 +72,7 @@ impl Voting {
             exchange: Exchange::new(me),
             certified: now,
             answered: now,
+            hub_answered: now,
             latest_certified: [Round(0); 2],
             resigned_until: now,
             busy_round: Round(0),
@@ -126,6 +129,7 @@ impl Voting {
         self.look_for_phantoms(cx, replica, spread);
         for split in self.exchange.take_splits(cx.net.now) {
             self.on_split(cx, replica, cx.me, split);
+            self.redraft(cx, replica, split);
         }
         let relies_on_replay = catchup.relies_on_replay(&cx.net, replica);
         let net = &mut cx.net;
@@ -152,7 +156,7 @@ impl Voting {
         let last = |is_it: fn(&OpenRound) -> bool| {
             window.rounds().rfind(|it| is_it(it)).map_or(ledger.head, |it| it.round)
         };
-        let undrafted = last(|it| it.draft().is_some()) + 1..=last(OpenRound::has_substance);
+        let undrafted = last(|it| it.draft.digest().is_some()) + 1..=last(OpenRound::has_substance);
         // Nothing is due in the rounds to come, unless something is known of them.
         let is_known = |it: &OpenRound| {
             it.has_substance() || it.ended.is_some() || it.certificates().next().is_some()
@@ -417,31 +421,6 @@ impl Voting {
         }
     }
 
-    /// Has this seat give an attempt up at once, on the word of its hub. The rounds that rode with it are split too.
-    pub fn on_split(
-        &self,
-        cx: &mut Context,
-        replica: &mut Replica,
-        from: PeerId,
-        (round, attempt): (Round, Attempt),
-    ) {
-        let (ledger, _, window) = replica.split();
-        if window.open(round).is_some()
-            && (from == cx.me
-                || self.exchange.relies_on(&cx.net, &ledger.term(round).council, from))
-        {
-            let rides = |it: &Round| {
-                attempt == 0 && window.carrier(*it).is_some_and(|it| it.round == round)
-            };
-            let riders = Vec::from_iter(window.rounds().map(|it| it.round).filter(rides));
-            for round in riders.into_iter().chain([round]) {
-                let seat = window.open_mut(round).and_then(|open| open.seat.as_mut());
-                seat.into_iter().for_each(|seat| seat.on_split(attempt));
-            }
-            cx.ticks.by(cx.net.now);
-        }
-    }
-
     /// Checks what a peer says is a certificate, if it would be news.
     pub fn check(
         &mut self,
@@ -459,6 +438,9 @@ impl Voting {
                 .chain(window.proof(statement.round).map(Proof::sum))
                 .any(|it| it.statement == statement);
             self.exchange.hubs.on_certificate(net.now, from, is_known.then_some(statement));
+            if is_known && self.exchange.hubs.is_relied_on(from) {
+                self.hub_answered = net.now;
+            }
         }
         let conflict = statement.rounds().find_map(|round| {
             let differs = |own: &&Proof| {
@@ -534,6 +516,9 @@ impl Voting {
                 *latest = round.max(*latest);
             }
             let council = &ledger.term(round).council;
+            if is_direct && council.is_hub(from) {
+                self.hub_answered = cx.net.now;
+            }
             // Rounds are delivered in a burst after a stall, and strikes that waited for that would shun a good hub.
             if statement.seals() {
                 self.exchange.hubs.strike(council);
