@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use murmuration_chain::recovery::OwnerCommand;
 use murmuration_chain::types::*;
@@ -179,7 +181,8 @@ fn a_client_leaves_a_hub_for_a_gateway_that_is_as_near_and_returns_if_no_other_i
     town.houses[hub].is_hub = true;
     town.chatter(2.0, 40);
     assert_ne!(town.server_of(player), hub);
-    let times = town.players[player].items.iter().map(|it| it.0);
+    let items = town.players[player].items.iter();
+    let times = items.filter(|it| matches!(it.1.delivery, Delivery::Event(_))).map(|it| it.0);
     let pause = times.clone().skip(1).zip(times).map(|(next, last)| next.since(last)).max();
     assert!(pause < Some(Duration::from_millis(500)), "{pause:?}");
 
