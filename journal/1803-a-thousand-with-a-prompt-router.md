@@ -2,3 +2,12 @@
 
 **The question.** In [1402](1402-a-thousand-real-peers-again.md) the peers of one or two machines in 48 set the p99 and had all the misses. On one machine, [the harness's router](1800-a-starved-router.md) turned out to starve before the peers do.
 A machine of 8 cores has a single thread for it, which also runs the tunnels. Was that the cause, and what is left of the tail without it? One machine has no tunnels and no council of 1,000, so it cannot tell.
+
+**It was not the cause.** In a traced run of 90 s on seed 18101, no router that we looked at took over a third of a core. The p50 was 743 ms and the p99 1,302, with no miss and 5 hung calls.
+The machines were 60% busy. The median one lost 0.5 cores to other tenants, and the worst 3.8 of its 8. Three things made the tail.
+
+1. That machine's peers, which are 2% of all, waited 74 ms for each turn. They delivered 31% of the rounds over 800 ms after their end, where others' peers had 4 to 7%.
+2. [A small region waited for single parcels](1801-sums-and-small-regions.md).
+3. Two rounds of 949 were contested.
+
+**The second question** is whether a feeder's source in the next region cures the second of those, and what the hubs' redrafts do for the third. The simulator shows neither.
