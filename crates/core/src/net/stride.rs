@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn stretched_times_keep_their_order_and_fall_in_the_rounds_of_the_stride() {
-        let stride = Stride { doublings: 2, ..Stride::default() };
+        let stride = Stride { taken: 2, ..Stride::default() };
         let times = (1..=8).flat_map(|round| (0..=255).map(move |it| (Round(round), it)));
         let stretched = Vec::from_iter(times.map(|it| stride.stretch(it)));
         assert!(stretched.is_sorted() && stretched.iter().all(|it| it.0.0 % 4 == 0));
