@@ -196,6 +196,9 @@ impl Voting {
             let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
+            if round <= current && ledger.term(round).council.has_ingress() {
+                open.pool.settle_early(spread.flood_guard().is_a_surprise(ledger));
+            }
             open.pool.awaits_replay = relies_on_replay;
             open.awaits_draft = trusts_hubs
                 && !is_quiet

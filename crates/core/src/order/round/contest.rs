@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::OpenRound;
+use super::{Drafted, OpenRound};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::council::seat::Seat;
@@ -31,21 +31,34 @@ impl OpenRound {
             && !net.sees_an_outage()
     }
 
-    /// The set that its hub has redrafted, if that is here and fair, and no other is certified or about to be.
-    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
-        let is_of_use =
-            |_: &Digest| self.is_fresh(net) && !self.is_stranded && self.certified().is_none();
-        let digest = self.redraft.digest().filter(is_of_use)?;
+    /// Whether each parcel of a draft is here, or has been offered.
+    fn is_coming(&self, draft: &Drafted) -> bool {
         let is_heard_of = |&name| {
             self.pool.versions(name).next().is_some() || !self.pool.holders(name).is_empty()
         };
-        if self
-            .first_certificate()
-            .is_some_and(|(it, _)| Some(it.digest_in(self.round)) == self.draft.digest())
-            && self.draft.names().iter().all(is_heard_of)
-        {
-            return None;
-        }
+        draft.names().iter().all(is_heard_of)
+    }
+
+    /// What its hub has redrafted, unless another set is certified or about to be.
+    fn useful_redraft(&self, net: &Net) -> Option<Digest> {
+        let digest = self.redraft.digest().filter(|_| self.is_fresh(net))?;
+        let certified = self.first_certificate().map(|(it, _)| it.digest_in(self.round));
+        let may_lock =
+            certified.is_some() && certified == self.draft.digest() && self.is_coming(&self.draft);
+        (self.certified().is_none() && !may_lock).then_some(digest)
+    }
+
+    /// Whether the last parcels of that set are on their way. A vote for a suggestion would divide the seats.
+    pub(super) fn awaits_redraft(&self, net: &Net) -> bool {
+        let is_lacking = |&name| self.pool.versions(name).next().is_none();
+        self.useful_redraft(net).is_some()
+            && self.redraft.names().iter().any(is_lacking)
+            && self.is_coming(&self.redraft)
+    }
+
+    /// That set, if it is here and fair.
+    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
+        let digest = self.useful_redraft(net)?;
         if self.repair.get(digest).is_none() {
             self.repair.keep(Arc::new(self.redraft.gather(&self.pool)?));
         }
