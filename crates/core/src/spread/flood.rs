@@ -239,12 +239,12 @@ mod tests {
     fn a_flood_that_is_started_again_excuses_no_hub_for_a_long_while() {
         let mut net = Net::new(Time(0), Duration::from_millis(100), 0);
         let (mut ledger, mut guard) = (Ledger::of(4), FloodGuard::default());
-        let mut window = Window::new(&mut net, &ledger, PeerId([0; 32]));
         let link = net.open(PeerId([1; 32]));
         net.neighbours.push(link);
         net[link].alive = true;
         let excused = [0, 100, 200, SURPRISE_ROUNDS + 1].map(|head| {
             ledger.head = Round(head);
+            let mut window = Window::new(&mut net, &ledger, PeerId([0; 32]));
             for warns in [false, true] {
                 net[link].heartbeat.flags.flooded = warns;
                 guard.watch(&mut net, &mut window, &ledger, ledger.head);

@@ -197,7 +197,8 @@ impl Voting {
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
             if round <= current && ledger.term(round).council.has_ingress() {
-                open.pool.settle_early(spread.flood_guard().is_a_surprise(ledger));
+                open.is_flooded = spread.flood_guard().is_a_surprise(ledger);
+                open.pool.settle_early(open.is_flooded);
             }
             open.pool.awaits_replay = relies_on_replay;
             open.awaits_draft = trusts_hubs

@@ -1,6 +1,7 @@
 //! Ending an attempt early on a hub's word, and the draft that the hub offers for the next.
 
 use super::Voting;
+use crate::chain::parcel::MAX_PARCEL_BYTES;
 use crate::context::Context;
 use crate::order::draft::Waits;
 use crate::order::window::Window;
@@ -54,6 +55,12 @@ impl Voting {
         let false_draft = open.draft.digest().filter(|_| open.admissions.has_phantoms);
         let at_once = self.exchange.is_hopeless(council, round, false_draft);
         let parts = open.admissions.redraft(&open.pool);
+        // Only a publisher's last parcel has room left. Few seats would have so large a set in time.
+        let full =
+            parts.iter().flat_map(|it| &it.names).filter(|it| it.is_ordinary() && it.index > 0);
+        if (full.count() * MAX_PARCEL_BYTES) as u64 > ledger.limits.capacity_per_round / 2 {
+            return;
+        }
         for seat in
             hubs.subscribers().filter(|&id| council.seat_of(id).is_some() && !parts.is_empty())
         {

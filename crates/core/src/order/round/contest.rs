@@ -90,7 +90,7 @@ impl OpenRound {
     pub(super) fn excused_share(&self, net: &Net, unsettled: bool) -> f64 {
         match self.ended.map(|ended| net.now.since(ended)) {
             Some(age) if age > 2 * net.time_to_seal() => 1.0,
-            _ if self.is_stranded => 1.0,
+            _ if self.is_stranded || self.is_flooded => 1.0,
             _ if unsettled => 1.0 / 3.0,
             _ => 0.0,
         }
@@ -143,7 +143,9 @@ impl OpenRound {
             return Vec::new();
         }
         let redrafted = self.redrafted(net).filter(|_| attempt == 1);
-        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, excused);
+        // Every seat has to fetch what it lacks of the set, through lines that are full.
+        let room = if self.is_flooded { ledger.limits.capacity_per_round / 2 } else { u64::MAX };
+        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, (excused, room));
         let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
         let choice = self.certified().unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
