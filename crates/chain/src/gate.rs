@@ -23,7 +23,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::calendar::{Calendar, MOST_UNDONE};
-use crate::council::Council;
 pub use crate::types::Barred;
 use crate::types::{
     Certificate, Date, Hash, LedgerVersion, MAX_CERTIFICATE_LIFE, PeerId, Revocation, Validity,
@@ -278,9 +277,9 @@ impl Gate {
         self.date = self.date + Duration::from_millis(self.round_ms.into());
     }
 
-    /// Call this just before [`Self::pass_milestone`], with the council that sits.
-    pub(crate) fn count_clocks(&mut self, council: &Council) {
-        self.calendar.leap(self.date, council).into_iter().for_each(|it| self.leap_to(it));
+    /// Call this just before [`Self::pass_milestone`], with who sits, and how many seats are `too_few`.
+    pub(crate) fn count_clocks(&mut self, sits: impl Fn(PeerId) -> bool, too_few: usize) {
+        self.calendar.leap(self.date, sits, too_few).into_iter().for_each(|it| self.leap_to(it));
     }
 
     pub(crate) fn pass_milestone(&mut self) {

@@ -392,7 +392,7 @@ impl Ledger {
         self.snapshots.count(&self.terms[0].council, round, self.position);
 
         if is_milestone(round) && self.gate.heeds_the_owner() {
-            self.gate.count_clocks(&self.terms[0].council);
+            self.count_clocks();
             self.gate.pass_milestone();
         }
         if is_milestone(round) && self.gate.is_certified() {

@@ -306,28 +306,3 @@ fn the_ticket_of_a_guest_that_has_not_joined_yet_leads_to_the_world_without_it()
     assert!(named.contains(&ann.id()) && named.contains(&bob.id()));
     seated(join(&second, &dan_dir));
 }
-
-#[test]
-fn a_host_whose_clock_was_years_ahead_takes_the_worlds_date_back_by_itself() {
-    let [ann_dir, bob_dir] = dirs();
-    let certified = |world: &mut World, _| (world.round_ms, world.certified) = (20, true);
-    let mut options = Options::host(ann_dir.path(), certified).unwrap();
-    let key_path = WorldFile::owner_key_path(&ann_dir.path().join(WORLD_FILE));
-    let secret = std::fs::read_to_string(&key_path).unwrap();
-    let signer =
-        murmuration_core::Identity::from_secret(hex::FromHex::from_hex(secret.trim()).unwrap());
-    let since_1970 = std::time::UNIX_EPOCH.elapsed().unwrap();
-    let wrong = murmuration_core::Date(0) + since_1970 + 3 * MAX_CERTIFICATE_LIFE;
-    let (world, day) = (options.world.world.clone(), Duration::from_secs(24 * 3600));
-    let [ann_id, bob_id] = [&ann_dir, &bob_dir].map(|it| peer_id(it.path()).unwrap());
-    options.certificate = Some(Certificate::sign(&world, &signer, ann_id, wrong, day));
-    let own = ann_dir.path().join("certificate");
-    std::fs::remove_file(&own).unwrap();
-    let ann = seated(Ok(options));
-    until(|| own.exists().then_some(()));
-
-    let certificate = Some(OwnerKey::load(&key_path).unwrap().certify(&world, bob_id, day));
-    let mut options = join(&ann.ticket(), &bob_dir).unwrap();
-    options.certificate = certificate;
-    seated(Ok(options));
-}

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::council::Council;
 use crate::types::{Date, PeerId};
 
 /// A smaller difference between two dates is not worth a report.
@@ -59,21 +58,24 @@ impl Calendar {
         Arc::make_mut(&mut self.clocks).insert(seat, clock);
     }
 
-    /// The date to leap to, if there is one. The clocks of most seats are at least that far off.
-    pub fn leap(&mut self, date: Date, council: &Council) -> Option<Date> {
+    /// The date to leap to, if there is one. The clocks of more than `too_few` seats are at least that far off.
+    pub fn leap(
+        &mut self,
+        date: Date,
+        sits: impl Fn(PeerId) -> bool,
+        too_few: usize,
+    ) -> Option<Date> {
         self.behind.take_if(|it| it.1 <= date);
         let is_open = self.behind.is_some() || self.ahead > date;
-        Arc::make_mut(&mut self.clocks).retain(|&it, _| is_open && council.seat_of(it).is_some());
+        Arc::make_mut(&mut self.clocks).retain(|&it, _| is_open && sits(it));
         let mut dates = Vec::from_iter(self.clocks.values().map(|&it| self.nearest(date, it)));
         dates.sort_unstable();
-        let too_few = (council.len() / 2).max(council.thresholds().liars);
         let (&back, &on) = dates.get(too_few).zip(dates.iter().nth_back(too_few))?;
         let next =
             Some(if on > date { on } else { back.min(date) }).filter(|&it| differ(it, date))?;
         (self.behind, self.clocks) = Default::default();
-        if next < date {
-            self.ahead = Date(0);
-        }
+        // Clocks that were behind can undo their leap once they are right.
+        self.ahead = self.ahead.max(date);
         Some(next)
     }
 }

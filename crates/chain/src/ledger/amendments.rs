@@ -26,6 +26,13 @@ impl Ledger {
         }
     }
 
+    /// Moves the date if most seats say so, and more than may lie.
+    pub(super) fn count_clocks(&mut self) {
+        let council = &self.terms[0].council;
+        let too_few = (council.len() / 2).max(council.thresholds().liars);
+        self.gate.count_clocks(|it| council.seat_of(it).is_some(), too_few);
+    }
+
     /// Takes an amendment that the round under way has sealed. The councils that are fixed stay as they are.
     pub(super) fn amend(&mut self, amendment: &Amendment) {
         let new = &amendment.settings;

@@ -81,6 +81,9 @@ impl OwnerTasks {
         } else if cause == Cause::AwaitingPlace && Self::may_seem_ahead(cx, ledger) {
             ". Its certificate is dated over a day ahead of the world's date; if this wait lasts, \
              check the members' clocks, since one that is days behind lets no such peer in"
+        } else if self.today.is_some_and(|it| ledger.gate.is_far_past(it)) {
+            ". Certificates expire by a date that is over a day ahead of this machine's; if this machine is right, \
+             the owner can take that date back by changing any setting"
         } else {
             ""
         }

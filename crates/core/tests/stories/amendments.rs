@@ -119,7 +119,9 @@ fn an_open_world_comes_to_need_certificates_and_its_members_have_a_day_to_get_th
     assert_eq!([3, stranger].map(|it| village.phase(it)), [Phase::Live, Phase::Joining]);
     village.cut_power(stranger);
 
-    // This certificate moves the world's date on by a day.
+    // A day has passed, and this certificate lets the world's date follow.
+    let tomorrow = Date(1_200_000) + CERTIFICATE_GRACE;
+    (0..4).for_each(|index| village.with(index, |peer, _| peer.set_date(tomorrow)));
     start_certified(&mut village, 2, 1200 + CERTIFICATE_GRACE.as_secs());
     village.run(10.0);
     assert_eq!(members(&mut village, 0), 3);

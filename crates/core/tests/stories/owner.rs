@@ -531,6 +531,22 @@ fn a_member_that_shares_the_owners_wrong_clock_expires_no_certificate() {
     assert!(village.accepts(0, "one") && village.accepts(1, "and the other"));
 }
 
+/// It cannot tell this from a world that has stood still for a year, and a clock that has since gone wrong.
+#[test]
+#[should_panic(expected = "Expired")]
+fn known_issue_a_lone_voter_that_shares_the_owners_wrong_clock_expires_all_certificates() {
+    let mut village = certified(&[HOUR]);
+    village.cut_power(0);
+    certify(&mut village, 0, NEXT_YEAR_S, HOUR);
+    village.start(0, 0);
+    for today_s in [NEXT_YEAR_S, 1100] {
+        set_clock(&mut village, 0, today_s);
+        village.run(30.0);
+    }
+    certify(&mut village, 1, 1000, HOUR);
+    assert_eq!(standing(&mut village, 1), Ok(()));
+}
+
 #[test]
 fn certificates_expire_in_a_world_that_has_stood_still_once_most_seats_say_so() {
     let mut village = certified(&[HOUR; 3]);

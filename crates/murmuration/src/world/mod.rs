@@ -2,7 +2,6 @@
 
 pub(crate) mod amending;
 pub(crate) mod founding;
-mod hosting;
 pub(crate) mod owner;
 pub(crate) mod roots;
 pub(crate) mod settings;

@@ -8,16 +8,16 @@ use std::time::Duration;
 use murmuration_client::ticket::Layout;
 use murmuration_core::{Date, RecoverError};
 
-use crate::disk::data_dir::create_private_dir;
-use crate::disk::secret_file::{if_present, is_present, set_aside};
+use crate::disk::data_dir::{CERTIFICATE, create_private_dir, read_certificate};
+use crate::disk::secret_file::{if_present, is_present, set_aside, write_whole};
 use crate::net::homes::NO_RELAY;
 use crate::node::State;
-use crate::world::hosting::certify_host;
 use crate::world::owner::today;
 use crate::world::settings::check_same;
 use crate::{
-    Address, CheckpointId, Contact, FileError, Mark, NamedContact, NewRoots, Node, Options, PeerId,
-    Phase, StartError, TicketError, World, WorldFile, lock, peer_id,
+    Address, CheckpointId, Contact, FileError, MAX_CERTIFICATE_LIFE, Mark, NamedContact, NewRoots,
+    Node, Options, OwnerKey, PeerId, Phase, StartError, TicketError, World, WorldFile, lock,
+    peer_id,
 };
 
 /// Besides the issuer. Each makes the ticket 60 to 75 characters longer.
@@ -28,6 +28,8 @@ const TRUST_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 pub const WORLD_FILE: &str = "world.toml";
 /// What a host relays for guests behind routers: 20 Mbit/s.
 const HOST_RELAY_BYTES_PER_S: u64 = 2_500_000;
+/// A host that starts this close to the end of its own certificate signs a new one.
+const RENEW_BEFORE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// All that a newcomer needs. It holds the world's invite, so share it as you would a password.
 ///
@@ -238,7 +240,23 @@ impl Options {
     }
 }
 
-pub(super) fn world_path(data_dir: &Path) -> PathBuf {
+/// A host that holds the owner's key needs nobody else to let it in. It saves the certificate, since the key may
+/// be taken offline later.
+fn certify_host(world: &World, data_dir: &Path) -> Result<(), StartError> {
+    let key = WorldFile::owner_key_path(&world_path(data_dir));
+    if !world.certified || !is_present(&key)? {
+        return Ok(());
+    }
+    let has_one =
+        read_certificate(data_dir)?.is_some_and(|it| it.validity.expires > today() + RENEW_BEFORE);
+    if !has_one {
+        let new = OwnerKey::load(&key)?.certify(world, peer_id(data_dir)?, MAX_CERTIFICATE_LIFE);
+        write_whole(&data_dir.join(CERTIFICATE), format!("{new}\n").as_bytes(), true)?;
+    }
+    Ok(())
+}
+
+fn world_path(data_dir: &Path) -> PathBuf {
     data_dir.join(WORLD_FILE)
 }
 
