@@ -99,7 +99,7 @@ impl Neighbourhood {
         neighbours::choose(net, ledger, cx.me, cx.sample_seed);
         let is_hindered = keeps_missing || doubts_capacity;
         self.eclipse_guard.review(net, ledger, (cx.me, cx.sample_seed), is_hindered);
-        net.spared = self.slow_relays.review(net, ledger, me);
+        self.slow_relays.review(net, ledger, me);
         // The relay may lie, or lack what this peer needs.
         if is_leaving || now.since(cx.progress.last()) > net.duration(timeouts::SPARE_RELAY) {
             net.spared.clear();
@@ -204,7 +204,8 @@ impl Neighbourhood {
         let far = one_way(0.8, |_| true).unwrap_or_default();
         let near = one_way(0.5, |link| link.source).unwrap_or(far);
         let stable_age = params::stable_age(replica.ledger().roster.listed(), net.round, far, near)
-            + net.cpu_lag.turns(2);
+            + net.cpu_lag.turns(2)
+            + net.relay_delay;
         cx.timing.farthest = one_way(0.9, |_| true).unwrap_or_default();
         cx.timing.review(net, stable_age);
         let heads = witnesses.map(|link| link.heartbeat.head);

@@ -2,7 +2,8 @@
 //!
 //! Heartbeats between friends behind NAT grow with the square of their number, and all go through the relay's uplink,
 //! which the vote needs too. So where they would take much of it, a peer drops its relayed neighbours, and keeps the
-//! relay and those that it reaches directly. Journal 1861 has the runs.
+//! relay and those that it reaches directly. If the vote goes through that relay too, it hands each parcel to everyone,
+//! and all wait longer and vote on several rounds at once. Journal 1861 has the runs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,9 @@ use crate::types::{Contact, PeerId, Time};
 const RELAYED_HEARTBEAT_BYTES: f64 = 115.0;
 /// A relay is slow once heartbeats could take the first share of its uplink, and until they take under the second.
 const SHARES: (f64, f64) = (0.25, 0.1);
+/// What each client may be due at once: a few parcels and certificates. Waits grow by the time for that, up to the most.
+const BURST_BYTES: f64 = 1200.0;
+const MOST_DELAY_S: f64 = 0.4;
 /// A new link has this long to find a direct path, which often begins as a relayed one. A dial takes up to 2 s.
 const TRIAL: Duration = Duration::from_secs(3);
 
@@ -25,6 +29,8 @@ const TRIAL: Duration = Duration::from_secs(3);
 pub(crate) struct SlowRelays {
     /// The links between two homes, by the member at the far end.
     paths: BTreeMap<PeerId, Path>,
+    /// Since when some relay has seemed slow. Every line does until it is measured.
+    slow_since: Option<Time>,
 }
 
 struct Path {
@@ -42,28 +48,47 @@ impl SlowRelays {
         }
     }
 
-    /// The members to do without, in order.
-    pub fn review(&mut self, net: &Net, ledger: &Ledger, me: Contact) -> Vec<PeerId> {
-        if net.has_hubs || me.can_be_dialled() || ledger.members() > FULL_MESH {
-            self.paths.clear();
-            return Vec::new();
+    /// Chooses the members to do without, and how much longer to wait for all that the relay sends.
+    pub fn review(&mut self, net: &mut Net, ledger: &Ledger, me: Contact) {
+        let share =
+            if net.has_slow_relay() || !net.spared.is_empty() { SHARES.1 } else { SHARES.0 };
+        (net.spared, net.relay_delay, net.is_slow_relay) = Default::default();
+        if net.has_hubs || ledger.members() > FULL_MESH {
+            return *self = Self::default();
         }
         let (roster, now) = (&ledger.roster, net.now);
-        let homes = Vec::from_iter(
-            roster.members().map(|it| it.1).filter(|it| !it.contact.can_be_dialled()),
-        );
+        let members = roster.members().map(|it| it.1);
+        let homes = Vec::from_iter(members.filter(|it| !it.contact.can_be_dialled()));
+        let each = RELAYED_HEARTBEAT_BYTES / (net.round * SLOW_HEARTBEAT_ROUNDS).as_secs_f64();
+        let delay_if_slow = |relay: Contact, bytes_per_s: f64| {
+            let clients =
+                homes.iter().filter(|it| it.contact.relay == Some(relay.addr)).count() as f64;
+            let is_slow = clients * homes.len() as f64 * each > share * bytes_per_s;
+            is_slow.then(|| {
+                Duration::from_secs_f64((clients * BURST_BYTES / bytes_per_s).min(MOST_DELAY_S))
+            })
+        };
+        let links = net.links().map(|it| it.1);
+        let heard = links.filter(|it| it.heard.is_some() && it.silence(now) < TRIAL);
+        let slow = Vec::from_iter(heard.filter_map(|link| {
+            let delay = delay_if_slow(link.route?, unpack_rate(link.heartbeat.uplink))?;
+            Some((Some(link.route?.addr), delay))
+        }));
+        let own = delay_if_slow(me, net.uplink.offered_bytes_per_s());
+        self.slow_since =
+            (own.is_some() || !slow.is_empty()).then(|| self.slow_since.unwrap_or(now));
+        // Where so few can be dialled, the vote goes through the relay too.
+        if self.slow_since.is_some_and(|it| now.since(it) > TRIAL)
+            && ledger.term(ledger.head + 1).council.has_few_hubs()
+        {
+            net.relay_delay = slow.iter().map(|it| it.1).chain(own).max().unwrap_or_default();
+            net.is_slow_relay = own.is_some();
+        }
+        if me.can_be_dialled() {
+            return self.paths.clear();
+        }
         self.paths
             .retain(|&id, path| roster.find(id).is_some_and(|it| path.ends == [it.1.contact, me]));
-        let each = RELAYED_HEARTBEAT_BYTES / (net.round * SLOW_HEARTBEAT_ROUNDS).as_secs_f64();
-        let heard =
-            net.links().map(|it| it.1).filter(|it| it.heard.is_some() && it.silence(now) < TRIAL);
-        let share = if net.spared.is_empty() { SHARES.0 } else { SHARES.1 };
-        let slow = Vec::from_iter(heard.filter_map(|link| {
-            let relay = Some(link.route?.addr);
-            let links = homes.iter().filter(|it| it.contact.relay == relay).count() * homes.len();
-            (links as f64 * each > share * unpack_rate(link.heartbeat.uplink)).then_some(relay)
-        }));
-        let mut spared = Vec::new();
         for member @ &Member { contact, .. } in
             homes.into_iter().filter(|it| it.contact.id != me.id)
         {
@@ -73,13 +98,11 @@ impl SlowRelays {
             let is_watched = member
                 .last_accused()
                 .is_some_and(|it| ledger.head.since(it) < ACCUSATION_ROUNDS / 2);
-            let is_costly =
-                !path.is_direct && [contact.relay, me.relay].iter().any(|it| slow.contains(it));
-            spared.extend(
-                (is_costly && !is_watched && now.since(path.since) > TRIAL).then_some(contact.id),
-            );
+            let is_costly = !path.is_direct
+                && now.since(path.since) > TRIAL
+                && slow.iter().any(|it| [contact.relay, me.relay].contains(&it.0));
+            net.spared.extend((is_costly && !is_watched).then_some(contact.id));
         }
-        spared.sort_unstable();
-        spared
+        net.spared.sort_unstable();
     }
 }

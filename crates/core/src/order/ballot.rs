@@ -1,6 +1,6 @@
 //! Sending a seat's votes in several rounds under one signature.
 //!
-//! Nearly all of a vote's cost is for each signature, whatever it says. So in a large council the empty
+//! Nearly all of a vote's cost is for each signature, whatever it says. So in a large council, or behind a slow relay, the empty
 //! rounds of a batch ride with the next one that has substance, and in any council a quiet batch takes one
 //! vote. Votes add up only if seats join the same rounds. They do if they agree on which are empty, and
 //! otherwise their repeats, which go round by round, make up for it.

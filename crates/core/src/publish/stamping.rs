@@ -273,7 +273,7 @@ impl Publishing {
         }
     }
 
-    /// Publishes in fewer rounds while a large world is slow. Call this once a round.
+    /// Publishes in fewer rounds while a large world, or a relay, is slow. Call this once a round.
     pub fn review_stride(&self, cx: &mut Context, replica: &Replica, spread: &Spread) {
         let (ledger, window, clock) = (replica.ledger(), replica.window(), replica.clock());
         let net = &mut cx.net;
@@ -285,6 +285,7 @@ impl Publishing {
         // Its own slack shows a change first, but may be that of its machine alone.
         let most = net.slack.usual * if net.slack.is_general(net.round) { 4 } else { 1 };
         let slack = net.slack().clamp(net.slack.usual, most);
+        let slack = slack + net.relay_delay / 3;
         let voters = net.witnesses().filter(|link| link.alive);
         let pace = Pace {
             usual: quantile(voters.map(|link| link.heartbeat.doublings), 0.5).unwrap_or(0),

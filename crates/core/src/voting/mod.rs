@@ -261,6 +261,7 @@ impl Voting {
         // A hub that has fallen silent has no queue, and will tell of no split.
         let may_queue =
             net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
+        let may_queue = may_queue || net.has_slow_relay();
         let has_room = net.backlog() < SPARE_BACKLOG
             && !(net.is_swamped() || net.is_sluggish() || net.cpu_lag.is_felt());
         let first = window.first_carried();
@@ -503,7 +504,8 @@ impl Voting {
                 }
                 open.on_certificate(cx.net.now, certificate);
                 let council = &ledger.term(round).council;
-                open.is_from_hub = council.is_large() && council.is_hub(from);
+                open.is_from_hub =
+                    (council.is_large() || cx.net.has_slow_relay()) && council.is_hub(from);
                 news = Some(round);
             }
         }

@@ -78,8 +78,9 @@ impl Neighbourhood {
             let too_soon = |then| !link.alive && now.since(then) < silent_pause;
 
             let has_role = link.source || link.listener || link.parent || link.child;
-            let is_slow =
-                link.is_relayed || (saves && !has_role && !link.heartbeat.flags.wants_feed);
+            let is_slow = link.is_relayed
+                || net.is_slow_relay
+                || (saves && !has_role && !link.heartbeat.flags.wants_feed);
             let is_early = |then| is_slow && !is_owed(link) && now.since(then) < slow_pause;
             if link
                 .heartbeat_sent_at
