@@ -62,3 +62,15 @@ fn known_issue_clients_events_overload_members_whose_machines_are_busy() {
     assert!(report.breaches.counts.is_empty(), "{report}");
     assert!(report.figures.latency_ms.p99 < 2000, "clients' events overload the members: {report}");
 }
+
+/// Each event has a second signature, and nearly twice the bytes (journal 1881).
+#[test]
+#[should_panic(expected = "times the processor time")]
+fn known_issue_clients_events_take_far_more_processor_time_than_members() {
+    let [with, without] = ["clients.sample = 0", ""].map(|clients| {
+        let scenario = Scenario::parse(&format!("peers = 150\nseconds = 3\n{clients}")).unwrap();
+        let history = simulate(&scenario, &Options::default()).unwrap().history;
+        judge(&history, &Scope::default()).counters["processor_us_under_load"] as f64
+    });
+    assert!(with < 1.25 * without, "they take {:.2} times the processor time", with / without);
+}

@@ -1,8 +1,14 @@
-//! The rows of `docs/known-issues.md` that concern clients. Journal 1480 has the reasons.
+//! The rows of `docs/known-issues.md` that concern clients. Journals 1361, 1480 and 1880 have the reasons.
+
+use std::cell::Cell;
+use std::rc::Rc;
 
 use murmuration_chain::client_event::{ClientEvent, Key, LIFE_ROUNDS, Terms};
 use murmuration_chain::clients::ROOM;
+use murmuration_chain::params::PACKET_OVERHEAD_BYTES;
+use murmuration_chain::topics::Topics;
 use murmuration_chain::types::*;
+use murmuration_client::wire::{Reply, frame};
 use murmuration_client::{Config, Start};
 
 use crate::town::{Town, identity};
@@ -53,4 +59,55 @@ fn known_issue_a_retry_from_another_visit_doubles_an_event_once_strangers_have_u
     visit(&mut town);
     let count = town.houses[0].events.iter().filter(|it| it.payload == "once").count();
     assert!(count == 1, "a retry within ten minutes made {count} events");
+}
+
+/// The kbit and the signed heads that a client is sent in a second, if so many topics have a hundredth of 2,000 events.
+fn cost_of_a_hundredth(topics: u32) -> (usize, usize) {
+    let (mut town, name) = (Town::of(1), |it: u32| it.to_string().parse::<Topic>().unwrap());
+    let own = Topics::new((0..topics).map(name)).ok();
+    let player = town.join(Config { topics: own, ..town.config(Start::Recent) });
+    town.run(5.0);
+    let (sent, mut rng) = (Rc::new(Cell::new((0, 0))), rng::Rng::with_seed(1));
+    let meter = sent.clone();
+    town.houses[0].lie = Some(Box::new(move |it| {
+        let ((bytes, heads), is_head) = (meter.get(), matches!(it, Reply::SignedHead(_)));
+        meter.set((bytes + frame(&it).len() + PACKET_OVERHEAD_BYTES, heads + usize::from(is_head)));
+        Some(it)
+    }));
+    for _ in 0..50 {
+        for _ in 0..200 {
+            let post = Post::new(&name(rng.u32(..100 * topics)), vec![0; 100]);
+            town.houses[0].peer.publish(town.now, post, None, false).unwrap();
+        }
+        town.run(0.1);
+    }
+    let (bytes, heads) = sent.get();
+    town.run(1.0);
+    assert_eq!(town.houses[0].events.len(), 10_000);
+    assert!((70..130).contains(&town.players[player].events().len()));
+    (bytes / 125 / 5, heads.div_ceil(5))
+}
+
+#[test]
+fn a_hundredth_of_the_events_in_a_few_topics_takes_under_100_kbit_s() {
+    for topics in 1..=4 {
+        let (kbit_s, _) = cost_of_a_hundredth(topics);
+        println!("KBIT {topics} {kbit_s} {:?}", cost_of_a_hundredth(topics + 4));
+        assert!(kbit_s <= 100, "{topics} topics take {kbit_s} kbit/s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "ten topics take")]
+fn known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s() {
+    let (kbit_s, _) = cost_of_a_hundredth(10);
+    assert!(kbit_s <= 100, "ten topics take {kbit_s} kbit/s");
+}
+
+/// On a slow machine each head takes Chromium a fiftieth of a second.
+#[test]
+#[should_panic(expected = "heads a second")]
+fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine() {
+    let (_, heads) = cost_of_a_hundredth(1);
+    assert!(heads <= 5, "it checks {heads} heads a second");
 }
