@@ -24,6 +24,7 @@ use crate::wire::{Frame, Message};
 /// none gets its heads by a detour (journal 1881). A leaf has room to send to only the first few.
 const COLLECTORS: [usize; 2] = [3, 12];
 /// Whoever has a head from a collector pushes it to one near neighbour for each so many members (journal 1361).
+/// The others push it to half as many (journal 1881).
 const MEMBERS_PER_NEAR_PUSH: usize = 125;
 /// A trustee that applies many rounds at once signs only the last so many heads.
 const MAX_DUE: usize = 4;
@@ -166,7 +167,7 @@ impl Heads {
                 let is_first_hand = collectors(ledger).any(|it| it == from);
                 let nearest = (ledger.members() / MEMBERS_PER_NEAR_PUSH).min(NEIGHBOURS / 2);
                 chosen.sort_by_key(|&id| net[id].distance());
-                chosen.truncate(if is_first_hand { nearest } else { 0 });
+                chosen.truncate(if is_first_hand { nearest } else { nearest / 2 });
                 chosen.extend(anywhere);
             }
             let frame = Frame::Message(Message::SignedHead(signed.clone()));

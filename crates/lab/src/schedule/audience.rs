@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use murmuration_core::params::{ALL_COLLECT, hubs};
 use murmuration_core::wire::Line;
 use murmuration_core::{Identity, Topic};
 
@@ -12,6 +13,8 @@ use crate::scenario::{Clients, Scenario};
 
 /// The share of the events that a client of the sample follows.
 const SAMPLES_SHARE: f64 = 0.01;
+/// The largest council. Its hubs are on the strongest lines.
+const MOST_SEATS: usize = 2048;
 
 /// The draws for a scenario with clients.
 pub struct Audience {
@@ -132,7 +135,13 @@ impl Audience {
                 && !plan.cheater;
             f64::from(serves) * schedule.scenario.network.links[plan.link].up_mbit_s
         };
-        let total: f64 = (0..schedule.scenario.peers).map(uplink).sum();
+        let mut uplinks = Vec::from_iter((0..schedule.scenario.peers).map(uplink));
+        uplinks.sort_by(f64::total_cmp);
+        // Hubs' clients move away, so the others must have all of the count between them.
+        let (seats, serving) =
+            (uplinks.len().min(MOST_SEATS), uplinks.iter().filter(|&&it| it > 0.0));
+        let hubs = if seats > ALL_COLLECT { hubs(seats) } else { 0 };
+        let total: f64 = serving.clone().rev().skip(hubs.min(serving.count() / 2)).sum();
         let guests =
             |peer| self.count * uplink(peer) / total + draw(self.seed, Lot::Guests, peer.into());
         (0..schedule.peers.len() as PeerIx).map(|peer| guests(peer) as u32).collect()
