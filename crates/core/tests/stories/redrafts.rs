@@ -6,7 +6,7 @@ use std::rc::Rc;
 use murmuration_core::Round;
 use murmuration_core::vote::Step;
 use murmuration_core::wire::{
-    Frame, Header, Item, Message, Parcel, ParcelId, Report, SUGGESTION_INDEX,
+    DraftPart, Frame, Header, Item, Message, Parcel, ParcelId, Report, SUGGESTION_INDEX,
 };
 
 use crate::forgery::{hand_over, round_under_way, tell};
@@ -149,4 +149,47 @@ fn gossip_carries_a_publishers_parcel_only_if_it_is_in_time_for_a_draft() {
         copies.get()
     });
     assert!(copies[0] == 0 && copies[1] >= SIZE - 2, "{copies:?}");
+}
+
+/// Hubs send some seats ahead with the drafted set and some with none, while others lock in the first attempt.
+#[test]
+fn seats_that_hubs_send_ahead_at_random_keep_one_world_through_a_power_cut() {
+    for (seed, cut_share) in [(1, 0.3), (2, 1.0)] {
+        let (mut village, _, others) = town();
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut dice, went_ahead) = (rng.fork(), Rc::new(Cell::new(false)));
+        let ahead = went_ahead.clone();
+        village.forger = Some(Box::new(move |_, _, frame| {
+            let part = match frame {
+                Frame::Message(Message::Draft(it)) if dice.bool() => match dice.bool() {
+                    true => DraftPart::empty(it.round),
+                    false => it.clone(),
+                },
+                Frame::Message(Message::Certificate(it)) if dice.f64() < 0.25 => {
+                    DraftPart::empty(it.statement.last_round())
+                }
+                Frame::Message(Message::Vote { vote, .. }) if vote.statement.attempt == 1 => {
+                    return ahead.set(true);
+                }
+                _ => return,
+            };
+            *frame = Frame::Message(Message::Redraft(part, true));
+        }));
+        village.houses.iter_mut().for_each(|it| it.expired = Some(Vec::new()));
+        for turn in 0..25 {
+            _ = village.publish(others[rng.usize(..others.len())], vec![turn]);
+            village.run(0.12);
+        }
+        assert!(went_ahead.get() && !village.houses[others[0]].events.is_empty());
+        let cut = Vec::from_iter((0..SIZE).filter(|_| rng.f64() < cut_share));
+        cut.iter().for_each(|&index| village.cut_power(index));
+        cut.iter().for_each(|&index| village.start(index, 0));
+        village.run(4.0);
+        village.forger = None;
+        village.settle();
+        village.run(3.0);
+        assert!(village.accepts(others[1], "another"));
+        village.run(2.0);
+        village.assert_one_world(0..SIZE);
+    }
 }
