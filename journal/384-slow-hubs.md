@@ -17,4 +17,4 @@ Having publishers give the hubs up at the first missed ping left 10, and was not
 **Cost.** The world no longer waits for starved hubs, so those fall behind. While all hubs have resigned, the world runs as it does with dead ones, by gossip and with more upload.
 A hub that has resigned still counts as one until its council ends.
 
-**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest`, `hubs_with_a_fortieth_of_a_core_hang_only_the_calls_of_the_onset` and `known_issue_calls_hang_while_hubs_with_a_fortieth_of_a_core_resign`, in the lab's `starvation.rs`.
+**Tests.** `hubs_with_a_tenth_of_a_core_do_not_hold_up_the_rest` and `no_call_hangs_while_hubs_with_a_fortieth_of_a_core_resign`, in the lab's `starvation.rs`. Since hubs redraft a split round, the second has had no hung call on seeds 1 to 19. Several changes came together, so which one cured it is not known.

@@ -509,3 +509,4 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1801](1801-sums-and-small-regions.md) A wasted sum, and regions that wait for one parcel
 - [1802](1802-one-stride-for-all.md) One stride for all
 - [1803](1803-a-thousand-with-a-prompt-router.md) A thousand real peers, with a prompt router
+- [1804](1804-a-slow-uplinks-lead.md) A slow uplink's lead comes out of the deadline

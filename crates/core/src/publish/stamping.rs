@@ -321,8 +321,18 @@ impl Publishing {
         if seals_outlast_the_window(cx) {
             return expiry.max(cx.net.duration(timeouts::LONGEST_CALL_EXPIRY));
         }
-        // The wait for a round that is stamped ahead comes out of the same deadline.
-        expiry.saturating_sub(spread.gossip().ingress.lead()).max(expiry / 2)
+        // The wait for a round that is stamped ahead comes out of the same deadline. That allows for some of an
+        // uplink's lead, but a line that needs all of it also gets its rounds late.
+        let allowed = cx.net.round * MAX_LEAD_ROUNDS / 2;
+        let for_uplink = self.uplinks_lead(&cx.net, spread).saturating_sub(allowed);
+        expiry.saturating_sub(spread.gossip().ingress.lead() + for_uplink).max(expiry / 2)
+    }
+
+    /// How long the uplink needs for what waits. What it would still be sending after a round's end goes in a later one.
+    fn uplinks_lead(&self, net: &Net, spread: &Spread) -> Duration {
+        let wanted = self.admission.wanted(self.publisher.next_payload());
+        let bytes = self.publisher.queue_bytes().min(wanted) + ENVELOPE_BYTES;
+        spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS)
     }
 
     /// Signs what waits, if it is due and both the uplink and the neighbours can take it.
@@ -335,10 +345,7 @@ impl Publishing {
     ) {
         let cannot_wait = seals_outlast_the_window(cx);
         let net = &mut cx.net;
-        // What a slow uplink would still be sending after the round's end goes in a later one.
-        let next = self.publisher.next_payload();
-        let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
-        let sending = spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
+        let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
         let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
