@@ -31,6 +31,8 @@ use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket,
 const ENVELOPE_BYTES: usize = 140;
 /// A slow uplink stamps no further ahead than this, which is well inside the window.
 const MAX_LEAD_ROUNDS: u32 = 8;
+/// A call's expiry leaves time for this much of that, since such a line is also slow to bring the seal (journal 1843).
+const ALLOWED_LEAD_ROUNDS: u32 = 3;
 /// Nothing more is stamped while this peer's own parcels would take this long to leave.
 const MAX_BACKLOG_ROUNDS: u32 = 2;
 /// A publisher may have this much more in flight than a vote's waits explain. With none, one that is
@@ -338,6 +340,12 @@ impl Publishing {
         let next = self.publisher.next_payload();
         let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
         let sending = spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
+        // A call that has missed a round behind so slow a line has less time left for another try.
+        let overrun = sending.saturating_sub(net.round * ALLOWED_LEAD_ROUNDS);
+        if self.publisher.has_missed() && !overrun.is_zero() && !cannot_wait {
+            let expiry = net.duration(timeouts::CALL_EXPIRY).saturating_sub(overrun);
+            self.publisher.expire(net, expiry);
+        }
         let ingress = &spread.gossip().ingress;
         let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
