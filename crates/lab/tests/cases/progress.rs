@@ -73,16 +73,34 @@ fn five_seats_go_on_when_two_have_skipped_and_one_has_lost_its_log() {
 }
 
 #[test]
-#[should_panic(expected = "Stuck")]
-fn known_issue_twenty_friends_with_one_slow_relay_cannot_all_publish() {
+fn nor_does_a_slow_relay_stop_sixteen() {
     each_seed(0..6, |seed| {
-        assert_recover(vec![Scenario { peers: 20, ..file("slow-relay", seed) }]);
+        assert_recover(vec![Scenario { peers: 16, ..file("slow-relay", seed) }]);
     });
+}
+
+/// Each publishes five events in two seconds, which is more than the relay's line can hand to all the others.
+#[test]
+#[should_panic(expected = "Stuck")]
+fn known_issue_thirty_friends_with_one_slow_relay_cannot_all_publish() {
+    assert_recover(vec![Scenario { peers: 30, ..file("slow-relay", 0) }]);
 }
 
 #[test]
 fn a_seat_whose_line_cannot_carry_its_votes_comes_to_publish_steadily() {
     each_seed(1..12, |seed| assert_recover(vec![file("weak-seat", seed)]));
+}
+
+#[test]
+fn a_seat_on_the_slowest_line_publishes_among_42_with_short_rounds() {
+    let mut world = Scenario { peers: 42, seconds: 12.0, ..file("weak-seat", 1) };
+    let [fibre, weak] = &mut world.network.links[..] else { unreachable!() };
+    (fibre.share, weak.share, weak.up_mbit_s) = (0.976, 0.024, 1.0);
+    let run = simulate(&world, &Options { threads: 1, ..Options::default() }).unwrap();
+    // It takes the first seconds of the load to find out how slow its line is.
+    let scope = Scope { group: Some("weak".into()), from_s: Some(4.0), ..Scope::default() };
+    let figures = run.report(&scope).figures;
+    assert!(figures.accepted_share == 1.0 && figures.hung_calls == 0, "{figures:?}");
 }
 
 /// Each newcomer's contacts are behind NAT, and had no relay when it was given them.

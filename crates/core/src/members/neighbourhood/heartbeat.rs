@@ -64,7 +64,11 @@ impl Neighbourhood {
         let loss = quantile(alive.map(Link::loss), 0.5).unwrap_or_default();
         let saves =
             net.is_leaf || heartbeat_rounds(members, loss, longest.div_duration_f64(net.round)) > 1;
-        let slow_pause = net.round * SLOW_HEARTBEAT_ROUNDS - net.round / 2;
+        // With short rounds, heartbeats alone would fill a weak line, and its own parcels would miss their rounds.
+        let paced = net.uplink.time_to_send(UPLINK_PARTS * HEARTBEAT_BYTES * net.neighbours.len());
+        let (least, most) =
+            (net.round * SLOW_HEARTBEAT_ROUNDS, net.round * 2 * SLOW_HEARTBEAT_ROUNDS);
+        let slow_pause = paced.clamp(least, most) - net.round / 2;
         let is_crowded = net.is_crowded();
         for id in net.places() {
             let Some(link) = net.get(id).filter(|link| all || is_owed(link)) else { continue };
@@ -80,6 +84,7 @@ impl Neighbourhood {
             let has_role = link.source || link.listener || link.parent || link.child;
             let is_slow = link.is_relayed
                 || net.is_slow_relay
+                || paced > least
                 || (saves && !has_role && !link.heartbeat.flags.wants_feed);
             let is_early = |then| is_slow && !is_owed(link) && now.since(then) < slow_pause;
             if link
