@@ -104,7 +104,11 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1462](1462-a-search-under-the-new-rule-of-trust.md) | A search under the new rule of trust, and the rows that are still stuck | Yes |
 | [1660](1660-an-adviser-that-goes.md) | A contact that answers once, and then goes | Yes |
 | [1661](1661-two-stuck-rows-fewer.md) | Two stuck rows fewer, and why the rest stay | Yes |
-| [1662](1662-more-seeds-and-a-larger-wave.md) | More seeds under the rule of trust, and a login wave among 3,000 | Yes |
+| [1662](1662-more-seeds-and-a-larger-wave.md) | More seeds under the rule of trust, and a login wave among 3,000 | **In part.** 1860 cures the wave |
+| [1860](1860-a-crowd-at-the-same-two-dozen.md) | A crowd that was sent to the same two dozen servers | Yes |
+| [1861](1861-a-relay-that-hands-out-everything.md) | Twenty friends behind one slow relay | Yes |
+| [1862](1862-a-date-that-takes-two-words.md) | A leap of the world's date takes the owner and most seats | Yes |
+| [1863](1863-what-else-was-stuck.md) | A weak seat, hidden contacts and empty rounds past a recovery | Yes |
 | [1280](1280-versions-of-the-ledger.md) | Versions of the ledger, and updates that roll | Yes |
 | [1281](1281-hubs-a-few-at-a-time.md) | Hubs a few at a time, and why there is no beacon | Yes |
 | [1282](1282-settings-and-bans.md) | Settings that change, bans in any world, and accounts | Yes |
