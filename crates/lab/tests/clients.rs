@@ -69,8 +69,7 @@ fn known_issue_clients_events_overload_members_whose_machines_are_busy() {
 fn known_issue_clients_events_take_far_more_processor_time_than_members() {
     let [with, without] = ["clients.sample = 0", ""].map(|clients| {
         let scenario = Scenario::parse(&format!("peers = 150\nseconds = 3\n{clients}")).unwrap();
-        let history = simulate(&scenario, &Options::default()).unwrap().history;
-        judge(&history, &Scope::default()).counters["processor_us_under_load"] as f64
+        simulate(&scenario, &Options::default()).unwrap().totals.0["processor_us_under_load"] as f64
     });
     assert!(with < 1.25 * without, "they take {:.2} times the processor time", with / without);
 }

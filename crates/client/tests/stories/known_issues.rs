@@ -90,9 +90,8 @@ fn cost_of_a_hundredth(topics: u32) -> (usize, usize) {
 
 #[test]
 fn a_hundredth_of_the_events_in_a_few_topics_takes_under_100_kbit_s() {
-    for topics in 1..=4 {
+    for topics in 1..=5 {
         let (kbit_s, _) = cost_of_a_hundredth(topics);
-        println!("KBIT {topics} {kbit_s} {:?}", cost_of_a_hundredth(topics + 4));
         assert!(kbit_s <= 100, "{topics} topics take {kbit_s} kbit/s");
     }
 }
@@ -104,7 +103,7 @@ fn known_issue_a_hundredth_of_the_events_in_ten_topics_takes_over_100_kbit_s() {
     assert!(kbit_s <= 100, "ten topics take {kbit_s} kbit/s");
 }
 
-/// On a slow machine each head takes Chromium a fiftieth of a second.
+/// On a slow machine each head has cost Chromium 20 ms, so five are a tenth of a core.
 #[test]
 #[should_panic(expected = "heads a second")]
 fn known_issue_a_page_of_a_busy_topic_checks_too_many_heads_for_a_slow_machine() {
