@@ -13,3 +13,18 @@ A model that had written none of these changes read each, and asked whether the 
 | The owner's order is given again if the peer was not live | As strict on what the order does. It no longer demands that the peer be live at that moment. Any other error still fails |
 | A test of recoveries waits for a sealed snapshot before its crash | Stricter, since the recovery now always gives a sealed snapshot up |
 | The simulated disk keeps a checkpoint that is 64 rounds old | Fair. Checkpoints are at least 64 rounds apart, so the library's log keeps the same one. The model also keeps 20 blocks before it, which a real log need not. With none kept, `five_seats_go_on…` and the other eleven cases of `progress.rs` give the same results |
+
+## Changes to the vote and to trust
+
+| Change | How it was tried | Found |
+|---|---|---|
+| A seat leaves the first attempt on its hub's word | In 48 simulated worlds of 66 seats, drafts and certificates were turned at random into redrafts, true or empty. Then up to all seats lost power | One world, which went on, in each. `seats_that_hubs_send_ahead_at_random…` is the short form |
+| A publisher's late gossip is turned away | Read | The lab's flooder stamped only the round under way, so it no longer flooded a world with hubs. It now stamps ahead |
+| A restarted seat of a large council votes sooner | Read | It signs the same memory as before, so the bound stands |
+| A leap of the date takes the seats' clocks | Read | A draft had a host sign unasked to take the date back. A lone host whose clock was behind would have revived expired certificates. That is now left to the owner |
+| The daemon repairs itself if only empty rounds were given up | Read, and the ordeal's trials of recoveries | A folder of the last release did not say whether its game had had wake-ups, and now counts as if it had |
+| Clients' signatures are checked ahead of their round | Read | No result can differ. The simulator does not run this path |
+| The lab's modelled clients leave silent gateways and hubs | Read | **The model is kinder than before:** such a move takes it no handshake |
+
+The fuzzer ran 622 fresh seeds at `51de715b`: `--every-family --from 619000 --seeds 300 --max-peers 100`, `--old-disks --from 619000 --seeds 200`, and `--from 5619100 --seeds 250 --min-peers 6 --max-peers 48`.
+None broke a promise within the bound. Five were stuck for want of [contacts that answer](330-witnesses-that-wait-for-each-other.md), as they are without these changes, and six had slow calls.
