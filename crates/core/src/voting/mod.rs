@@ -196,6 +196,10 @@ impl Voting {
             let pushed_by = patience.map(|it| clock.end_of(round) + timing.farthest + it);
             open.pool.awaits_parent = round <= current + net.stride.rounds()
                 && pushed_by.is_some_and(|then| net.now < then);
+            if round <= current && ledger.term(round).council.has_ingress() {
+                open.is_flooded = spread.flood_guard().is_a_surprise(ledger);
+                open.pool.settle_early(open.is_flooded);
+            }
             open.pool.awaits_replay = relies_on_replay;
             open.awaits_draft = trusts_hubs
                 && !is_quiet
@@ -261,6 +265,7 @@ impl Voting {
         // A hub that has fallen silent has no queue, and will tell of no split.
         let may_queue =
             net.has_hubs && (net.is_sluggish() || !self.exchange.hubs.are_falling_silent());
+        let may_queue = may_queue || net.has_slow_relay();
         let has_room = net.backlog() < SPARE_BACKLOG
             && !(net.is_swamped() || net.is_sluggish() || net.cpu_lag.is_felt());
         let first = window.first_carried();
@@ -503,7 +508,8 @@ impl Voting {
                 }
                 open.on_certificate(cx.net.now, certificate);
                 let council = &ledger.term(round).council;
-                open.is_from_hub = council.is_large() && council.is_hub(from);
+                open.is_from_hub =
+                    (council.is_large() || cx.net.has_slow_relay()) && council.is_hub(from);
                 news = Some(round);
             }
         }

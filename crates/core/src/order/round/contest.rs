@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::OpenRound;
+use super::{Drafted, OpenRound};
 use crate::chain::ledger::Ledger;
 use crate::chain::parcel::{Parcel, ParcelSet};
 use crate::council::seat::Seat;
@@ -31,21 +31,34 @@ impl OpenRound {
             && !net.sees_an_outage()
     }
 
-    /// The set that its hub has redrafted, if that is here and fair, and no other is certified or about to be.
-    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
-        let is_of_use =
-            |_: &Digest| self.is_fresh(net) && !self.is_stranded && self.certified().is_none();
-        let digest = self.redraft.digest().filter(is_of_use)?;
+    /// Whether each parcel of a draft is here, or has been offered.
+    fn is_coming(&self, draft: &Drafted) -> bool {
         let is_heard_of = |&name| {
             self.pool.versions(name).next().is_some() || !self.pool.holders(name).is_empty()
         };
-        if self
-            .first_certificate()
-            .is_some_and(|(it, _)| Some(it.digest_in(self.round)) == self.draft.digest())
-            && self.draft.names().iter().all(is_heard_of)
-        {
-            return None;
-        }
+        draft.names().iter().all(is_heard_of)
+    }
+
+    /// What its hub has redrafted, unless another set is certified or about to be.
+    fn useful_redraft(&self, net: &Net) -> Option<Digest> {
+        let digest = self.redraft.digest().filter(|_| self.is_fresh(net))?;
+        let certified = self.first_certificate().map(|(it, _)| it.digest_in(self.round));
+        let may_lock =
+            certified.is_some() && certified == self.draft.digest() && self.is_coming(&self.draft);
+        (self.certified().is_none() && !may_lock).then_some(digest)
+    }
+
+    /// Whether the last parcels of that set are on their way. A vote for a suggestion would divide the seats.
+    pub(super) fn awaits_redraft(&self, net: &Net) -> bool {
+        let is_lacking = |&name| self.pool.versions(name).next().is_none();
+        self.useful_redraft(net).is_some()
+            && self.redraft.names().iter().any(is_lacking)
+            && self.is_coming(&self.redraft)
+    }
+
+    /// That set, if it is here and fair.
+    fn redrafted(&mut self, net: &Net) -> Option<Arc<ParcelSet>> {
+        let digest = self.useful_redraft(net)?;
         if self.repair.get(digest).is_none() {
             self.repair.keep(Arc::new(self.redraft.gather(&self.pool)?));
         }
@@ -77,7 +90,7 @@ impl OpenRound {
     pub(super) fn excused_share(&self, net: &Net, unsettled: bool) -> f64 {
         match self.ended.map(|ended| net.now.since(ended)) {
             Some(age) if age > 2 * net.time_to_seal() => 1.0,
-            _ if self.is_stranded => 1.0,
+            _ if self.is_stranded || self.is_flooded => 1.0,
             _ if unsettled => 1.0 / 3.0,
             _ => 0.0,
         }
@@ -130,7 +143,9 @@ impl OpenRound {
             return Vec::new();
         }
         let redrafted = self.redrafted(net).filter(|_| attempt == 1);
-        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, excused);
+        // Every seat has to fetch what it lacks of the set, through lines that are full.
+        let room = if self.is_flooded { ledger.limits.capacity_per_round / 2 } else { u64::MAX };
+        let pooled = || self.suggestions.worth_suggesting(attempt, &self.pool, (excused, room));
         let listed = || Choice::Set(redrafted.unwrap_or_else(pooled));
         let choice = self.certified().unwrap_or_else(listed);
         let parcels = suggestion::sign(ledger, identity, (self.round, attempt, slot), &choice);
