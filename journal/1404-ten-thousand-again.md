@@ -11,3 +11,5 @@ murmuration-lab sim scenarios/skyreach.toml --peers 10000 --seconds 15 --seed 14
 ```
 
 [1660](1660-an-adviser-that-goes.md) has the likely cause, and its cure.
+
+With that cure, the same run passes at `5d59fc16`, with a p50 of 657 ms and a p99 of 749.
