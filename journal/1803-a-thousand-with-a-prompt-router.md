@@ -11,3 +11,9 @@ The machines were 60% busy. The median one lost 0.5 cores to other tenants, and 
 3. Two rounds of 949 were contested.
 
 **The second question** is whether a feeder's source in the next region cures the second of those, and what the hubs' redrafts do for the third. The simulator shows neither.
+
+The same seed ran again, traced, on other machines. They were 50% busy, and lost 0.7 cores at the median and 2.8 at worst. The p50 was 684 ms and the p99 892, with no miss and no hung call, and no round was contested under load.
+Late deliveries on healthy machines in groups of 30 or more fell from 2,676 to 383. Machines and build both differ, so only that last figure says much about the cure.
+The run still failed: its slowest delivery took 4,029 ms, its worst peer's p99 was 2,214, and one peer gave 50.6% of its line.
+
+**The last question** is what the untraced release build does in three minutes on two fresh seeds, and whether the new rule of the vote keeps every stream whole through a power cut and a partition.
