@@ -146,8 +146,10 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1082](1082-owners-for-the-peers-state.md) | Owners for the peer's state | Yes |
 | [1220](1220-datagrams-beside-quic.md) | Datagrams beside QUIC | Yes |
 | [1221](1221-where-a-peers-time-goes.md) | Where a peer's time goes | **In part.** 1641 overturns its verdict on link-time optimisation |
-| [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | Yes |
+| [1222](1222-remembered-keys.md) | Publishers' keys, remembered decompressed | **In part.** 1821 uses the AVX-512 backend |
 | [1641](1641-whole-program-optimisation.md) | Whole-program optimisation, measured within one swarm | Yes |
+| [1820](1820-our-own-curves.md) | Our own arithmetic for AVX-512, built and not used | Yes |
+| [1821](1821-many-small-cuts.md) | Small cuts to a peer's processor time, and what is left | Yes |
 | [1300](1300-the-game-layer.md) | The game layer | Yes |
 | [1301](1301-tentative-events.md) | Showing others' events before they are final | Yes |
 | [1340](1340-clients-and-gateways.md) | Clients and gateways | Yes |
