@@ -11,7 +11,7 @@ It found no round with two seals, no wrong set, and no round that could not be s
 | The lab's hostile network read a span as a vote for its last set in its first round, so it never steered the round with the events | Reading | It takes the last round |
 
 **What a split costs.** When seats join different rounds, no vote adds up. Their repeats go round by round, but leave together with their timeouts, so the empty rounds are contested too.
-This stays a known issue. [`spans-split-by-cheaters`](../scenarios/known/spans-split-by-cheaters.toml) has 80 peers at one event a second, of which a tenth publish at the last moment and withhold bodies.
+[1841](1841-bars-that-split-the-vote.md) has since cured this. [`spans-split-by-cheaters`](../scenarios/known/spans-split-by-cheaters.toml) has 80 peers at one event a second, of which a tenth publish at the last moment and withhold bodies.
 Each figure is one run of 25 s, and only the later build charges peers for their work.
 
 | Build | Seed | Contested rounds | Median, ms | p99, ms | Median with no cheaters, ms |

@@ -1,6 +1,6 @@
 # 1422. Restarted seats wait twice
 
-**Open.** When 70% of 70 seats lose power for a second, the world [stops for 3 to 7 s](1120-attacks-on-votes-of-several-rounds.md). All runs here are simulated.
+**Cured in [1840](1840-redrafts.md#restarted-seats),** by the change below. When 70% of 70 seats lose power for a second, the world [stops for 3 to 7 s](1120-attacks-on-votes-of-several-rounds.md). All runs here are simulated.
 
 **One cause.** A restarted seat votes before its fence once its head has stood still for 1.5 s. Its head first moves, by the proofs of rounds that were sealed just before the power went, and the wait starts again.
 On seed 3, a seat that was back at 7.0 s cast its first new prevote at 9.6 s. The open rounds are then contested, since the restarted seats lack their parcels.

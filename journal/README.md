@@ -37,6 +37,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1640](1640-checking-against-ones-own-vote.md) | Checking a certificate against one's own vote | Yes |
 | [1201](1201-fewer-sums.md) | Fewer sums, and unchecked ones | Yes |
 | [1202](1202-a-split-known-from-the-votes.md) | A split that is known from the votes | Yes |
+| [1840](1840-redrafts.md) | Hubs redraft a split round | Yes |
+| [1841](1841-bars-that-split-the-vote.md) | Bars that split the vote, and late gossip | Yes |
 | [1203](1203-the-fast-path.md) | Why there is no fast path | Yes |
 | [1204](1204-a-thousand-real-peers.md) | A thousand real peers, and a slow machine in a healthy world | Yes |
 | [1205](1205-strides-on-one-machine.md) | Strides on one full machine | Yes |
@@ -500,6 +502,8 @@ Where these disagree with an earlier entry, they hold. [199](199-features-that-w
 - [1601](1601-two-hundred-peers-and-a-lull.md) Two hundred real peers, and a lull
 - [1620](1620-rounds-that-mute-hubs-strand.md) Rounds that mute hubs strand
 - [1621](1621-honest-hubs-in-a-flood.md) A flood brought honest hubs into doubt
+- [1842](1842-a-flood-among-hubs.md) A flood among hubs
+- [1843](1843-peers-that-are-left-behind.md) Publishers that find out last
 - [1622](1622-starved-machines-in-the-simulator.md) The simulator's full machines do not fall behind
 - [1700](1700-real-tests-under-pauses.md) Real-time tests under pauses
 - [1900](1900-a-snapshot-on-its-way.md) A newcomer that started just past a snapshot on its way

@@ -38,7 +38,8 @@
 //!    If that may be a draft, first get the set, and sync it with the vote.
 //! 7. *Upon waiting too long, or its hub's word that the prevotes are split,* sign a timeout (`council/seat.rs`).
 //!    A certificate of timeouts opens the next attempt, for which seats drawn by lot suggest a set (`order/suggestion.rs`).
-//! 8. *Upon a suggestion,* prevote it. A locked seat prevotes another set only if that has a
+//! 8. *Upon a suggestion, or its hub's redraft,* prevote it. For a redraft a seat may leave attempt 0 at once
+//!    (`voting/splits.rs`). A locked seat prevotes another set only if that has a
 //!    certificate of prevotes from a later attempt than its lock (`chain/vote.rs`).
 //!
 //! **Every member delivers.** A certificate of precommits is the round's *proof*.

@@ -1,0 +1,30 @@
+# 1842. A flood among hubs
+
+With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters is the first seconds of their flood. **The target, a p99 of 1.5 s, is missed.** All runs are simulated, with all ways of cheating at 2,000 events a second, and each figure is from one run.
+
+**The scenario has changed.** Links now turn away a flood for the round under way, so where hubs draft the lab's flooders stamp six rounds ahead. With `flood_ahead_rounds = 0`, 200 peers had a p99 of 1,147 ms over 30 s, which flatters the defence.
+
+## Cures
+
+| Fault | Cure | Gain |
+|---|---|---|
+| Rounds that were stamped ahead were counted again after the throttle began. It halved at once, and busy honest publishers could earn no rate for 4 s | A throttle writes off what has come, and parcels that pass in spite of it do not count | 300 peers, seed 1: 84% of the calls were accepted over 5 s before, and 99.6% over 6 s after |
+| Suggestions had up to 470 parcels, which seats fetched through full lines, and each slighted some seat's | In a first throttle's 40 rounds a suggestion takes half of a round's capacity, lowest indices first, and may leave out any event | 60 of 80 peers stampede, seeds 1 and 2: the world stops for 843 and 659 ms, where it was 994 and 1,256. Up to 30% more events are stamped again |
+| Two lying hubs escaped doubt by starting floods again and again ([1621](1621-honest-hubs-in-a-flood.md)) | Only one throttle in 6,000 rounds excuses anything | Not measured. A unit test has the rule |
+
+**The price** of the last is that a second flood within ten minutes brings honest hubs into doubt again.
+
+## What failed
+
+- **No excuse for hubs at all,** now that drafted parcels pass the throttle. Drafts went on differing for over 3 s.
+- **Hubs push others' balls to only two links.** Among 1,000 peers a hub sent as much as before. Pushes were then 6 kB of its round, answers to links 104, sums 32, parcels for feeders 19 and reports 17.
+- **Seats wait for a redraft's last parcels.** It is kept, but showed no gain: the seats that voted otherwise had found the set unfair, or had given their hubs up.
+
+## What is left
+
+- **At 1,000 peers the onset overloads the hubs.** The median hub handles 550 datagrams and up to 40 ms of signatures in a round, and a tenth of the hubs have a queue of over 100 ms on the way in. Each step of the vote then takes 300 to 800 ms.
+  Without floods and spoilt sums the same seed's first 2.5 s have a p99 of 1,452 ms. Hubs could refuse their links' requests meanwhile, which was not tried.
+- **The attack begins with the first event,** so the busiest honest publishers have no usual rate, and are refused for a second or two.
+- **A flood just over the capacity is found late.** The throttle needs 300 KiB of excess, which took 2.5 s among 300 peers when only a few flooders' parcels were early. Rounds took up to 3 s meanwhile.
+
+**Test.** `known_issue_a_flood_slows_a_world_with_hubs_for_its_first_seconds`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).
