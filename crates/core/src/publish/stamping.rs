@@ -31,8 +31,6 @@ use crate::types::{LedgerVersion, Phase, Position, Post, Refused, Round, Ticket,
 const ENVELOPE_BYTES: usize = 140;
 /// A slow uplink stamps no further ahead than this, which is well inside the window.
 const MAX_LEAD_ROUNDS: u32 = 8;
-/// A call's expiry leaves time for this much of that, since such a line is also slow to bring the seal (journal 1843).
-const ALLOWED_LEAD_ROUNDS: u32 = 3;
 /// Nothing more is stamped while this peer's own parcels would take this long to leave.
 const MAX_BACKLOG_ROUNDS: u32 = 2;
 /// A publisher may have this much more in flight than a vote's waits explain. With none, one that is
@@ -323,8 +321,18 @@ impl Publishing {
         if seals_outlast_the_window(cx) {
             return expiry.max(cx.net.duration(timeouts::LONGEST_CALL_EXPIRY));
         }
-        // The wait for a round that is stamped ahead comes out of the same deadline.
-        expiry.saturating_sub(spread.gossip().ingress.lead()).max(expiry / 2)
+        // The wait for a round that is stamped ahead comes out of the same deadline. That allows for some of an
+        // uplink's lead, but a line that needs all of it also gets its rounds late.
+        let allowed = cx.net.round * MAX_LEAD_ROUNDS / 2;
+        let for_uplink = self.uplinks_lead(&cx.net, spread).saturating_sub(allowed);
+        expiry.saturating_sub(spread.gossip().ingress.lead() + for_uplink).max(expiry / 2)
+    }
+
+    /// How long the uplink needs for what waits. What it would still be sending after a round's end goes in a later one.
+    fn uplinks_lead(&self, net: &Net, spread: &Spread) -> Duration {
+        let wanted = self.admission.wanted(self.publisher.next_payload());
+        let bytes = self.publisher.queue_bytes().min(wanted) + ENVELOPE_BYTES;
+        spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS)
     }
 
     /// Signs what waits, if it is due and both the uplink and the neighbours can take it.
@@ -337,16 +345,7 @@ impl Publishing {
     ) {
         let cannot_wait = seals_outlast_the_window(cx);
         let net = &mut cx.net;
-        // What a slow uplink would still be sending after the round's end goes in a later one.
-        let next = self.publisher.next_payload();
-        let bytes = self.publisher.queue_bytes().min(self.admission.wanted(next)) + ENVELOPE_BYTES;
-        let sending = spread.gossip().time_to_publish(net, bytes).min(net.round * MAX_LEAD_ROUNDS);
-        // A call that has missed a round behind so slow a line has less time left for another try.
-        let overrun = sending.saturating_sub(net.round * ALLOWED_LEAD_ROUNDS);
-        if self.publisher.has_missed() && !overrun.is_zero() && !cannot_wait {
-            let expiry = net.duration(timeouts::CALL_EXPIRY).saturating_sub(overrun);
-            self.publisher.expire(net, expiry);
-        }
+        let (next, sending) = (self.publisher.next_payload(), self.uplinks_lead(net, spread));
         let ingress = &spread.gossip().ingress;
         let lead = sending + ingress.lead() + replica.clock().uncertainty(net.now);
         // Seats wait as long as most of their own links need, which is too short for a peer far from them all.
