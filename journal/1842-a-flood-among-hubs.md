@@ -1,8 +1,10 @@
 # 1842. A flood among hubs
 
-With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters is the first seconds of their flood. **The target, a p99 of 1.5 s, is missed.** All runs are simulated, with all ways of cheating at 2,000 events a second, and each figure is from one run.
+With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters is the first seconds of their flood. **The target, a p99 of 1.5 s, was met on the one seed that ran for 60 s at 1,000 peers, and is likely to be missed on others.** All runs are simulated, with all ways of cheating at 2,000 events a second, and each figure is from one run.
 
 **The scenario has changed.** Links now turn away a flood for the round under way, so where hubs draft the lab's flooders stamp six rounds ahead. With `flood_ahead_rounds = 0`, 200 peers had a p99 of 1,147 ms over 30 s, which flatters the defence.
+
+[That run](../docs/benchmarks.md#simulated-peers) had a mild onset, with a p99 of about 2 s for the calls of its first 1.5 s. On seed 11, before the second cure below, half of the calls of the first 8 s took over 1.45 s, and five hung. That seed was not run again.
 
 ## Cures
 
@@ -27,4 +29,9 @@ With [1841](1841-bars-that-split-the-vote.md)'s cures, the tail under cheaters i
 - **The attack begins with the first event,** so the busiest honest publishers have no usual rate, and are refused for a second or two.
 - **A flood just over the capacity is found late.** The throttle needs 300 KiB of excess, which took 2.5 s among 300 peers when only a few flooders' parcels were early. Rounds took up to 3 s meanwhile.
 
-**Test.** `known_issue_a_flood_slows_a_world_with_hubs_for_its_first_seconds`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).
+## Newcomers
+
+In the run of 60 s, three newcomers never joined. We did not trace those, but [80 peers with much churn](../scenarios/known/newcomer-among-cheaters.toml) show the same under `false_history` alone: one stays at "fetching the roster".
+It does so at `ad24e1c8` too, with all ways but the floods. It joins if the world lists three lasting contacts, so we take it that too many of its own contacts lie.
+
+**Tests.** `known_issue_a_flood_slows_a_world_with_hubs_for_its_first_seconds` and `known_issue_a_newcomer_may_never_join…`, in the lab's [`deadline.rs`](../crates/lab/tests/deadline.rs).
