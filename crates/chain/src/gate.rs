@@ -4,7 +4,7 @@
 //! not trusted. So the ledger keeps its own date. It moves on by a round's length each
 //! round, and jumps to any later date that the owner has signed. No cheater can move it. It lags
 //! the real date by any time that the world was stopped since the owner last signed something.
-//! A jump of over a day also needs [the seats' clocks](calendar), but not in version 0. So an honest peer publishes
+//! A jump of over a day also needs the seats' clocks (`gate/calendar.rs`), but not in version 0. So an honest peer publishes
 //! nothing that its own clock shows to be dated far ahead.
 //!
 //! A barred member must go on voting until it is off the roster, like any leaver: if many expired
