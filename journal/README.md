@@ -47,6 +47,8 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1482](1482-a-game-in-topics.md) | One copy of a game in each topic | Yes |
 | [1483](1483-clients-on-busy-machines.md) | Clients' events overload members on busy machines | Yes |
 | [1680](1680-a-dead-standby.md) | A client's standby may be dead too | Yes |
+| [1880](1880-what-a-page-spends.md) | A page spends its time on one pairing a round | Yes |
+| [1881](1881-why-clients-slow-the-members.md) | Why clients slow the members | Yes |
 
 ## Gossip, load and cheaters
 
