@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 
 use murmuration_core::client_event::{Key, LIFE_ROUNDS, Terms};
 use murmuration_core::topics::{Index, SignedHead, Topics};
-use murmuration_core::{Block, ClientEvent, Peer, Phase, Post, Refused, Round, Ticket, Time};
+use murmuration_core::{
+    Block, ClientEvent, Peer, PeerId, Phase, Post, Refused, Round, Ticket, Time,
+};
 
 use crate::link::{Link, Network, Site};
 use crate::schedule::{Audience, Call, Micros, PeerIx, Schedule};
@@ -82,6 +84,8 @@ pub struct Guests {
 pub enum News {
     Block(Arc<Block>),
     Head(Arc<SignedHead>),
+    /// It has refused a client's event with this key.
+    NotCarried((PeerId, Key), Refused),
     Stopped,
 }
 

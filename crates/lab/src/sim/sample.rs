@@ -225,6 +225,16 @@ impl Sample {
             Due::News(gateway, News::Head(head)) => {
                 self.with_gateway(now, gateway, scene, |it, now| it.handle_signed_head(now, head))
             }
+            Due::News(gateway, News::NotCarried((client, key), why)) => {
+                let audience = &stage.clients.as_ref().expect("there is a sample").audience;
+                let is_its = |it: &Connection| {
+                    it.gateway == gateway && audience.sampled(it.player.0 as u32).id() == client
+                };
+                let id = self.connections.iter().rposition(is_its).expect("the event came by one");
+                self.with_gateway(now, gateway, scene, |it, _| {
+                    it.handle_not_carried(ConnectionId(id as u64), key, why)
+                });
+            }
             Due::News(gateway, News::Stopped) => {
                 self.gateways[gateway].1 = None;
                 self.connections.iter_mut().for_each(|it| it.is_dead |= it.gateway == gateway);
