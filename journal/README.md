@@ -49,6 +49,7 @@ costs are those of the sampled vote. [docs/benchmarks.md](../docs/benchmarks.md)
 | [1680](1680-a-dead-standby.md) | A client's standby may be dead too | Yes |
 | [1880](1880-what-a-page-spends.md) | A page spends its time on one pairing a round | Yes |
 | [1881](1881-why-clients-slow-the-members.md) | Why clients slow the members | Yes |
+| [1882](1882-two-gateways-that-carry-nothing.md) | Two gateways that carry nothing | Yes |
 
 ## Gossip, load and cheaters
 
