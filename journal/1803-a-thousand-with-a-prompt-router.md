@@ -17,3 +17,10 @@ Late deliveries on healthy machines in groups of 30 or more fell from 2,676 to 3
 The run still failed: its slowest delivery took 4,029 ms, its worst peer's p99 was 2,214, and one peer gave 50.6% of its line.
 
 **The last question** is what the untraced release build does in three minutes on two fresh seeds, and whether the new rule of the vote keeps every stream whole through a power cut and a partition.
+
+[The benchmarks](../docs/benchmarks.md#real-peers) have those three runs. Every stream was whole, and in the calm ones the world never stopped for over 0.7 s. But their p99 was 1,592 and 1,401 ms, with misses and hung calls, and one peer gave 75% of its line.
+The median machine lost 1.4 cores, which is twice as many as before, and the peers of the worst waited for a core half of the time. That is the likely cause.
+The runs were not traced, and the builds of [1402](1402-a-thousand-real-peers-again.md), which had 1,115 and 1,146 ms, were not run on those machines. So a regression is not ruled out.
+
+**A p99 of 900 ms with no miss held in one run of 90 s, and was missed in both of three minutes.** The roofline on such machines is about 800 ms, which is the p99 of their calmest half seconds.
+What a peer on a full machine lacks is a quick repair: it takes its downlink for swamped, and each request costs it several waits for a core. The simulator [shows little of this](1622-starved-machines-in-the-simulator.md), so it has no test.
