@@ -19,6 +19,19 @@ After the second row the busiest server was asked for 249 pieces in the whole ru
 
 The refused calls were nearly all at newcomers, which the checker takes for healthy after 10 s.
 
+## Fresh seeds
+
+Every run meets all of its scenario's conditions, as 18601 above does. A run of seed 18613 was stopped halfway, to free its cores.
+
+| Scenario | Peers | Commit | Seeds | p99 of joins (ms) | Players' `live_p99` (ms) |
+|---|---|---|---|---|---|
+| `doors-open` | 3,000 | `394dcc8a` | 18611, 18612 | 4,193, 4,102 | 849, 834 |
+| `doors-open` | 300 | `b25539f0` | 18621 to 18623 | 3,961, 3,796, 4,205 | 770, 773, 761 |
+| `old-contacts` | 200 | `b25539f0` | 18621 to 18623 | | |
+
+At `b25539f0` the fuzzer found no wrong answer within the bound in 569 seeds: 300 with `--old-disks --stale-contacts 2 --from 1860000`, and 269 with `--every-family --from 860000 --max-peers 20`.
+Of the first, 26 gave one beyond the bound, and two were stuck and were not traced. The 20,547 seeds of 1662 were not run again.
+
 ## What was not built
 
 | Option | Why not |
