@@ -25,6 +25,9 @@ A model that had written none of these changes read each, and asked whether the 
 | The daemon repairs itself if only empty rounds were given up | Read, and the ordeal's trials of recoveries | A folder of the last release did not say whether its game had had wake-ups, and now counts as if it had |
 | Clients' signatures are checked ahead of their round | Read | No result can differ. The simulator does not run this path |
 | The lab's modelled clients leave silent gateways and hubs | Read | **The model is kinder than before:** such a move takes it no handshake |
+| `known_issue_a_join_is_slow…` admits refusals too | Read | **It is laxer.** One of its seeds now refuses 2.3% of first tries, and what changed that was not traced. It now has a floor of 97% |
+| No call may hang while starved hubs resign | Read | Stricter on its one seed. The search of 18 more for a hung call is gone |
 
 The fuzzer ran 622 fresh seeds at `51de715b`: `--every-family --from 619000 --seeds 300 --max-peers 100`, `--old-disks --from 619000 --seeds 200`, and `--from 5619100 --seeds 250 --min-peers 6 --max-peers 48`.
 None broke a promise within the bound. Five were stuck for want of [contacts that answer](330-witnesses-that-wait-for-each-other.md), as they are without these changes, and six had slow calls.
+It also ran 60 worlds of 70 seats with a tenth cheating, a cut, power losses at half of the seats and some old disks. All recovered.
