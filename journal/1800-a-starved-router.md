@@ -28,3 +28,16 @@ The harness's router has four threads, each with the work of about five peers an
 
 With the router cured, some hubs stalled for 100 to 300 ms while the median peer was prompt, and 230 peers had a p99 of 2,330 ms. All peers appended their traces to one file, so probably a peer that lost its core held that file's lock.
 With a file for each, the same seed had a p99 of 876 and 941 ms, and drafts differed in 2 rounds of 202. The longest wait for a core, in 1.5 s of the scheduler's trace, was 41 ms.
+
+## The cure by itself
+
+These are untraced release builds, with 240 peers, real joins and 30 s of load, run in turn on seeds 18201 to 18203. The machine had 32 cores of another AMD EPYC, without AVX-512 IFMA, and ran nothing else.
+
+| Program | Router | p50 (ms) | p99 (ms) | Accepted (%) | Hung calls | Stolen |
+|---|---|---|---|---|---|---|
+| `ad24e1c8` | As before | 942; 855; 1,036 | 3,444; 3,446; 2,511 | 96.8; 96.7; 100 | 0 | 0.4; 0.5; 0.1 |
+| `ad24e1c8` | With priority | 1,376; 1,005; 1,029 | 3,732; 2,090; 1,928 | 99.9; 100; 100 | 129; 0; 0 | 4.2; 0.2; 0.6 |
+| `058a7aa4` | With priority | 892; 730; 1,042 | 3,736; 1,413; 2,220 | 98.0; 100; 100 | 49; 0; 0 | 1.2; 0.1; 1.9 |
+
+Only the second seed had under a core stolen in all three. There the harness took the p99 from 3.4 to 2.1 s, and the program from 2.1 to 1.4. Over all three seeds the program's gain cannot be told from the noise.
+**240 peers at a p99 of 1 s were not reached.** The runs of 230 above had no joins, and a faster processor.

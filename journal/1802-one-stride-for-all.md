@@ -12,4 +12,4 @@ The world also tried a stride of one again every 8 to 11 s. Each try made delive
 
 A peer still takes its own wish for the first ten rounds, so that a real overload is met no later than before. After a failed try the stride is kept for 300 rounds, and after more for 1,200, or a quarter of that for a stride of four. That wait ends when the load halves.
 
-The gain was not measured by itself, since [the router's cure](1800-a-starved-router.md) came at the same time and removed most strides at that size.
+The gain was not measured by itself, since [the router's cure](1800-a-starved-router.md) came at the same time.
