@@ -41,3 +41,5 @@ These are untraced release builds, with 240 peers, real joins and 30 s of load, 
 
 Only the second seed had under a core stolen in all three. There the harness took the p99 from 3.4 to 2.1 s, and the program from 2.1 to 1.4. Over all three seeds the program's gain cannot be told from the noise.
 **240 peers at a p99 of 1 s were not reached.** The runs of 230 above had no joins, and a faster processor.
+
+Two things in those runs were not traced. A peer's mean memory rose from about 23 MiB to 28. On the third seed one peer gave 73% of its line, where the earlier build's busiest gave 59%.
