@@ -245,7 +245,7 @@ impl<'a> Run<'a> {
                 let seed = (!values.is_empty()).then(|| blake3::hash(&id.1.to_le_bytes()).into());
                 Revealed { values, withheld: Default::default(), seed }
             });
-            self.replica.fire(self.host, revealed)?;
+            self.replica.fire_with(self.host, revealed)?;
         }
         Ok(())
     }

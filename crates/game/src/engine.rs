@@ -1,6 +1,6 @@
 //! Keeps a game in step with a peer. The game's own thread drives it, and it never blocks on the network.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -12,7 +12,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use murmuration::{
     Bookmark, Bytes, Cause, Delivery, Desync, Gap, GivenUp, Node, OwnerKey, Pending, Phase,
-    Position, Revealed, ShowdownError, Stopped, Subscription, Topic,
+    Position, Stopped, Subscription, Topic,
 };
 
 use crate::context::millis;
@@ -20,7 +20,7 @@ use crate::envelope::Body;
 use crate::host::{Call, Host};
 use crate::news::GOING_BACK;
 use crate::outbox::Outbox;
-use crate::player::Player;
+use crate::player::{Player, Secrets};
 use crate::record::TimerId;
 use crate::replica::{first_version, migration_failed};
 use crate::restore::{self, Found, Saver};
@@ -32,6 +32,9 @@ use crate::{GameError, MoveId, News, Wait};
 
 /// A game that is behind works for this long at a time: half a frame at 60 Hz.
 pub(crate) const SLICE: Duration = Duration::from_millis(8);
+
+/// How often a game looks at its peer's status, in world time.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 type Progress = Poll<Result<(), GameError>>;
 
@@ -51,6 +54,8 @@ pub(crate) struct Engine {
     fetching: Option<(Wait, String)>,
     /// There is one only while the game is ready.
     sender: Option<Sender>,
+    /// Whether the outbox is known to be of this world.
+    has_entered: bool,
     ended: Option<GameError>,
 }
 
@@ -64,10 +69,18 @@ struct Reading {
     /// The stream's last item, while the timers before it fire.
     held: Option<Delivery>,
     desynced: Pending<Result<Desync, Stopped>>,
-    showdowns: BTreeMap<(TimerId, Option<Topic>), Following>,
+    /// The peer's word on a desync counts only once the game's snapshot at this position has been stored.
+    disputed: Option<Position>,
+    /// The events before the snapshot, while the showdowns that it has no tallies of are counted again.
+    earlier: Option<Subscription>,
+    /// Whether some of those were lost.
+    lacks_tallies: bool,
+    /// The showdowns in which the peer reveals the player's bid by itself, even if the game is busy.
+    followed: BTreeSet<TimerId>,
+    review_at: Duration,
+    /// Sealed snapshots up to here need no review.
+    compared: Position,
 }
-
-type Following = Pending<Result<Revealed, ShowdownError>>;
 
 fn states_of(node: &Node) -> BoxStream<'static, (Phase, Cause)> {
     stream::unfold(node.states(), |mut it| async { Some((it.next().await?, it)) }).fuse().boxed()
@@ -77,10 +90,14 @@ impl Engine {
     /// A game with `topics` is played in one of them.
     pub fn new(node: Node, topic: Option<Topic>, topics: Vec<Topic>) -> Result<Self, GameError> {
         let signal = Arc::<Signal>::default();
-        let outbox = Outbox::open(&node.options().data_dir, node.id(), topic.as_ref())?;
+        let (folder, me) = (&node.options().data_dir, (node.id(), node.certificate()));
+        let mut outbox = Outbox::open(folder, node.id(), topic.as_ref())?;
+        outbox.enter(&node.world_name(), folder)?;
+        let mut secrets = Secrets { lasting: node.commitment_secret(), random: [0; 32] };
+        getrandom::fill(&mut secrets.random).expect("the operating system provides random bytes");
         Ok(Self {
             topics: OtherTopics::new(node.world(), topics, &topic),
-            player: Player::new((node.world(), topic), node.id(), node.account_proof(), outbox)?,
+            player: Player::new((node.world(), topic), me, secrets, outbox),
             source: Source::Restoring(restore::newest(node.clone()).boxed()),
             saver: Saver::default(),
             others: Guesses::default(),
@@ -88,6 +105,7 @@ impl Engine {
             goal: None,
             fetching: None,
             sender: None,
+            has_entered: false,
             ended: None,
             waker: signal.clone().into(),
             signal,
@@ -121,7 +139,9 @@ impl Engine {
     }
 
     pub fn show_tentative(&mut self, is_wanted: bool) {
-        self.others.want(is_wanted && self.player.replica.topic.is_none());
+        let replica = &mut self.player.replica;
+        self.others.want(is_wanted && replica.topic.is_none(), &mut replica.news);
+        self.player.prediction.expire();
         self.waker.wake_by_ref();
     }
 
@@ -157,15 +177,32 @@ impl Engine {
         self.ended.clone().map_or(Ok(()), Err)?;
         let id = push(&mut self.player)?;
         if let Some(sender) = &mut self.sender {
-            sender.poll(&mut Context::from_waker(&self.waker), &self.node, &mut self.player.outbox);
+            sender.poll(&mut Context::from_waker(&self.waker), &self.node, &mut self.player);
         }
         Ok(id)
     }
 
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
-        let showdown = self.player.terms_for(name, value, self.node.time())?;
-        drop(self.node.commit_reveal_in(showdown.events, &showdown.terms, Some(value)));
+        self.ended.clone().map_or(Ok(()), Err)?;
+        self.player.commit(name, value, self.node.time())?;
+        self.send_showdown_events();
         Ok(())
+    }
+
+    fn send_showdown_events(&mut self) {
+        let time = self.time();
+        let Source::Stream(reading) = &mut self.source else { return };
+        for event in self.player.take_showdown_events(time) {
+            self.node.publish_for_showdown(self.player.replica.topic.clone(), event);
+        }
+        let Player { replica, outbox, .. } = &self.player;
+        reading.followed.retain(|it| replica.record.bids.contains_key(it));
+        for (&id, bids) in &replica.record.bids {
+            if outbox.commitments.contains_key(&bids.tally.id) && reading.followed.insert(id) {
+                let events = (replica.topic.clone(), replica.start_of(id));
+                drop(self.node.commit_reveal_in(events, &bids.tally.terms, None));
+            }
+        }
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
@@ -177,6 +214,7 @@ impl Engine {
     /// The news of one slice of work. An error waits until the news before it has been taken.
     pub fn update(&mut self, host: &mut dyn Host) -> Result<Vec<News>, GameError> {
         let (mut all, deadline) = (Vec::new(), Instant::now() + SLICE);
+        self.player.acknowledge();
         loop {
             match self.step(host, deadline) {
                 Ok(Some(news)) => all.push(news),
@@ -199,7 +237,7 @@ impl Engine {
     ) -> Result<Option<News>, GameError> {
         let waker = self.waker.clone();
         loop {
-            if let Some(news) = self.player.replica.news.pop_front() {
+            if let Some(news) = self.player.take_news() {
                 return Ok(Some(news));
             }
             self.ended.clone().map_or(Ok(()), Err)?;
@@ -215,8 +253,8 @@ impl Engine {
                 Poll::Ready(Ok(())) => {}
                 Poll::Ready(Err(error)) => self.recover_from(error),
                 Poll::Pending => {
-                    self.player.outbox.note_settled();
-                    return Ok(self.player.replica.news.pop_front());
+                    self.player.outbox.write_notes();
+                    return Ok(self.player.take_news());
                 }
             }
         }
@@ -224,18 +262,49 @@ impl Engine {
 
     fn advance(&mut self, cx: &mut Context<'_>, host: &mut dyn Host) -> Progress {
         self.follow_peer(cx)?;
-        ready!(self.saver.poll(cx, &self.node));
+        ready!(self.saver.poll(cx, &self.node))?;
         match &mut self.source {
             Source::Restoring(restoring) => {
                 let found = ready!(restoring.poll_unpin(cx))?;
                 self.resume(host, found)?
             }
+            Source::Stream(it) if it.earlier.is_some() => ready!(self.read_earlier(cx))?,
             Source::Stream(_) => ready!(self.read(cx, host))?,
         }
         // The game may not call again for a while, and the world waits for its snapshot's hash.
-        _ = self.saver.poll(cx, &self.node);
-        self.player.settle();
+        _ = self.saver.poll(cx, &self.node)?;
+        if self.position() > Position(0) {
+            self.enter_world()?;
+            self.player.settle();
+        }
         Poll::Ready(Ok(()))
+    }
+
+    /// Call this once the peer knows its world's founding.
+    fn enter_world(&mut self) -> Result<(), GameError> {
+        if !std::mem::replace(&mut self.has_entered, true) {
+            self.player.prediction.expire();
+            self.player.outbox.enter(&self.node.world_name(), &self.node.options().data_dir)?;
+        }
+        Ok(())
+    }
+
+    /// Learns the ledger's version, and whether the game has passed a sealed snapshot that it did not take.
+    fn review(&mut self) {
+        let Source::Stream(reading) = &mut self.source else { return };
+        let status = self.node.status();
+        reading.review_at = reading.stream.time() + REVIEW_EVERY;
+        if status.phase == Phase::Live {
+            self.player.ledger_version = status.ledger_version;
+        }
+        if let Some(position) = status.sealed_snapshot.map(|it| it.position)
+            && position > reading.compared
+            && self.player.has_skipped(position)
+        {
+            // No state is empty. So the peer finds a desync, keeps it through a restart, and drops what followed.
+            self.saver.queue.push_back((position.into(), Bytes::new()));
+            (reading.compared, reading.disputed) = (position, Some(position));
+        }
     }
 
     /// Sends moves, and shows the others', while the peer is live and the game has caught up with it.
@@ -259,13 +328,21 @@ impl Engine {
             }
         }
         let has_caught_up = self.goal.is_some_and(|goal| goal <= self.position());
-        if has_caught_up && !self.is_ready() && matches!(self.source, Source::Stream(_)) {
-            self.player.become_ready(self.node.time())?;
-            self.sender = Some(Sender::new(self.player.replica.topic.clone(), self.topics.names()));
+        if has_caught_up && !self.is_ready() && self.is_reading_on() {
+            self.review();
+            if self.is_reading_on() {
+                self.enter_world()?;
+                self.player.settle();
+                self.player.become_ready();
+                let topic = self.player.replica.topic.clone();
+                self.sender = Some(Sender::new(topic, self.topics.names()));
+            }
         }
         if let Some(sender) = &mut self.sender {
-            sender.poll(cx, &self.node, &mut self.player.outbox);
+            self.player.check_account()?;
+            sender.poll(cx, &self.node, &mut self.player);
             self.others.poll(cx, &self.node, &mut self.player.replica);
+            self.send_showdown_events();
         }
         if self
             .others
@@ -276,17 +353,49 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether it has a whole state, which is in no doubt.
+    fn is_reading_on(&self) -> bool {
+        matches!(&self.source, Source::Stream(it) if it.earlier.is_none() && it.disputed.is_none())
+    }
+
+    /// Counts one of the events before the snapshot.
+    fn read_earlier(&mut self, cx: &mut Context<'_>) -> Progress {
+        let Source::Stream(reading) = &mut self.source else {
+            unreachable!("the caller has looked")
+        };
+        let (stream, end) =
+            (reading.earlier.as_mut().expect("and at this"), self.player.position());
+        let delivery = ready!(pin!(Subscription::next(stream)).poll(cx))?;
+        let replicas = self.topics.replicas().chain([&mut self.player.replica]);
+        match delivery {
+            Delivery::Event(event) => replicas.for_each(|it| it.count(&event, stream.time())),
+            Delivery::Gap(Gap::Lost { through, .. }) => {
+                replicas.for_each(|it| it.lose(through));
+                reading.lacks_tallies = true;
+            }
+            _ => {}
+        }
+        reading.earlier.take_if(|it| it.position() >= end);
+        Poll::Ready(Ok(()))
+    }
+
     /// Fires one timer, or else applies one item of the stream.
     fn read(&mut self, cx: &mut Context<'_>, host: &mut dyn Host) -> Progress {
         let Source::Stream(reading) = &mut self.source else {
             unreachable!("the caller has looked")
         };
         let replica = &mut self.player.replica;
-        for it in replica.take_opened().into_iter().chain(self.topics.opened.drain(..)) {
-            let name = (it.id, it.events.0.clone());
-            reading.showdowns.insert(name, self.node.commit_reveal_in(it.events, &it.terms, None));
-        }
-        if let Poll::Ready(desync) = reading.desynced.poll_unpin(cx) {
+        if reading.disputed.is_some_and(|it| it <= replica.passed) {
+            if self.saver.storing.is_some() {
+                return Poll::Pending;
+            } else if let Some(desync) = self.node.status().desync {
+                return self.fetch(Wait::Desync, desync.to_string(), desync.own.position);
+            }
+            (reading.disputed, reading.desynced) = (None, self.node.desynced());
+            return Poll::Ready(Ok(()));
+        } else if reading.disputed.is_none()
+            && let Poll::Ready(desync) = reading.desynced.poll_unpin(cx)
+        {
             let desync = desync?;
             return self.fetch(Wait::Desync, desync.to_string(), desync.own.position);
         }
@@ -299,23 +408,20 @@ impl Engine {
             };
         }
         let time_ms = millis(reading.stream.time());
-        let own = replica.due(time_ms).map(|it| (it, replica.topic.clone()));
-        if let Some(id) = own.or_else(|| self.topics.due(time_ms).map(|it| (it.0, Some(it.1)))) {
-            let revealed = match reading.showdowns.get_mut(&id) {
-                None => None,
-                Some(result) => match ready!(result.poll_unpin(cx)) {
-                    Ok(revealed) => Some(revealed),
-                    Err(ShowdownError::Lost(through)) => return self.cross_gap(through),
-                    Err(ShowdownError::Stopped(stopped)) => Err(stopped)?,
-                    Err(error) => Err(GameError::bad_request(error))?,
-                },
-            };
-            reading.showdowns.remove(&id);
-            if let Some(other) = id.1.filter(|it| Some(it) != replica.topic.as_ref()) {
-                return Poll::Ready(self.topics.fire(host, &other, revealed));
-            }
-            replica.fire(host, revealed)?;
+        let event = if let Some(Delivery::Event(it)) = &reading.held { Some(it) } else { None };
+        if reading.lacks_tallies
+            && self
+                .topics
+                .replicas()
+                .chain([&mut *replica])
+                .any(|it| it.needs_snapshot(time_ms, event))
+        {
+            return self.cross_gap(self.position() + 1);
+        } else if replica.due(time_ms).is_some() {
+            replica.fire(host)?;
             self.player.prediction.expire();
+        } else if let Some((_, topic)) = self.topics.due(time_ms) {
+            self.topics.fire(host, &topic)?;
         } else {
             let delivery = reading.held.take().expect("it was just read");
             let mut snapshot = self.player.apply(host, time_ms, &delivery)?;
@@ -325,7 +431,13 @@ impl Engine {
             if let Delivery::Event(event) = delivery {
                 self.others.confirm(event.id, &mut self.player.replica.news);
             }
-            self.saver.queue.extend(snapshot.map(|it| (reading.stream.bookmark(), it)));
+            if let Some(bytes) = snapshot {
+                self.player.note_snapshot();
+                self.saver.queue.push_back((reading.stream.bookmark(), bytes));
+            }
+            if self.sender.is_some() && reading.stream.time() >= reading.review_at {
+                self.review();
+            }
         }
         Poll::Ready(Ok(()))
     }
@@ -334,6 +446,11 @@ impl Engine {
         self.fetching = None;
         let (replica, topics) = (&mut self.player.replica, &mut self.topics);
         let (place, loaded) = match found {
+            // It stands for a desync, which the peer had no time to note.
+            Found::Snapshot(it) if it.bytes.is_empty() => {
+                _ = self.cross_gap(it.position + 1);
+                return Ok(());
+            }
             Found::Snapshot(it) => {
                 let loaded = replica.restore(host, &it.bytes).and_then(|()| {
                     replica.topic.iter().try_for_each(|_| topics.restore(host, &it.bytes))
@@ -362,7 +479,25 @@ impl Engine {
         let (mut stream, desynced) = (self.node.subscribe(place), self.node.desynced());
         // Wake-ups would come before a lost gap, and so fire every timer of the time that it skips.
         stream.follow_clock();
-        let reading = Reading { stream, held: None, desynced, showdowns: BTreeMap::new() };
+        let replicas = self.topics.replicas().chain([&mut self.player.replica]);
+        let (uncounted, status) =
+            (replicas.filter_map(|it| it.uncounted()).min(), self.node.status());
+        let reading = Reading {
+            stream,
+            held: None,
+            desynced,
+            // The split is from an earlier session, and the game may have been mended since.
+            disputed: status.desync.filter(|it| !it.is_settled).map(|it| it.own.position),
+            earlier: uncounted.map(|it| self.node.read_again(it)),
+            lacks_tallies: false,
+            followed: BTreeSet::new(),
+            review_at: Duration::ZERO,
+            // A seat's game is given no snapshot that was sealed on other members' word alone, since it overrules them.
+            compared: match status.sealed_snapshot {
+                Some(sealed) if place.position == Position(0) => sealed.position,
+                _ => place.position,
+            },
+        };
         self.source = Source::Stream(Box::new(reading));
         self.goal = self.goal.map(|_| self.node.place().position);
         self.player.prediction.expire();
@@ -416,9 +551,10 @@ impl Engine {
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        if self.player.replica.news.is_empty() {
-            self.player.outbox.note_settled();
+        if !std::thread::panicking() {
+            self.player.acknowledge();
         }
+        self.player.outbox.write_notes();
         self.waker.wake_by_ref();
     }
 }

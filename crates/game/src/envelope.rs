@@ -1,15 +1,19 @@
 //! A move as an event's payload. `docs/wire.md` has the format.
 
 use bytes::Bytes;
-use murmuration_chain::types::{AccountProof, Identity, MAX_PAYLOAD_BYTES, Signature, World};
+use murmuration_chain::types::{
+    AccountProof, Certificate, Identity, MAX_PAYLOAD_BYTES, Signature, World,
+};
 use murmuration_client::showdown::SHOWDOWN_PREFIX;
 use serde::{Deserialize, Serialize};
 
 /// The first byte occurs in no UTF-8 text, and the second is the format.
 const PREFIX: &[u8] = b"\xfe\x01";
+/// An envelope or a commitment that ends in this moves its game to the second edition.
+const EDITION_MARK: &[u8] = b"\xffedition 2";
 pub(crate) const MAX_MOVE_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
 
-/// What an outbox holds.
+/// What an envelope holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Move(Bytes),
@@ -17,6 +21,8 @@ pub(crate) enum Body {
     Activation(u32, Signature),
     /// The account that the player's certificate names, for its later moves.
     Account(Box<AccountProof>),
+    /// The same for the second edition, in which a later certificate overrules an earlier one.
+    Certificate(Box<(Certificate, Option<AccountProof>)>),
 }
 
 /// A move's place among its player's moves.
@@ -48,7 +54,7 @@ impl Body {
     pub fn json(&self) -> Bytes {
         match self {
             Self::Move(json) => json.clone(),
-            Self::Activation(..) | Self::Account(_) => Bytes::from_static(b"null"),
+            _ => Bytes::from_static(b"null"),
         }
     }
 }
@@ -61,6 +67,15 @@ pub(crate) fn wrap(Turn { number, follows, unsettled }: Turn, body: &Body) -> By
     let back = if follows == 0 { 0 } else { number - follows };
     let fields = (number, back, number - unsettled, body);
     postcard::to_extend(&fields, PREFIX.to_vec()).expect("plain data always encodes").into()
+}
+
+pub(crate) fn mark(payload: &[u8]) -> Bytes {
+    [payload, EDITION_MARK].concat().into()
+}
+
+pub(crate) fn is_marked(payload: &[u8]) -> bool {
+    payload.ends_with(EDITION_MARK)
+        && (payload.starts_with(PREFIX) || payload.starts_with(SHOWDOWN_PREFIX))
 }
 
 /// What any payload means, unless it is a showdown's. One with no envelope is a move as it stands, so that

@@ -1,7 +1,7 @@
 //! Why a game cannot go on, or a call did nothing.
 
 #[cfg(feature = "member")]
-use murmuration::{Coded, ErrorCode, StartError, Stopped};
+use murmuration::{Coded, ErrorCode, SnapshotError, StartError, Stopped};
 use murmuration_chain::types::Position;
 use murmuration_client::Ended;
 
@@ -52,6 +52,10 @@ pub enum GameError {
     /// The outbox could not be read or written.
     #[error("cannot use the outbox: {0}")]
     Disk(String),
+    /// A snapshot could not be stored. The next session goes on from the one before it.
+    #[error(transparent)]
+    #[cfg(feature = "member")]
+    Snapshot(std::sync::Arc<SnapshotError>),
     /// The peer could not be repaired and started again after the owner's recovery.
     #[error(transparent)]
     #[cfg(feature = "member")]
@@ -86,6 +90,7 @@ impl Coded for GameError {
             Self::OutboxFull => ErrorCode::Busy,
             Self::InUse => ErrorCode::DirectoryInUse,
             Self::Disk(_) => ErrorCode::Disk,
+            Self::Snapshot(error) => error.code(),
             Self::Restart(error) => error.code(),
             Self::Nondeterministic { .. } => ErrorCode::Desync,
         }

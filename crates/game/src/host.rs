@@ -46,6 +46,11 @@ pub(crate) trait Host {
 
     fn save(&mut self) -> Result<Vec<u8>, GameError>;
 
+    /// Saves the state, which is of this version, at a position where every game does.
+    fn snapshot(&mut self, _version: u32) -> Result<Vec<u8>, GameError> {
+        self.save()
+    }
+
     /// Runs a rule on the final state. After a refusal, the state is as it was.
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError>;
 

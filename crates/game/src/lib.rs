@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `envelope`, `record`, `replica` | What every peer computes alike from the stream |
+//! | `envelope`, `turns`, `bids`, `record`, `replica` | What every peer computes alike from the stream |
 //! | `outbox`, `sender` | The player's moves, on the disk and on their way |
 //! | `player` | One player's side of a game, on a member or on a client |
 //! | `engine`, `restore` | Keeping that in step with a member |
@@ -20,6 +20,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bids;
 mod check;
 mod client;
 mod context;
@@ -49,6 +50,7 @@ mod signal;
 mod tentative;
 #[cfg(feature = "member")]
 mod topics;
+mod turns;
 
 pub use check::{Checked, Script, check_determinism, player};
 pub use context::{Context, Illegal};

@@ -55,6 +55,13 @@ impl<G: Versions> Host for Native<G> {
             .map_err(|error| GameError::Broken(format!("cannot save its state: {error}")))
     }
 
+    /// It goes on from the saved bytes, as a game that starts here will. Serde lets a type leave things out.
+    fn snapshot(&mut self, version: u32) -> Result<Vec<u8>, GameError> {
+        let saved = self.save()?;
+        self.load(version, Some(&saved))?;
+        Ok(saved)
+    }
+
     fn run(&mut self, at: &mut Occasion, call: &Call) -> Result<Option<Refusal>, GameError> {
         let refusal = attempt(&mut self.state, at, call).err();
         let has_panicked = matches!(refusal, Some(Refusal::Failed(_)));

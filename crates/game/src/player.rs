@@ -1,22 +1,27 @@
 //! One player's side of a game: what is the same on a member and on a client.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{AccountProof, PeerId, Position, Post, Topic, World};
+use murmuration_chain::gate::Gate;
+use murmuration_chain::types::codec::prefix;
+use murmuration_chain::types::{Certificate, LedgerVersion, PeerId, Position, Post, Topic, World};
 use murmuration_client::Delivery;
 
 use crate::context::millis;
-use crate::envelope::{Body, MAX_MOVE_BYTES};
+use crate::envelope::{Body, MAX_MOVE_BYTES, Turn, mark, wrap};
 use crate::host::Host;
 use crate::outbox::{MAX_WAITING, Outbox};
 use crate::prediction::{Prediction, Shown};
-use crate::replica::{Opened, Replica};
+use crate::replica::Replica;
+use crate::turns::Turns;
 use crate::{GameError, MoveId, News};
 
-/// A run numbers its moves from the world's time in milliseconds, times this. No run makes moves faster, so
-/// it starts past all earlier ones even if their outbox is lost.
-const NUMBERS_PER_MS: u64 = 1 << 10;
+/// How many of its snapshots' positions a game remembers. The world seals one within seconds.
+const POSITIONS_KEPT: usize = 4096;
+/// Stands for the number of an event that is not a move.
+pub(crate) const UNNUMBERED: u64 = u64::MAX;
 
 pub(crate) struct Player {
     pub id: PeerId,
@@ -24,25 +29,59 @@ pub(crate) struct Player {
     pub replica: Replica,
     pub outbox: Outbox,
     pub prediction: Prediction,
+    /// The world's, as far as its peer knows for sure.
+    pub ledger_version: LedgerVersion,
+    /// The outcomes that the game has been given and has not come back from. With none, it says itself what it has heard.
+    pub handed_out: Option<Vec<MoveId>>,
+    certificate: Option<Certificate>,
+    secrets: Secrets,
+    sent: Sent,
+    /// Where the state was loaded, and each snapshot's position since.
+    snapshots: VecDeque<Position>,
+}
+
+/// What a player's commitments are made from.
+pub(crate) struct Secrets {
+    /// Their keys follow from this, so it is the same in every session.
+    pub lasting: [u8; 32],
+    /// Their nonces follow from this.
+    pub random: [u8; 32],
+}
+
+/// What is accepted or on its way.
+#[derive(Default)]
+struct Sent {
+    /// Each move before this number.
+    moves_before: u64,
+    account: bool,
+    showdown_events: BTreeSet<Bytes>,
 }
 
 impl Player {
     pub fn new(
         (world, topic): (&World, Option<Topic>),
-        id: PeerId,
-        proof: Option<AccountProof>,
-        mut outbox: Outbox,
-    ) -> Result<Self, GameError> {
-        let name = proof.as_ref().and_then(|it| it.account_of(world, id));
-        let account = name.map_or_else(|| id.to_string(), Into::into);
-        proof.map(|it| outbox.push(Body::Account(it.into()))).transpose()?;
-        Ok(Self {
+        (id, certificate): (PeerId, Option<Certificate>),
+        secrets: Secrets,
+        outbox: Outbox,
+    ) -> Self {
+        let mut certificate = certificate.filter(|it| Gate::new(world).check(id, it).is_ok());
+        if let Some(it) = &mut certificate {
+            it.account.take_if(|proof| proof.account_of(world, id).is_none());
+        }
+        let name = certificate.as_ref().and_then(|it| it.account.as_ref()?.account_of(world, id));
+        Self {
             id,
-            account,
+            account: name.map_or_else(|| id.to_string(), Into::into),
             replica: Replica { topic, ..Replica::new(world.clone()) },
             outbox,
             prediction: Prediction::default(),
-        })
+            ledger_version: LedgerVersion::V0,
+            handed_out: Some(Vec::new()),
+            certificate,
+            secrets,
+            sent: Sent::default(),
+            snapshots: VecDeque::new(),
+        }
     }
 
     pub fn position(&self) -> Position {
@@ -67,8 +106,13 @@ impl Player {
         self.outbox.push(Body::Move(json))
     }
 
-    /// The open showdown of this name, if the player may commit to this value at this time.
-    pub fn terms_for(&self, name: &str, value: &[u8], time: Duration) -> Result<Opened, GameError> {
+    /// Puts a commitment in the outbox, unless the player has made one. Returns the showdown's ID if so.
+    pub fn commit(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        time: Duration,
+    ) -> Result<Option<[u8; 32]>, GameError> {
         let (id, showdown) = self.replica.record.open_showdown(name, time)?;
         showdown.check(Some(value)).map_err(GameError::bad_request)?;
         if !showdown.players.is_empty() && !showdown.players.contains(&self.id) {
@@ -76,7 +120,83 @@ impl Player {
                 "this player is not in the showdown {name:?}"
             )));
         }
-        Ok(self.replica.showdown(id).expect("it was just found"))
+        let tally = &self.replica.record.bids[&id].tally;
+        if self.outbox.commitments.contains_key(&tally.id) {
+            return Ok(None);
+        }
+        let Secrets { lasting, random } = &mut self.secrets;
+        *random = blake3::hash(random).into();
+        let event = tally.commitment(self.id, lasting, prefix(random), value);
+        self.outbox.commit(tally.id, (event, millis(showdown.commit_by)), millis(time))?;
+        Ok(Some(tally.id))
+    }
+
+    /// Whether no game of the first edition alone can be reading.
+    fn may_use_second_edition(&self) -> bool {
+        self.ledger_version > LedgerVersion::V1 || self.replica.record.is_second_edition
+    }
+
+    fn marked(&self, payload: Bytes) -> Bytes {
+        let is_due = self.may_use_second_edition() && !self.replica.record.is_second_edition;
+        if is_due { mark(&payload) } else { payload }
+    }
+
+    /// What the world must be shown before the player's moves count for its account.
+    fn unshown_account(&self) -> Option<Body> {
+        let (certificate, record) = (self.certificate.as_ref()?, &self.replica.record);
+        if record.accounts.get(&self.id) == certificate.account.map(|_| &self.account) {
+            None
+        } else if self.may_use_second_edition() {
+            Some(Body::Certificate((*certificate, certificate.account).into()))
+        } else {
+            certificate.account.map(|it| Body::Account(it.into()))
+        }
+    }
+
+    /// Fails if the world would never count the player's moves for its account.
+    pub fn check_account(&self) -> Result<(), GameError> {
+        let issued = self.certificate.as_ref().map(|it| &it.validity.issued);
+        if issued <= self.replica.record.certified.get(&self.id) && self.unshown_account().is_some()
+        {
+            return Err(GameError::bad_request(
+                "this key has played with a later certificate, for another account; use that one",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The events to publish for the player's account or else its moves, with their numbers.
+    pub fn take_envelopes(&mut self) -> Vec<(u64, Bytes)> {
+        if let Some(body) = self.unshown_account() {
+            let is_due = !std::mem::replace(&mut self.sent.account, true);
+            return Vec::from_iter(
+                is_due.then(|| (UNNUMBERED, self.marked(wrap(Turn::ANY, &body)))),
+            );
+        }
+        let envelopes = self.outbox.envelopes_from(self.sent.moves_before);
+        if let Some((last, _)) = envelopes.last() {
+            self.sent.moves_before = last.saturating_add(1);
+        }
+        envelopes.into_iter().map(|(number, payload)| (number, self.marked(payload))).collect()
+    }
+
+    /// The commitments and keys to publish. The stream must have been read up to `time`.
+    pub fn take_showdown_events(&mut self, time: Duration) -> Vec<Bytes> {
+        let due = BTreeSet::from_iter(self.replica.record.bids.values().filter_map(|bids| {
+            if time >= bids.tally.terms.commit_by {
+                return bids.tally.opening(self.id, &self.secrets.lasting);
+            }
+            let (event, _) = self.outbox.commitments.get(&bids.tally.id)?;
+            let is_due = bids.awaits(self.id, &self.account) && self.unshown_account().is_none();
+            is_due.then(|| self.marked(event.clone()))
+        }));
+        let sent = std::mem::replace(&mut self.sent.showdown_events, due);
+        self.sent.showdown_events.difference(&sent).cloned().collect()
+    }
+
+    /// The moves from this number on, and all other events, may not have been accepted.
+    pub fn send_again(&mut self, from: u64) {
+        self.sent = Sent { moves_before: self.sent.moves_before.min(from), ..Sent::default() };
     }
 
     /// Brings the host's second state up to date. It returns false if the final state will do.
@@ -106,9 +226,7 @@ impl Player {
             Delivery::Time(_) | Delivery::Gap(_) => replica.passed,
         };
         match delivery {
-            Delivery::Event(it) if replica.topic.is_none() || it.topic == replica.topic => {
-                replica.event(host, time_ms, it)?
-            }
+            Delivery::Event(it) if replica.takes(it) => replica.event(host, time_ms, it)?,
             Delivery::Presence(it) if replica.topic.is_none() => {
                 replica.presence(host, time_ms, *it)?
             }
@@ -120,23 +238,53 @@ impl Player {
 
     /// Reports the moves that have had their turn.
     pub fn settle(&mut self) {
-        if let Some(turns) = self.replica.record.players.get(&self.id) {
-            self.outbox.settle(turns, &mut self.replica.news);
+        let (none, Replica { record, news, .. }) = (Turns::default(), &mut self.replica);
+        let before = self.outbox.moves.len();
+        self.outbox.settle(record.players.get(&self.id).unwrap_or(&none), news);
+        if self.outbox.moves.len() < before {
+            self.prediction.expire();
         }
+    }
+
+    /// The next news for the game.
+    pub fn take_news(&mut self) -> Option<News> {
+        let news = self.replica.news.pop_front()?;
+        if let (News::Settled { id, .. }, Some(handed_out)) = (&news, &mut self.handed_out) {
+            handed_out.push(*id);
+        }
+        Some(news)
+    }
+
+    /// The game has come back, so it has dealt with the news that it was given.
+    pub fn acknowledge(&mut self) {
+        let ids = self.handed_out.iter_mut().flat_map(|it| it.drain(..));
+        ids.for_each(|it| self.outbox.hear(it));
+    }
+
+    /// A snapshot was taken at the present position.
+    pub fn note_snapshot(&mut self) {
+        self.snapshots.truncate(POSITIONS_KEPT - 1);
+        self.snapshots.push_front(self.position());
+    }
+
+    /// Whether the game has passed this position and found no snapshot due. If the world has sealed one there, the
+    /// game has drifted, since the positions follow from the state.
+    pub fn has_skipped(&self, position: Position) -> bool {
+        self.snapshots.back().is_some_and(|oldest| (*oldest..=self.position()).contains(&position))
+            && !self.snapshots.contains(&position)
     }
 
     /// Checks that the snapshot which was just loaded is of the position that it was offered for.
     pub fn check_loaded(&mut self, position: Position) -> Result<(), GameError> {
         self.prediction.expire();
+        self.snapshots = [position].into();
         let other = || GameError::Broken("was given a snapshot of another position".into());
         (position == self.position()).then_some(()).ok_or_else(other)
     }
 
-    /// The game has caught up with the world, whose time this is.
-    pub fn become_ready(&mut self, time: Duration) -> Result<(), GameError> {
-        let last = self.replica.record.last_move(self.id);
-        self.outbox.number_from(last.max(millis(time) * NUMBERS_PER_MS))?;
+    /// The game has caught up with the world.
+    pub fn become_ready(&mut self) {
+        self.send_again(0);
         self.replica.news.push_back(News::Ready);
-        Ok(())
     }
 }

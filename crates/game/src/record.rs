@@ -3,20 +3,27 @@
 //! Each player's last move is here, and not in the peer's idempotency keys, which last for ten minutes. So a
 //! player who returns after any time can tell which of its moves had their turn, and a second copy of a
 //! move never counts.
+//!
+//! The layer's own rules have two *editions*. A game begins in the first, whose snapshots lack the runs of turns, the
+//! tallies and the certificates' dates. It moves to the second at the first event that is marked so, and a session
+//! marks one only once the ledger's version has shut out every peer that knows only the first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use murmuration_chain::types::{PeerId, Position};
+use murmuration_chain::types::{Date, PeerId, Position};
 use murmuration_client::showdown::Showdown;
 use serde::{Deserialize, Serialize};
 
+use crate::GameError;
+use crate::bids::Bids;
 use crate::context::{Terms, Wish};
-use crate::envelope::Turn;
-use crate::{GameError, Outcome};
+use crate::turns::Turns;
 
 const PREFIX: &[u8] = b"murmuration game 1\n";
+/// Stands in for a snapshot's version in the second edition, so that a game of the first says that it needs an update.
+const SECOND_EDITION: u32 = u32::MAX;
 /// A busy world takes its snapshots at multiples of this position.
 pub const SNAPSHOT_STEP: u64 = 500;
 /// A slow world takes one after this long, for each MiB of state. A guess: it bounds the wait of a peer
@@ -24,17 +31,16 @@ pub const SNAPSHOT_STEP: u64 = 500;
 const SNAPSHOT_MS_PER_MIB: u64 = 60_000;
 /// About what the log takes for an event besides its payload.
 const EVENT_BYTES: u64 = 64;
-/// The most moves that a player has on their way. It is two seconds of a whole world's traffic.
-pub(crate) const WINDOW: usize = 4096;
-/// Only a player's latest refusals keep their reasons, so that nobody can bloat the snapshots.
-const REASONS_KEPT: usize = 16;
 
 /// A timer's time in milliseconds, and then its place among all that were ever set.
 pub(crate) type TimerId = (u64, u64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Record {
+    #[serde(skip)]
     pub version: u32,
+    #[serde(skip)]
+    pub is_second_edition: bool,
     pub position: Position,
     /// The time of the last position or timer.
     pub time_ms: u64,
@@ -43,6 +49,12 @@ pub(crate) struct Record {
     pub players: BTreeMap<PeerId, Turns>,
     /// The keys whose accounts have names.
     pub accounts: BTreeMap<PeerId, String>,
+    /// When the last certificate that each key has shown was issued.
+    #[serde(skip)]
+    pub certified: BTreeMap<PeerId, Date>,
+    /// Those of each open showdown, by the timer that ends it.
+    #[serde(skip)]
+    pub bids: BTreeMap<TimerId, Bids>,
     #[serde(skip)]
     since_snapshot: SinceSnapshot,
 }
@@ -62,15 +74,6 @@ pub(crate) struct Timer {
     showdown: Option<(Terms, Position)>,
 }
 
-/// One player's moves.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Turns {
-    pub last: u64,
-    /// Each move from this one to the last was taken, unless it is among the `refused`.
-    known_from: u64,
-    refused: VecDeque<(u64, Option<String>)>,
-}
-
 impl Record {
     pub fn new(version: u32) -> Self {
         Self { version, ..Self::default() }
@@ -88,7 +91,7 @@ impl Record {
 
     /// The number of a player's last move, or zero.
     pub fn last_move(&self, player: PeerId) -> u64 {
-        self.players.get(&player).map_or(0, |it| it.last)
+        self.players.get(&player).map_or(0, Turns::last)
     }
 
     pub fn set_timer(&mut self, Wish { after_ms, showdown }: Wish, json: Bytes) -> TimerId {
@@ -136,16 +139,43 @@ impl Record {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, PREFIX.to_vec()).expect("plain data always encodes")
+        let bytes = if self.is_second_edition {
+            let runs = Vec::from_iter(self.players.values().map(|it| &it.runs));
+            let more = (self.version, runs, &self.certified, &self.bids);
+            postcard::to_extend(&(SECOND_EDITION, self, more), PREFIX.to_vec())
+        } else {
+            postcard::to_extend(&(self.version, self), PREFIX.to_vec())
+        };
+        bytes.expect("plain data always encodes")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let ((version, mut record), mut rest): ((u32, Self), _) =
+            postcard::take_from_bytes(bytes.strip_prefix(PREFIX)?).ok()?;
+        (record.version, record.is_second_edition) = (version, version == SECOND_EDITION);
+        if record.is_second_edition {
+            let runs: Vec<_>;
+            ((record.version, runs, record.certified, record.bids), rest) =
+                postcard::take_from_bytes(rest).ok()?;
+            record.players.values_mut().zip(runs).for_each(|(turns, runs)| turns.runs = runs);
+        } else {
+            record.players.values_mut().for_each(Turns::forget_runs);
+        }
+        Some((record, rest))
+    }
+
+    /// From here on snapshots have the runs, so every game first forgets those that it alone may know.
+    pub fn begin_second_edition(&mut self) {
+        self.is_second_edition = true;
+        self.players.values_mut().for_each(Turns::forget_runs);
     }
 
     /// The record in a snapshot, and the game's own part.
     pub fn restore(snapshot: &[u8]) -> Result<(Self, &[u8]), GameError> {
-        let parts = snapshot.strip_prefix(PREFIX).and_then(|it| postcard::take_from_bytes(it).ok());
         let other = || {
             GameError::Broken("cannot load this world's snapshot, which another game made".into())
         };
-        let (mut record, state): (Self, _) = parts.ok_or_else(other)?;
+        let (mut record, state) = Self::decode(snapshot).ok_or_else(other)?;
         record.count_from(snapshot);
         Ok((record, state))
     }
@@ -156,80 +186,10 @@ impl Record {
     }
 }
 
-impl Turns {
-    /// Gives a move its turn, unless it has had one or has overtaken an earlier move.
-    pub fn admit(&mut self, turn: Turn) -> bool {
-        if !turn.is_next_after(self.last) {
-            return false;
-        }
-        self.last = turn.number;
-        self.forget_before(turn.unsettled);
-        true
-    }
-
-    /// Notes that the last move was refused.
-    pub fn refuse(&mut self, reason: &str) {
-        self.refused.push_back((self.last, Some(reason.to_owned())));
-        if let Some(older) = self.refused.iter_mut().nth_back(REASONS_KEPT) {
-            older.1 = None;
-        }
-        if self.refused.len() > WINDOW {
-            self.forget_before(self.refused[1].0);
-        }
-    }
-
-    fn forget_before(&mut self, number: u64) {
-        self.known_from = self.known_from.max(number);
-        while self.refused.pop_front_if(|it| it.0 < number).is_some() {}
-    }
-
-    /// What became of a move, if it has had its turn.
-    pub fn outcome(&self, number: u64) -> Option<Outcome> {
-        (number <= self.last).then(|| match self.refused.binary_search_by_key(&number, |it| it.0) {
-            Ok(index) => Outcome::Illegal(
-                self.refused[index].1.as_deref().unwrap_or("the rules refused it").into(),
-            ),
-            Err(_) if number < self.known_from => Outcome::Forgotten,
-            Err(_) => Outcome::Taken,
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn turn(number: u64, follows: u64, unsettled: u64) -> Turn {
-        Turn { number, follows, unsettled }
-    }
-
-    #[test]
-    fn a_move_has_one_turn_and_only_after_the_one_before_it() {
-        let mut turns = Turns::default();
-        let sent = [
-            turn(6, 5, 5),
-            turn(5, 0, 5),
-            turn(5, 0, 5),
-            turn(9, 6, 5),
-            turn(6, 5, 5),
-            turn(9, 0, 9),
-        ];
-        assert_eq!(sent.map(|it| turns.admit(it)), [false, true, false, false, true, true]);
-        let outcomes = [6, 9, 10].map(|it| turns.outcome(it));
-        assert_eq!(outcomes, [Some(Outcome::Forgotten), Some(Outcome::Taken), None]);
-    }
-
-    #[test]
-    fn a_player_who_never_settles_takes_bounded_room_and_gets_no_wrong_outcome() {
-        let (mut turns, last) = (Turns::default(), 3 * WINDOW as u64);
-        for number in 1..=last {
-            assert!(turns.admit(turn(number, 0, 1)));
-            turns.refuse(&"x".repeat(200));
-        }
-        assert!(postcard::to_stdvec(&turns).unwrap().len() < 20_000);
-        assert_eq!(turns.outcome(last - WINDOW as u64), Some(Outcome::Forgotten));
-        assert!(matches!(turns.outcome(last + 1 - WINDOW as u64), Some(Outcome::Illegal(_))));
-    }
+    use crate::envelope::Turn;
 
     #[test]
     fn a_snapshots_bytes_are_pinned() {
@@ -238,7 +198,7 @@ mod tests {
         let showdown = Some(Terms { name: "a".into(), reveal_ms: 4, players: [].into() });
         record.set_timer(Wish { after_ms: 3, showdown }, "7".into());
         let turns = record.players.entry(PeerId([1; 32])).or_default();
-        turns.admit(turn(9, 0, 8));
+        turns.admit(Turn { number: 9, follows: 0, unsettled: 8 });
         turns.refuse("no");
         let timer = b"\x02\x01\x05\x01\x0c\x00\x017\x01\x01a\x04\x00\x01\x01\x01";
         let pinned =

@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use murmuration_chain::gate::Gate;
 use murmuration_chain::topics::Sections;
-use murmuration_chain::types::{AccountProof, Event, PeerId, Position, Signature, Topic, World};
+use murmuration_chain::types::{
+    AccountProof, Certificate, Event, PeerId, Position, Signature, Topic, World,
+};
 use murmuration_client::Presence;
-use murmuration_client::showdown::{Revealed, Showdown};
+use murmuration_client::showdown::{Revealed, SHOWDOWN_PREFIX, Tally};
 
-use crate::envelope::{Body, activation_text, unwrap};
+use crate::bids::Bids;
+use crate::envelope::{Body, activation_text, is_marked, unwrap};
 use crate::host::{Call, Host, Occasion, Refusal};
 use crate::record::{Record, TimerId};
 use crate::{GameError, News, Outcome};
@@ -27,17 +31,8 @@ pub(crate) struct Replica {
     pub began: BTreeMap<TimerId, Position>,
     pub record: Record,
     pub news: VecDeque<News>,
-    /// The showdowns that have opened since this was last emptied.
-    pub opened: Vec<TimerId>,
     /// The snapshot of the last position, if one was due there.
     pub snapshot: Option<Bytes>,
-}
-
-/// A showdown that has opened, with the topic of its events and the position after which they come.
-pub(crate) struct Opened {
-    pub id: TimerId,
-    pub terms: Showdown,
-    pub events: (Option<Topic>, Position),
 }
 
 pub(crate) fn other_topics() -> GameError {
@@ -61,8 +56,8 @@ fn require(host: &dyn Host, version: u32) -> Result<(), GameError> {
 
 impl Replica {
     pub fn new(world: World) -> Self {
-        let (topic, passed, began, record, news, opened) = Default::default();
-        Self { world, topic, passed, began, record, news, opened, snapshot: None }
+        let (topic, passed, began, record, news) = Default::default();
+        Self { world, topic, passed, began, record, news, snapshot: None }
     }
 
     pub fn begin(&mut self, host: &mut dyn Host, version: u32) -> Result<(), GameError> {
@@ -110,19 +105,57 @@ impl Replica {
         let (record, state) = Record::restore(bytes)?;
         require(host, record.version)?;
         host.load(record.version, Some(state))?;
-        (self.opened, self.record) = (record.timers.keys().copied().collect(), record);
+        self.record = record;
+        if !self.record.is_second_edition {
+            Vec::from_iter(self.record.timers.keys().copied())
+                .into_iter()
+                .for_each(|it| self.open(it));
+        }
         Ok(())
     }
 
-    /// The showdown that a timer ends.
-    pub fn showdown(&self, id: TimerId) -> Option<Opened> {
-        let terms = self.record.showdown(id)?;
-        let after = self.began.get(&id).copied().unwrap_or(terms.after);
-        Some(Opened { id, terms, events: (self.topic.clone(), after) })
+    /// Starts to count the showdown that a timer ends, if it ends one.
+    fn open(&mut self, id: TimerId) {
+        let tally = self.record.showdown(id).map(|terms| Tally::new(&self.world.id(), terms));
+        self.record.bids.extend(tally.map(|it| (id, Bids::new(it))));
     }
 
-    pub fn take_opened(&mut self) -> Vec<Opened> {
-        std::mem::take(&mut self.opened).into_iter().filter_map(|id| self.showdown(id)).collect()
+    /// The position after which an open showdown's events come.
+    pub fn start_of(&self, id: TimerId) -> Position {
+        self.began.get(&id).copied().unwrap_or(self.record.bids[&id].tally.terms.after)
+    }
+
+    /// If the snapshot that was just loaded lacks tallies, the events after this position must be
+    /// [counted](Self::count) again.
+    pub fn uncounted(&self) -> Option<Position> {
+        let starts = self.record.bids.keys().map(|&id| self.start_of(id));
+        starts.min().filter(|it| !self.record.is_second_edition && *it < self.passed)
+    }
+
+    /// Counts an event for each open showdown.
+    pub fn count(&mut self, event: &Event, time: Duration) {
+        if event.payload.starts_with(SHOWDOWN_PREFIX) && self.takes(event) {
+            let record = &mut self.record;
+            let account = record.is_second_edition.then(|| record.account(event.id.broadcaster));
+            record.bids.values_mut().for_each(|it| it.count(event, time, account.as_deref()));
+        }
+    }
+
+    /// The events up to this position cannot be counted again.
+    pub fn lose(&mut self, through: Position) {
+        let lacks = Vec::from_iter(self.record.bids.keys().map(|&id| self.start_of(id) < through));
+        self.record.bids.values_mut().zip(lacks).for_each(|(it, lacks)| it.lacks_events |= lacks);
+    }
+
+    pub fn takes(&self, event: &Event) -> bool {
+        self.topic.is_none() || event.topic == self.topic
+    }
+
+    /// Whether it needs a tally that it lacks, for a timer up to this time or for the snapshots after this event.
+    pub fn needs_snapshot(&self, time_ms: u64, event: Option<&Event>) -> bool {
+        let is_marked = event.is_some_and(|it| self.takes(it) && is_marked(&it.payload));
+        let mut needed = self.record.bids.iter().take_while(|(id, _)| is_marked || id.0 <= time_ms);
+        needed.any(|(_, it)| it.lacks_events)
     }
 
     /// The next timer, if it comes before whatever happens at `time_ms`.
@@ -130,7 +163,13 @@ impl Replica {
         self.record.timers.keys().next().copied().filter(|id| id.0 <= time_ms)
     }
 
-    pub fn fire(
+    pub fn fire(&mut self, host: &mut dyn Host) -> Result<(), GameError> {
+        let bids = self.due(u64::MAX).and_then(|id| self.record.bids.get(&id));
+        self.fire_with(host, bids.map(|it| it.tally.result()))
+    }
+
+    /// Fires the next timer, with this as the result of its showdown.
+    pub fn fire_with(
         &mut self,
         host: &mut dyn Host,
         revealed: Option<Revealed>,
@@ -139,7 +178,8 @@ impl Replica {
         self.record.time_ms = id.0;
         self.began.remove(&id);
         let players = revealed.iter().flat_map(|it| it.values.keys().chain(&it.withheld));
-        let accounts = players.map(|&it| (it, self.record.account(it))).collect();
+        let mut accounts = BTreeMap::from_iter(players.map(|&it| (it, self.record.account(it))));
+        accounts.extend(self.record.bids.remove(&id).into_iter().flat_map(Bids::into_accounts));
         self.run(
             host,
             Occasion { revealed, accounts, ..self.occasion(None) },
@@ -175,6 +215,10 @@ impl Replica {
             self.record.position = self.record.position.max(event.position - 1);
         }
         self.record.pass(event.position, time_ms, event.payload.len());
+        if !self.record.is_second_edition && is_marked(&event.payload) {
+            self.record.begin_second_edition();
+        }
+        self.count(event, Duration::from_millis(time_ms));
         let (player, version) = (event.id.broadcaster, self.record.version);
         if self.is_stranger(player) {
             self.record.players.entry(player).or_default();
@@ -185,7 +229,11 @@ impl Replica {
         {
             let outcome = match body {
                 Body::Move(json) => self.play(host, event, json)?,
-                Body::Account(proof) => self.name(host, player, &proof)?,
+                Body::Account(proof) => self.name(host, player, None, Some(&proof))?,
+                Body::Certificate(it) if self.record.is_second_edition => {
+                    self.name(host, player, Some(&it.0), it.1.as_ref())?
+                }
+                Body::Certificate(_) => self.play(host, event, event.payload.clone())?,
                 Body::Activation(version, signature) => self.activate(host, version, &signature)?,
             };
             if let (Some(_), Outcome::Illegal(reason)) = (turn, outcome) {
@@ -234,16 +282,28 @@ impl Replica {
         &mut self,
         host: &mut dyn Host,
         player: PeerId,
-        proof: &AccountProof,
+        certificate: Option<&Certificate>,
+        proof: Option<&AccountProof>,
     ) -> Result<Outcome, GameError> {
-        let Some(name) = proof.account_of(&self.world, player) else {
+        let name = proof.map(|it| it.account_of(&self.world, player).ok_or(())).transpose();
+        let validity = certificate.map(|it| Gate::new(&self.world).check(player, it)).transpose();
+        let (Ok(name), Ok(validity)) = (name, validity) else {
             return Ok(Outcome::Illegal("the owner has not named that account".into()));
         };
-        let has_news = self.world.presence && name != self.record.account(player);
+        let issued = validity.map(|it| it.issued);
+        if self.record.certified.get(&player).is_some_and(|&last| issued <= Some(last)) {
+            return Ok(Outcome::Illegal("this key has shown a later certificate".into()));
+        }
+        self.record.certified.extend(issued.map(|it| (player, it)));
+        let account = name.map_or_else(|| player.to_string(), Into::into);
+        let has_news = self.world.presence && account != self.record.account(player);
         if has_news {
             self.greet(host, player, false)?;
         }
-        self.record.accounts.insert(player, name.into());
+        match name {
+            Some(_) => self.record.accounts.insert(player, account),
+            None => self.record.accounts.remove(&player),
+        };
         if has_news {
             self.greet(host, player, true)?;
         }
@@ -264,11 +324,17 @@ impl Replica {
             return Ok(Outcome::Illegal("only the world's owner can activate a version".into()));
         }
         require(host, version)?;
+        // A migration must see, and leave, what a game that starts from a snapshot would have.
+        let reload = |host: &mut dyn Host, version| {
+            host.save().and_then(|saved| host.load(version, Some(&saved)))
+        };
+        reload(host, self.record.version)?;
         while self.record.version < version {
             self.record.version += 1;
             if let Some(why) = self.run(host, self.occasion(None), &Call::Migrate)? {
                 return Err(migration_failed(self.record.version, &why));
             }
+            reload(host, self.record.version)?;
         }
         self.news.push_back(News::Patched(version));
         Ok(Outcome::Taken)
@@ -294,7 +360,7 @@ impl Replica {
             for (wish, json) in at.timers {
                 let is_showdown = wish.showdown.is_some();
                 let id = self.record.set_timer(wish, json);
-                self.opened.extend(is_showdown.then_some(id));
+                self.open(id);
                 self.began
                     .extend((is_showdown && self.topic.is_some()).then_some((id, self.passed)));
             }
@@ -305,7 +371,7 @@ impl Replica {
 
     fn take_snapshot(&mut self, host: &mut dyn Host, is_forced: bool) -> Result<(), GameError> {
         if self.topic.is_none() && (is_forced || self.record.is_snapshot_due()) {
-            self.snapshot = Some(self.record.snapshot(&host.save()?));
+            self.snapshot = Some(self.record.snapshot(&host.snapshot(self.record.version)?));
         }
         Ok(())
     }

@@ -80,19 +80,27 @@ pub(crate) struct Saver {
 
 impl Saver {
     /// It is pending while a snapshot waits for its turn, so a replay cannot outrun the disk.
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node) -> Poll<()> {
+    ///
+    /// It fails if one cannot be stored. A game that played on would leave its last snapshot ever further behind.
+    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node) -> Poll<Result<(), GameError>> {
         loop {
             match self.storing.as_mut().map(|it| it.poll_unpin(cx)) {
-                Some(Poll::Pending) if self.queue.is_empty() => return Poll::Ready(()),
+                Some(Poll::Pending) if self.queue.is_empty() => return Poll::Ready(Ok(())),
                 Some(Poll::Pending) => return Poll::Pending,
-                // The log still has those events, and a desync or a stop is reported in its own way.
+                Some(Poll::Ready(Err(
+                    error @ (SnapshotError::TooLarge | SnapshotError::Disk(_)),
+                ))) => {
+                    *self = Self::default();
+                    return Poll::Ready(Err(GameError::Snapshot(Arc::new(error))));
+                }
+                // A desync, a recovery or a stop is reported in its own way.
                 Some(Poll::Ready(Err(error))) => tracing::warn!(%error, "a snapshot is of no use"),
                 Some(Poll::Ready(Ok(_))) | None => {}
             }
             self.storing =
                 self.queue.pop_front().map(|(place, bytes)| node.put_snapshot(place, bytes));
             if self.storing.is_none() {
-                return Poll::Ready(());
+                return Poll::Ready(Ok(()));
             }
         }
     }

@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use murmuration::{Coded, Node, Pending, Publication, PublishError, Receipt, Topic};
 
 use crate::envelope::{Body, Turn, unwrap, wrap};
-use crate::outbox::Outbox;
+use crate::player::Player;
 
 /// The least pause after a call that failed: one round of a usual world.
 const RETRY: Duration = Duration::from_millis(100);
@@ -20,8 +20,6 @@ const RETRY: Duration = Duration::from_millis(100);
 pub(crate) struct Sender {
     /// The player's topic, and the game's others.
     topics: (Option<Topic>, Vec<Topic>),
-    /// Each move before this one is accepted or on its way.
-    unsent: u64,
     calls: VecDeque<(u64, Pending<Result<Receipt, PublishError>>)>,
     pause: Option<Delay>,
 }
@@ -31,23 +29,22 @@ impl Sender {
         Self { topics: (own, others), ..Self::default() }
     }
 
-    /// Every move of the `outbox` must have its number.
-    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, outbox: &mut Outbox) {
+    pub fn poll(&mut self, cx: &mut Context<'_>, node: &Node, player: &mut Player) {
         loop {
             if self.pause.as_mut().is_some_and(|it| it.poll_unpin(cx).is_pending()) {
                 return;
             }
             self.pause = None;
-            self.send(node, outbox);
+            self.send(node, player);
             let Some((number, error)) = self.first_failure(cx) else { return };
-            let pause = Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
-            (self.unsent, self.calls, self.pause) = (number, VecDeque::new(), pause);
+            self.pause = Some(Delay::new(error.retry_after().unwrap_or_default().max(RETRY)));
+            player.send_again(self.calls.drain(..).map(|it| it.0).fold(number, u64::min));
         }
     }
 
-    fn send(&mut self, node: &Node, outbox: &mut Outbox) {
+    fn send(&mut self, node: &Node, player: &mut Player) {
         let (mut numbers, mut events) = (Vec::new(), Vec::new());
-        for (number, payload) in outbox.envelopes_from(self.unsent) {
+        for (number, payload) in player.take_envelopes() {
             let mut add = |topic, payload| {
                 numbers.push(number);
                 events.push(Publication { topic, payload, ..Publication::default() });
@@ -60,8 +57,7 @@ impl Sender {
             }
             add(self.topics.0.clone(), payload);
         }
-        if let Some(last) = numbers.last() {
-            self.unsent = last + 1;
+        if !numbers.is_empty() {
             self.calls.extend(numbers.into_iter().zip(node.publish_batch(events, Vec::new())));
         }
     }

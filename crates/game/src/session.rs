@@ -57,6 +57,11 @@ impl<G: Versions> Session<G> {
         self.engine.play(serde_json::to_vec(action).map_err(GameError::bad_request)?.into())
     }
 
+    /// Waits until every move and commitment so far is on the disk, so that not even a power cut loses it.
+    pub fn flush(&mut self) -> Result<(), GameError> {
+        self.engine.player.outbox.rewrite()
+    }
+
     /// Commits this player to a secret `value` in the open [showdown](crate::Context::showdown) of that name.
     pub fn commit(&mut self, name: &str, value: &[u8]) -> Result<(), GameError> {
         self.engine.commit(name, value)
@@ -99,6 +104,7 @@ impl<G: Versions> Session<G> {
     }
 
     fn step(&mut self) -> Result<Option<News>, GameError> {
+        self.engine.player.acknowledge();
         self.engine.step(&mut self.host, Instant::now() + SLICE)
     }
 

@@ -50,7 +50,11 @@ pub(crate) struct Guesses {
 }
 
 impl Guesses {
-    pub fn want(&mut self, is_wanted: bool) {
+    pub fn want(&mut self, is_wanted: bool, news: &mut VecDeque<News>) {
+        if !is_wanted {
+            self.withdraw(None, news);
+            self.arrived = Tentative::default();
+        }
         self.pause = is_wanted.then(|| Delay::new(Duration::ZERO));
     }
 

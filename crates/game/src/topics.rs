@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use murmuration::{Bytes, Delivery, Revealed, Sections, Topic, World};
+use murmuration::{Bytes, Delivery, Sections, Topic, World};
 
 use crate::GameError;
 use crate::host::Host;
 use crate::record::{Record, TimerId};
-use crate::replica::{Opened, Replica, other_topics};
+use crate::replica::{Replica, other_topics};
 
 #[derive(Default)]
 pub(crate) struct OtherTopics {
@@ -19,8 +19,6 @@ pub(crate) struct OtherTopics {
     clock: Record,
     /// Each topic's next timer.
     timers: BTreeSet<(TimerId, Topic)>,
-    /// The showdowns that have opened since this was last emptied.
-    pub opened: Vec<Opened>,
 }
 
 impl OtherTopics {
@@ -34,6 +32,10 @@ impl OtherTopics {
 
     pub fn names(&self) -> Vec<Topic> {
         self.replicas.keys().cloned().collect()
+    }
+
+    pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.replicas.values_mut().map(|it| &mut it.1)
     }
 
     /// Works on one topic's replica, with the host turned to its state. The player gets no news of it.
@@ -51,13 +53,12 @@ impl OtherTopics {
         let result = work(replica, host);
         host.turn_to(None);
         replica.news.clear();
-        self.opened.extend(replica.take_opened());
         self.timers.extend(next(replica));
         result
     }
 
     pub fn begin(&mut self, host: &mut dyn Host, version: u32) -> Result<(), GameError> {
-        (self.clock, self.opened) = (Record::new(version), Vec::new());
+        self.clock = Record::new(version);
         self.names()
             .iter()
             .try_for_each(|it| self.with(host, it, |it, host| it.begin(host, version)))
@@ -69,7 +70,7 @@ impl OtherTopics {
         if topics.len() != self.replicas.len() + 1 {
             return Err(other_topics());
         }
-        (self.clock, self.opened) = (Record::restore(&rest)?.0, Vec::new());
+        self.clock = Record::restore(&rest)?.0;
         self.clock.count_from(snapshot);
         self.names().iter().try_for_each(|topic| {
             let section = topics.get(topic).ok_or_else(other_topics)?;
@@ -82,13 +83,8 @@ impl OtherTopics {
         self.timers.first().filter(|(id, _)| id.0 <= time_ms).cloned()
     }
 
-    pub fn fire(
-        &mut self,
-        host: &mut dyn Host,
-        topic: &Topic,
-        revealed: Option<Revealed>,
-    ) -> Result<(), GameError> {
-        self.with(host, topic, |it, host| it.fire(host, revealed))
+    pub fn fire(&mut self, host: &mut dyn Host, topic: &Topic) -> Result<(), GameError> {
+        self.with(host, topic, |it, host| it.fire(host))
     }
 
     /// Takes an item that the player's `own` replica has had. Returns the snapshot of its position, if one is due.

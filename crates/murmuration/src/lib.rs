@@ -77,7 +77,7 @@ pub use disk::data_dir::{peer_id, verify_log};
 pub use disk::repair::{Repaired, repair};
 pub use disk::secret_file::write_secret;
 #[doc(hidden)]
-pub use disk::secret_file::write_whole;
+pub use disk::{data_dir::HAS_GAME, secret_file::write_whole};
 pub use error::{CommandError, FileError, GivenUp, LogError, PublishError, StartError, Stopped};
 pub use log::{LogStats, LogSummary};
 pub use migrate::{Migrated, migrate};

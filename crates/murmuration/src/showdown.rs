@@ -80,16 +80,33 @@ impl Node {
             let (me, secret) = (self.id(), self.state.commitment_secret);
             let tally = Tally::new(&self.state.world_file.world.id(), showdown.clone());
             let commitment = value.map(|value| tally.commitment(me, &secret, random(), value));
-            // It is the game's own stream that tells it if `after` has been given up.
-            let history = lock(&self.state.judge).histories.history_at(after);
-            let source = Source::new(&self.state).for_a_showdown();
-            let stream = Subscription::new(source, Bookmark::new(after, history));
+            let stream = self.read_again(after);
             let (calls, called_at) = (self.calls.clone(), self.time());
             let follower =
                 Follower { topic, tally, stream, me, secret, commitment, called_at, calls };
             self.state.runtime.spawn(async move { reply.send(follower.run().await) });
         }
         answer
+    }
+
+    /// The stream after a position that the game has passed. It is the game's own stream that tells it if that
+    /// has been given up.
+    #[doc(hidden)]
+    pub fn read_again(&self, after: Position) -> Subscription {
+        let history = lock(&self.state.judge).histories.history_at(after);
+        Subscription::new(Source::new(&self.state).for_a_showdown(), Bookmark::new(after, history))
+    }
+
+    /// What the keys of this peer's commitments follow from.
+    #[doc(hidden)]
+    pub fn commitment_secret(&self) -> [u8; 32] {
+        self.state.commitment_secret
+    }
+
+    /// Publishes a commitment or a key until it is accepted, or the peer stops.
+    #[doc(hidden)]
+    pub fn publish_for_showdown(&self, topic: Option<Topic>, payload: Bytes) {
+        self.state.runtime.spawn(insist(self.calls.clone(), topic, Some(payload)));
     }
 }
 
@@ -157,15 +174,21 @@ impl Follower {
     }
 }
 
-/// Publishes a payload until it is accepted, and never ends. Calls with the same payload make one event.
+/// [Insists](insist) on a payload, and never ends.
 async fn publish(
     calls: mpsc::Sender<Request>,
     topic: Option<Topic>,
     payload: Option<Bytes>,
 ) -> std::convert::Infallible {
+    insist(calls, topic, payload).await;
+    std::future::pending().await
+}
+
+/// Publishes a payload until it is accepted. Calls with the same payload make one event.
+async fn insist(calls: mpsc::Sender<Request>, topic: Option<Topic>, payload: Option<Bytes>) {
     // A second copy changes no tally, so a peer that cannot vouch for keys must not hold this back.
     let mut key = payload.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
-    while let Some(payload) = payload.clone() {
+    while let Some(payload) = payload.clone().filter(|_| !calls.is_closed()) {
         let (reply, answer) = oneshot::channel();
         let event =
             Publication { payload, topic: topic.clone(), key: key.clone(), is_key_new: true };
@@ -180,5 +203,4 @@ async fn publish(
         }
         tokio::time::sleep(RETRY).await;
     }
-    std::future::pending().await
 }

@@ -230,6 +230,11 @@ impl Client {
         Status { phase: self.phase, reason, round, place, time, gateway, moves, last_fault }
     }
 
+    /// The world's ledger version as far as it knows, or else the first.
+    pub fn ledger_version(&self) -> murmuration_chain::types::LedgerVersion {
+        self.reader.ledger().map(|it| it.version()).unwrap_or_default()
+    }
+
     /// The last few snapshots whose hashes are sealed, if it takes the whole stream.
     pub fn sealed_snapshots(&self) -> &[Offer] {
         self.reader.ledger().map_or(&[], |it| &it.snapshots.sealed)

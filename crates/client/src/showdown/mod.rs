@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use murmuration_chain::types::{PeerId, Position};
+use serde::{Deserialize, Serialize};
 
 pub use self::tally::Tally;
 
@@ -17,7 +18,7 @@ pub const MAX_SHOWDOWN_VALUE_BYTES: usize = 1000;
 pub const SHOWDOWN_PREFIX: &[u8] = b"\xffshowdown";
 
 /// The terms of one commit and reveal. Every copy of the game must derive the same from its state.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Showdown {
     /// Tells it from others with the same terms.
     pub name: String,

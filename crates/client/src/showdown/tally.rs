@@ -33,10 +33,11 @@ struct Commitment {
     ciphertext: Vec<u8>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Tally {
     pub terms: Showdown,
     /// A hash of the world and the terms.
-    id: Hash,
+    pub id: Hash,
     unopened: BTreeMap<PeerId, Commitment>,
     /// Each key, and the value that it gave unless that was malformed.
     opened: BTreeMap<PeerId, (Hash, Option<Bytes>)>,
@@ -124,10 +125,10 @@ impl Tally {
         time >= self.terms.reveal_by || (time >= self.terms.commit_by && self.unopened.is_empty())
     }
 
-    pub fn result(self) -> Revealed {
+    pub fn result(&self) -> Revealed {
         let (mut keys, mut values) = (Vec::new(), BTreeMap::new());
-        let mut withheld = Vec::from_iter(self.unopened.into_keys());
-        for (author, (key, value)) in self.opened {
+        let mut withheld = Vec::from_iter(self.unopened.keys().copied());
+        for (author, (key, value)) in self.opened.clone() {
             match value {
                 Some(value) => {
                     keys.push((author, key));

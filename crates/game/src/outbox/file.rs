@@ -1,16 +1,17 @@
 //! An outbox in a file of the peer's folder.
 //!
 //! A move is written before `push` returns, so no crash of the program loses it. Another thread syncs the
-//! file at once, so a frame never waits for that. A power cut in between may lose a move.
+//! file at once, so a frame never waits for that. A power cut in between may lose a move, unless the game has
+//! called `flush`.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-use murmuration::{PeerId, Topic, write_whole};
+use murmuration::{HAS_GAME, PeerId, Topic, write_whole};
 
-use super::{Outbox, PREFIX, Shelf};
+use super::{Outbox, Past, Shelf};
 use crate::GameError;
 
 /// The file is written anew once it is this much more than twice what it was then.
@@ -49,20 +50,41 @@ impl Outbox {
             TryLockError::WouldBlock => GameError::InUse,
             TryLockError::Error(error) => failed(&path)(error),
         })?;
+        File::create(folder.join(HAS_GAME)).map_err(failed(folder))?;
         let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => PREFIX.to_vec(),
-            read => read.map_err(failed(&path))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            read => Some(read.map_err(failed(&path))?),
         };
+        let seed = getrandom::u64().expect("the operating system provides random bytes");
         let (mut outbox, is_whole) =
-            Self::read(&bytes).map_err(io::Error::other).map_err(failed(&path))?;
-        if !is_whole {
+            Self::read(bytes.as_deref(), seed).map_err(io::Error::other).map_err(failed(&path))?;
+        if let Some(bytes) = bytes.filter(|_| !is_whole) {
             let copy = path.with_extension("aside");
-            tracing::warn!(copy = %copy.display(), "the outbox ends in a torn or damaged entry");
+            tracing::warn!(copy = %copy.display(), "the outbox has a torn or damaged entry");
             write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
         }
         outbox.shelf = Some(Box::new(OutboxFile { path, appender: None, _lock: lock }));
         outbox.rewrite()?;
         Ok(outbox)
+    }
+
+    /// Ties it to the world with this name, of which a peer may know only the start. What it has of another
+    /// world is set aside in the `folder`.
+    pub fn enter(&mut self, world: &str, folder: &Path) -> Result<(), GameError> {
+        if self.world.starts_with(world) {
+            return Ok(());
+        } else if !world.starts_with(&self.world) {
+            let own = self.moves.iter().position(|it| it.past == Past::Unsent);
+            let own = self.moves.split_off(own.unwrap_or(self.moves.len()));
+            let bytes = self.encode();
+            let copy = folder.join(format!("outbox-{:.16}.aside", blake3::hash(&bytes).to_hex()));
+            tracing::warn!(copy = %copy.display(), "the outbox is of another world");
+            write_whole(&copy, &bytes, true).map_err(|it| GameError::Disk(it.to_string()))?;
+            self.moves = own;
+            (self.unheard, self.commitments) = Default::default();
+        }
+        self.world = world.into();
+        self.rewrite()
     }
 }
 
@@ -91,66 +113,5 @@ impl Shelf for OutboxFile {
         thread.spawn(keep_synced).map_err(failed(&self.path))?;
         self.appender = Some(Appender { file, room_bytes: bytes.len() + SLACK_BYTES, sync });
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use super::*;
-    use crate::envelope::{Body, Turn};
-    use crate::record::Turns;
-
-    const ANN: PeerId = PeerId([1; 32]);
-
-    fn numbers(outbox: &Outbox) -> Vec<u64> {
-        outbox.moves.iter().map(|it| it.number).collect()
-    }
-
-    #[test]
-    fn a_move_keeps_its_number_wherever_the_file_is_cut() {
-        let folder = tempfile::tempdir().unwrap();
-        let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
-        assert!(matches!(Outbox::open(folder.path(), ANN, None), Err(GameError::InUse)));
-        outbox.push(Body::Move("1".into())).unwrap();
-        outbox.number_from(10).unwrap();
-        let (path, synced) = (
-            path_of(folder.path(), ANN, None),
-            fs::read(path_of(folder.path(), ANN, None)).unwrap().len(),
-        );
-        outbox.push(Body::Move("2".into())).unwrap();
-        drop(outbox);
-        let whole = fs::read(&path).unwrap();
-        for end in synced..=whole.len() {
-            fs::write(&path, &whole[..end]).unwrap();
-            let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
-            outbox.push(Body::Move("3".into())).unwrap();
-            outbox.number_from(20).unwrap();
-            assert_eq!(
-                numbers(&outbox),
-                if end == whole.len() { vec![11, 12, 21] } else { vec![11, 21] }
-            );
-        }
-    }
-
-    #[test]
-    fn the_file_stays_small_and_numbers_rise_even_if_the_worlds_time_falls() {
-        let folder = tempfile::tempdir().unwrap();
-        let (mut outbox, mut turns) =
-            (Outbox::open(folder.path(), ANN, None).unwrap(), Turns::default());
-        outbox.number_from(1000).unwrap();
-        for number in 1001..=1300 {
-            outbox.push(Body::Move(vec![b'1'; 10_000].into())).unwrap();
-            turns.admit(Turn { number, follows: 0, unsettled: number });
-            outbox.settle(&turns, &mut VecDeque::new());
-            outbox.note_settled();
-        }
-        assert!(fs::read(path_of(folder.path(), ANN, None)).unwrap().len() < SLACK_BYTES + 30_000);
-        drop(outbox);
-        let mut outbox = Outbox::open(folder.path(), ANN, None).unwrap();
-        outbox.push(Body::Move("1".into())).unwrap();
-        outbox.number_from(5).unwrap();
-        assert_eq!(numbers(&outbox), [1301]);
     }
 }

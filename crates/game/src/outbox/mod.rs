@@ -1,39 +1,50 @@
-//! The player's moves that have no outcome yet, and their bytes.
+//! The player's moves, from when they are made until the game has heard their outcomes.
 //!
-//! Losing the end of those may lose a move, but doubles none: only a move's number could do that, by changing, and
-//! numbers are given either as a move is written or in a rewrite.
+//! A move is written with its [identity](crate::turns), and all else follows from that and from what the world
+//! remembers. So an old copy of an outbox, or one that two sessions use, doubles no move and gives no false outcome.
 
 #[cfg(feature = "member")]
 mod file;
+mod format;
+#[cfg(test)]
+mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use self::format::Entry;
 use crate::envelope::{Body, Turn, wrap};
-use crate::record::{Turns, WINDOW};
-use crate::{GameError, MoveId, News};
+use crate::turns::{Fate, LAP, Turns, WINDOW, lap_past};
+use crate::{GameError, MoveId, News, Outcome};
 
-const PREFIX: &[u8] = b"murmuration outbox 1\n";
 pub(crate) const MAX_WAITING: usize = 65_536;
-
-#[derive(Serialize, Deserialize)]
-enum Entry {
-    /// A move and its number, which is zero if it has none yet.
-    Move(u64, Body),
-    SettledThrough(u64),
-}
+const NO_NUMBERS: &str = "this key has used up its moves' numbers; play with a new key";
 
 pub(crate) struct Waiting {
     pub id: MoveId,
-    pub number: u64,
     pub body: Body,
+    number: u64,
+    past: Past,
 }
+
+/// Under which numbers a move may have been sent.
+#[derive(Clone, Copy, PartialEq)]
+enum Past {
+    /// None, since this session made it and has held it back.
+    Unsent,
+    /// Those of its identity.
+    Sent,
+    /// Any, since an outbox of the first format had it with no number.
+    Nameless,
+}
+
+/// A commitment's event, and the world time by which it must be delivered, in milliseconds.
+pub(crate) type Commitment = (Bytes, u64);
 
 /// Where an outbox is written as it changes.
 trait Shelf: Send + Sync {
-    /// Adds to the end. Returns false if the whole must be written first.
+    /// Adds to the end. Returns false if the whole must be written instead.
     fn append(&mut self, bytes: &[u8]) -> Result<bool, GameError>;
 
     /// Replaces the whole, durably.
@@ -43,99 +54,130 @@ trait Shelf: Send + Sync {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub moves: VecDeque<Waiting>,
+    /// By their showdowns' IDs.
+    pub commitments: BTreeMap<[u8; 32], Commitment>,
+    /// The moves that are settled, until the game has heard so.
+    unheard: BTreeMap<MoveId, (Waiting, Outcome)>,
+    /// Those of them up to this ID have been made news.
+    reported: u64,
+    /// The identities of the moves that have left lately, so that a merge does not bring them back.
+    gone: VecDeque<u64>,
+    /// Its world's name, or as much of that as is known.
+    world: String,
     /// With none, its owner [takes](Self::take_changed) the bytes.
     shelf: Option<Box<dyn Shelf>>,
+    /// Entries that the shelf lacks.
+    unwritten: Vec<u8>,
     has_changed: bool,
-    settled: u64,
-    /// What the file says of `settled`.
-    noted: u64,
-    /// There is none until the game has caught up once.
-    next_number: Option<u64>,
+    /// The player's last turn, as far as this outbox has ever known.
+    highest: u64,
+    /// The player's last turn when every move was last judged, unless one has come since.
+    judged_at: Option<u64>,
+    next_identity: u64,
     next_id: u64,
 }
 
 impl Outbox {
-    /// The outbox in some bytes, and whether all of those could be read.
-    pub fn read(bytes: &[u8]) -> Result<(Self, bool), &'static str> {
-        let mut rest =
-            bytes.strip_prefix(PREFIX).ok_or("it is damaged, or a later version wrote it")?;
-        let mut outbox = Self::default();
-        while let Some(entry) = read_entry(&mut rest) {
-            match entry {
-                Entry::Move(number, body) => drop(outbox.hold(number, body)),
-                Entry::SettledThrough(last) => {
-                    outbox.settled = last;
-                    while outbox.moves.pop_front_if(|it| (1..=last).contains(&it.number)).is_some()
-                    {
-                    }
-                }
-            }
-        }
-        Ok((outbox, rest.is_empty()))
-    }
-
-    /// The events for the moves from this number on, as far as they may be on their way. Each must have its number.
-    pub fn envelopes_from(&mut self, first: u64) -> Vec<(u64, Bytes)> {
-        let due = self.moves.partition_point(|it| it.number < first)..self.moves.len().min(WINDOW);
-        if !due.is_empty() {
-            self.note_settled();
-        }
-        let moves = &self.moves;
-        Vec::from_iter(due.map(|index| {
-            let follows = index.checked_sub(1).map_or(0, |before| moves[before].number);
-            let turn = Turn { number: moves[index].number, follows, unsettled: moves[0].number };
-            (turn.number, wrap(turn, &moves[index].body))
-        }))
-    }
-
     pub fn push(&mut self, body: Body) -> Result<MoveId, GameError> {
-        let number = self.next_number.unwrap_or(0);
-        self.append(&Entry::Move(number, body.clone()))?;
-        self.next_number = self.next_number.map(|it| it + 1);
-        Ok(self.hold(number, body))
+        let number = lap_past(self.next_identity % LAP, self.highest)
+            .ok_or_else(|| GameError::bad_request(NO_NUMBERS))?;
+        // A write that fails may still reach the disk, so its identity is spent.
+        self.next_identity = number % LAP + 1;
+        let entry = Entry::Made { number: number.to_le_bytes(), is_nameless: false, body };
+        self.write(entry)?;
+        self.moves.back_mut().expect("it was just made").past = Past::Unsent;
+        Ok(MoveId(self.next_id))
     }
 
-    fn hold(&mut self, number: u64, body: Body) -> MoveId {
+    /// Takes back the last move, unless it may have been sent.
+    pub fn retract(&mut self) -> bool {
+        self.has_changed = true;
+        self.moves.pop_back_if(|it| it.past == Past::Unsent).is_some()
+    }
+
+    /// Keeps a commitment, and drops those whose time has passed by `now_ms`.
+    pub fn commit(&mut self, id: [u8; 32], it: Commitment, now_ms: u64) -> Result<(), GameError> {
+        self.commitments.retain(|_, (_, by_ms)| now_ms < *by_ms);
+        self.write(Entry::Commitment(id, it))
+    }
+
+    fn hold(&mut self, number: u64, past: Past, body: Body) {
         self.next_id += 1;
-        self.moves.push_back(Waiting { id: MoveId(self.next_id), number, body });
-        MoveId(self.next_id)
+        self.moves.push_back(Waiting { id: MoveId(self.next_id), body, number, past });
     }
 
-    /// Numbers this run's moves from past `floor`, unless that was done.
-    pub fn number_from(&mut self, floor: u64) -> Result<(), GameError> {
-        if self.next_number.is_some() {
-            return Ok(());
+    /// Adopts what another session has left in the same storage. That one may have sent this one's moves too.
+    pub fn merge(&mut self, other: Self) {
+        let unheard = self.unheard.values().map(|it| &it.0);
+        let mut known = BTreeSet::from_iter(self.gone.iter().copied());
+        known.extend(self.moves.iter().chain(unheard).map(|it| it.number % LAP));
+        self.moves.iter_mut().for_each(Waiting::mark_sent);
+        for it in other.moves.into_iter().filter(|it| !known.contains(&(it.number % LAP))) {
+            self.hold(it.number, it.past, it.body);
         }
-        let first =
-            self.moves.iter().map(|it| it.number).fold(floor.max(self.settled), u64::max) + 1;
-        let mut next = first;
-        for waiting in self.moves.iter_mut().filter(|it| it.number == 0) {
-            (waiting.number, next) = (next, next + 1);
+        for (id, commitment) in other.commitments {
+            self.commitments.entry(id).or_insert(commitment);
         }
-        self.next_number = Some(next);
-        if next > first { self.rewrite() } else { Ok(()) }
+        self.highest = self.highest.max(other.highest);
+        (self.judged_at, self.has_changed) = (None, self.has_changed || !self.moves.is_empty());
     }
 
-    /// Takes out the moves that have had their turn.
+    /// The events for the moves from this number on, as far as they may be on their way.
+    ///
+    /// Only consecutive numbers go together. Another outbox's turn between two numbers would let the second
+    /// overtake the first.
+    pub fn envelopes_from(&mut self, from: u64) -> Vec<(u64, Bytes)> {
+        let Some(unsettled) = self.moves.front().map(|it| it.number) else { return Vec::new() };
+        let mut envelopes = Vec::new();
+        for index in from.saturating_sub(unsettled)..WINDOW as u64 {
+            let is_next = |it: &&mut Waiting| it.number.checked_sub(index) == Some(unsettled);
+            let Some(it) = self.moves.get_mut(index as usize).filter(is_next) else { break };
+            it.mark_sent();
+            let (number, follows) = (it.number, if index == 0 { 0 } else { it.number - 1 });
+            envelopes.push((number, wrap(Turn { number, follows, unsettled }, &it.body)));
+        }
+        if !envelopes.is_empty() {
+            // These let the world forget the earlier outcomes.
+            self.write_notes();
+        }
+        envelopes
+    }
+
+    /// Reports the moves that have had their turn, and gives a later lap to those that were overtaken.
     pub fn settle(&mut self, turns: &Turns, news: &mut VecDeque<News>) {
-        while let Some(Waiting { id, number: number @ 1.., body }) = self.moves.front()
-            && let Some(outcome) = turns.outcome(*number)
-        {
-            if !matches!(body, Body::Account(_)) {
-                news.push_back(News::Settled { id: *id, json: body.json(), outcome });
-            }
-            self.settled = *number;
-            self.moves.pop_front();
+        let (last, before) = (turns.last(), self.judged_at.replace(turns.last()));
+        if before == Some(last) {
+            return;
         }
-        self.next_number = self.next_number.map(|it| it.max(turns.last.saturating_add(1)));
+        self.highest = self.highest.max(last);
+        while let Some((number, outcome)) = self.moves.front().and_then(|it| it.outcome(turns)) {
+            self.note(Entry::Settled(number, outcome));
+        }
+        // A turn with the very next number overtakes nothing.
+        if before != last.checked_sub(1) && self.lap(turns) {
+            self.rewrite().unwrap_or_else(warn_of_stale_file);
+        }
+        for (&id, (it, outcome)) in self.unheard.range(MoveId(self.reported + 1)..) {
+            news.push_back(News::Settled { id, json: it.body.json(), outcome: outcome.clone() });
+            self.reported = id.0;
+        }
     }
 
-    /// Writes down what is settled. That must come before the world is told that it may forget those outcomes.
-    pub fn note_settled(&mut self) {
-        if std::mem::replace(&mut self.noted, self.settled) != self.settled
-            && let Err(error) = self.append(&Entry::SettledThrough(self.settled))
-        {
-            tracing::warn!(%error, "some moves will be reported as settled again after a restart");
+    /// Returns whether any move was overtaken.
+    fn lap(&mut self, turns: &Turns) -> bool {
+        let mut has_lapped = false;
+        for it in self.moves.iter_mut().filter(|it| it.number <= turns.last()) {
+            if let (None, Some(later)) = (it.outcome(turns), lap_past(it.number, turns.last())) {
+                (it.number, has_lapped) = (later, true);
+            }
+        }
+        has_lapped
+    }
+
+    /// The game has dealt with this move's outcome.
+    pub fn hear(&mut self, id: MoveId) {
+        if let Some((it, _)) = self.unheard.get(&id) {
+            self.note(Entry::Heard(it.number));
         }
     }
 
@@ -144,41 +186,65 @@ impl Outbox {
         std::mem::take(&mut self.has_changed).then(|| self.encode())
     }
 
-    fn append(&mut self, entry: &Entry) -> Result<(), GameError> {
+    /// Makes a change that may be written later.
+    fn note(&mut self, entry: Entry) {
+        if self.shelf.is_some() {
+            entry.write(&mut self.unwritten);
+        }
+        self.apply(entry);
+    }
+
+    /// Writes down what has been settled and heard.
+    pub fn write_notes(&mut self) {
+        let notes = std::mem::take(&mut self.unwritten);
+        if let Some(shelf) = self.shelf.as_mut().filter(|_| !notes.is_empty())
+            && !shelf.append(&notes).unwrap_or(false)
+        {
+            self.rewrite().unwrap_or_else(warn_of_stale_file);
+        }
+    }
+
+    /// Makes a change only if it can be written.
+    fn write(&mut self, entry: Entry) -> Result<(), GameError> {
         let mut bytes = Vec::new();
-        write_entry(entry, &mut bytes);
-        self.has_changed = true;
+        entry.write(&mut bytes);
         while self.shelf.as_mut().map(|it| it.append(&bytes)).transpose()? == Some(false) {
             self.rewrite()?;
         }
+        self.apply(entry);
         Ok(())
     }
 
-    fn rewrite(&mut self) -> Result<(), GameError> {
-        self.has_changed = true;
-        let bytes = self.encode();
-        self.shelf.as_mut().map_or(Ok(()), |it| it.rewrite(&bytes))
+    /// Writes all of it, and waits for the disk.
+    pub fn rewrite(&mut self) -> Result<(), GameError> {
+        (self.has_changed, self.unwritten) = (true, Vec::new());
+        let bytes = self.shelf.is_some().then(|| self.encode());
+        self.shelf.as_mut().zip(bytes).map_or(Ok(()), |(shelf, bytes)| shelf.rewrite(&bytes))
     }
+}
 
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = PREFIX.to_vec();
-        write_entry(&Entry::SettledThrough(self.settled), &mut bytes);
-        for waiting in &self.moves {
-            write_entry(&Entry::Move(waiting.number, waiting.body.clone()), &mut bytes);
+fn warn_of_stale_file(error: GameError) {
+    tracing::warn!(%error, "some moves may be reported again, or as forgotten, after a restart");
+}
+
+impl Waiting {
+    fn mark_sent(&mut self) {
+        if self.past == Past::Unsent {
+            self.past = Past::Sent;
         }
-        bytes
     }
-}
 
-fn write_entry(entry: &Entry, out: &mut Vec<u8>) {
-    let bytes = postcard::to_stdvec(entry).expect("plain data always encodes");
-    out.extend_from_slice(&bytes);
-    out.extend(crc32fast::hash(&bytes).to_le_bytes());
-}
-
-fn read_entry(bytes: &mut &[u8]) -> Option<Entry> {
-    let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
-    let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
-    *bytes = rest.strip_prefix(&checksum.to_le_bytes())?;
-    Some(entry)
+    /// Its last number and its outcome, unless it has yet to have its turn.
+    fn outcome(&self, turns: &Turns) -> Option<(u64, Outcome)> {
+        match (turns.fate(self.number), self.past) {
+            (Fate::Open, _) => None,
+            (Fate::Settled(number, outcome), _) => Some((number, outcome)),
+            (Fate::Unknown, Past::Sent) | (_, Past::Nameless) => {
+                Some((self.number, Outcome::Forgotten))
+            }
+            (Fate::Overtaken | Fate::Unknown, _) => lap_past(self.number, turns.last())
+                .is_none()
+                .then(|| (self.number, Outcome::Illegal(NO_NUMBERS.into()))),
+        }
+    }
 }

@@ -9,10 +9,10 @@ use serde_json::json;
 use super::orders::{Remote, Second};
 use super::report::Update;
 use super::{Opening, Request, Shell, bytes, check_script, parse};
-use crate::GameError;
 use crate::context::millis;
 use crate::engine::Engine;
 use crate::signal::Signal;
+use crate::{GameError, MoveId};
 
 /// A place for one session whose game is in a shell.
 #[derive(Default)]
@@ -107,6 +107,14 @@ impl Table {
             Request::Play(json) => json!(engine.play(bytes(json))?),
             Request::Commit(name, value) => {
                 json!(engine.commit(&name, value.get().as_bytes()).map(|()| true)?)
+            }
+            Request::Retract => json!(false),
+            Request::Flush => json!(engine.player.outbox.rewrite().map(|()| true)?),
+            Request::KeepOutcomes => json!(engine.player.handed_out.take().is_some()),
+            Request::Heard(ids) => {
+                ids.into_iter().for_each(|it| engine.player.outbox.hear(MoveId(it)));
+                engine.player.outbox.write_notes();
+                json!(true)
             }
             Request::Activate(path) => {
                 json!(

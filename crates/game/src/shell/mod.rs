@@ -68,6 +68,13 @@ enum Request {
     ShowTentative(bool),
     Play(Box<RawValue>),
     Commit(String, Box<RawValue>),
+    /// On a client, undoes the last call, which was a move or a commitment that could not be stored.
+    Retract,
+    /// Waits until the outbox is on the disk.
+    Flush,
+    /// From now on, an outcome stays in the outbox until it is `Heard`, and not just until the next update.
+    KeepOutcomes,
+    Heard(Vec<u64>),
     /// The path of the owner's key.
     #[cfg_attr(not(feature = "member"), expect(dead_code, reason = "a client has no files"))]
     Activate(PathBuf),

@@ -1,5 +1,5 @@
 //! A peer's directory: `identity`, `vote-key`, `certificate`, `world-id`, `address`,
-//! `ports`, `stamp`, `stream`, `log-edge`, `log/` and `snapshots/`.
+//! `ports`, `stamp`, `stream`, `log-edge`, `has-game`, `log/` and `snapshots/`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -24,12 +24,17 @@ pub(crate) const VOTE_KEY: &str = "vote-key";
 pub(crate) const CERTIFICATE: &str = "certificate";
 const DOUBTS: &str = "stream";
 const EDGE: &str = "log-edge";
+/// A session leaves this file. The log then keeps all that no snapshot covers, since the game would be lost without.
+#[doc(hidden)]
+pub const HAS_GAME: &str = "has-game";
 const IDENTITY: &str = "identity";
 
 /// A data directory that this process has to itself, until this is dropped or the process dies.
 pub(crate) struct DataDir {
     path: PathBuf,
     stamps: Option<Stamps>,
+    /// The position of the world's newest, once the peer runs.
+    pub sealed_snapshot: Option<Position>,
     _lock: File,
 }
 
@@ -92,7 +97,9 @@ impl DataDir {
         let needs_file = |lock: &Result<File, TryLockError>| matches!(lock, Err(TryLockError::Error(it)) if it.raw_os_error() == Some(BAD_DESCRIPTOR));
         let lock = cfg!(unix).then(|| take(File::open(path))).filter(|it| !needs_file(it));
         match lock.unwrap_or_else(|| take(File::create(path.join("lock")))) {
-            Ok(lock) => Ok(Self { path: path.to_owned(), stamps: None, _lock: lock }),
+            Ok(lock) => {
+                Ok(Self { path: path.to_owned(), stamps: None, sealed_snapshot: None, _lock: lock })
+            }
             Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(FileError::at(path)(error).into()),
         }
@@ -112,6 +119,8 @@ impl DataDir {
     /// [Trims](Log::trim) the log, and keeps its edge. That is not worth a sync, nor stopping for: without it, a
     /// reader at one position may be asked to load a snapshot.
     pub fn trim(&self, log: &mut Log, snapshot: Option<Position>) -> Result<(), LogError> {
+        let covered = snapshot.max(self.sealed_snapshot).unwrap_or_default();
+        log.kept_after = self.path.join(HAS_GAME).exists().then_some(covered);
         let before = log.edge;
         log.trim(snapshot)?;
         if let Some(edge) = log.edge.filter(|_| log.edge != before) {

@@ -22,6 +22,7 @@ enum Job {
     Append(Vec<Record>),
     Read(Query),
     SetDoubts(Doubts),
+    SetSealedSnapshot(Option<Position>),
     Close,
 }
 
@@ -109,6 +110,10 @@ impl DiskHandle {
         let _ = self.jobs.send(Job::SetDoubts(doubts));
     }
 
+    pub fn set_sealed_snapshot(&self, position: Option<Position>) {
+        let _ = self.jobs.send(Job::SetSealedSnapshot(position));
+    }
+
     pub fn close(&self) {
         let _ = self.jobs.send(Job::Close);
     }
@@ -142,6 +147,7 @@ fn serve(
                 Job::Read(query) => queries.push_back(query),
                 // The log has the same recoveries, and the next start writes this again.
                 Job::SetDoubts(doubts) => _ = dir.set_doubts(&doubts),
+                Job::SetSealedSnapshot(position) => dir.sealed_snapshot = position,
                 Job::Close => open = false,
             }
         }

@@ -49,6 +49,8 @@ pub(crate) struct Judge {
     /// Later positions were sealed by seats that have restarted, and may yet say that their logs were trusted.
     settled_through: Position,
     unsettled_rounds: u64,
+    /// What the disk was last told.
+    sealed_snapshot: Option<Position>,
 }
 
 impl Judge {
@@ -68,6 +70,10 @@ impl Judge {
     /// Takes what the core knows now. Returns whether it has heard of a recovery.
     pub fn follow(&mut self, peer: &Peer, disk: &DiskHandle) -> bool {
         self.needs_checksums = peer.may_reuse_positions();
+        let sealed = peer.sealed_snapshots().last().map(|it| it.position);
+        if std::mem::replace(&mut self.sealed_snapshot, sealed) != sealed {
+            disk.set_sealed_snapshot(sealed);
+        }
         let is_news = self.histories != *peer.histories();
         if is_news {
             self.histories = peer.histories().clone();

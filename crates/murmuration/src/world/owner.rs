@@ -103,7 +103,13 @@ impl Node {
 
     /// What shows other players' games this player's account, if its certificate names one.
     pub fn account_proof(&self) -> Option<AccountProof> {
-        self.state.account
+        self.certificate()?.account
+    }
+
+    /// The certificate that this peer was started with.
+    #[doc(hidden)]
+    pub fn certificate(&self) -> Option<Certificate> {
+        self.state.certificate
     }
 
     /// Asks every member how far its history goes and whether it can vote, and fetches the longest

@@ -1,0 +1,146 @@
+//! An outbox's bytes: a line that names the format, and entries that each make one change.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Commitment, MAX_WAITING, Outbox, Past, Waiting};
+use crate::Outcome;
+use crate::envelope::Body;
+use crate::turns::LAP;
+
+const PREFIXES: [&[u8]; 2] = [b"murmuration outbox 2\n", b"murmuration outbox 1\n"];
+/// A move that the first format has with no number gets one between this and twice this past the file's last. That
+/// format's numbers rose by as much in a second, so any number that it later gave the move is higher.
+const NAMELESS_DISTANCE: u64 = 1 << 19;
+
+/// The first format has only the first two kinds, and the second only the others.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Entry {
+    /// A move and its number, which is zero if it has none.
+    Move(u64, Body),
+    SettledThrough(u64),
+    /// The number has a fixed width, so that a later lap needs no more room.
+    Made {
+        number: [u8; 8],
+        is_nameless: bool,
+        body: Body,
+    },
+    Settled(u64, #[serde(with = "StoredOutcome")] Outcome),
+    Heard(u64),
+    Highest([u8; 8]),
+    World(String),
+    Commitment([u8; 32], Commitment),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Outcome")]
+enum StoredOutcome {
+    Taken,
+    Illegal(String),
+    Forgotten,
+}
+
+impl Entry {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let bytes = postcard::to_stdvec(self).expect("plain data always encodes");
+        out.extend_from_slice(&bytes);
+        out.extend(crc32fast::hash(&bytes).to_le_bytes());
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
+        *bytes = rest.strip_prefix(&checksum.to_le_bytes())?;
+        Some(entry)
+    }
+
+    fn made(it: &Waiting) -> Self {
+        let (number, is_nameless) = (it.number.to_le_bytes(), it.past == Past::Nameless);
+        Self::Made { number, is_nameless, body: it.body.clone() }
+    }
+}
+
+impl Outbox {
+    /// The outbox in some bytes or else a new one, and whether all could be read. Damage costs only the entries
+    /// that it hits. The `seed` must be random, since the identities of new moves follow from it.
+    pub fn read(bytes: Option<&[u8]>, seed: u64) -> Result<(Self, bool), &'static str> {
+        let bytes = bytes.unwrap_or(PREFIXES[0]);
+        let rest = PREFIXES.iter().find_map(|it| bytes.strip_prefix(*it));
+        let mut rest = rest.ok_or("it is damaged, or a later version wrote it")?;
+        let (mut outbox, mut is_whole) = (Self { next_identity: seed, ..Self::default() }, true);
+        while !rest.is_empty() {
+            match Entry::read(&mut rest) {
+                Some(entry) => outbox.apply(entry),
+                None => (rest, is_whole) = (&rest[1..], false),
+            }
+        }
+        outbox.name_the_nameless();
+        outbox.has_changed = false;
+        Ok((outbox, is_whole))
+    }
+
+    /// The numbers follow from the bytes alone, so every copy of those gives the same.
+    fn name_the_nameless(&mut self) {
+        let Some(first) = self.moves.iter().find(|it| it.number == 0) else { return };
+        let spread = u64::from(crc32fast::hash(&first.body.json())) % NAMELESS_DISTANCE;
+        let last = self.moves.iter().map(|it| it.number).fold(self.highest, u64::max);
+        let nameless = self.moves.iter_mut().filter(|it| it.number == 0);
+        for (it, distance) in nameless.zip(NAMELESS_DISTANCE + spread..) {
+            (it.number, it.past) = (last.saturating_add(distance), Past::Nameless);
+        }
+    }
+
+    pub(super) fn apply(&mut self, entry: Entry) {
+        self.has_changed = true;
+        match entry {
+            // A session shows the account that its certificate names now.
+            Entry::Move(number, Body::Account(_)) => self.highest = self.highest.max(number),
+            Entry::Move(number, body) => self.hold(number, Past::Sent, body),
+            Entry::SettledThrough(last) => {
+                self.highest = self.highest.max(last);
+                while self.moves.pop_front_if(|it| (1..=last).contains(&it.number)).is_some() {}
+            }
+            Entry::Made { number, is_nameless, body } => {
+                let past = if is_nameless { Past::Nameless } else { Past::Sent };
+                self.hold(u64::from_le_bytes(number), past, body)
+            }
+            Entry::Settled(number, outcome) => {
+                self.highest = self.highest.max(number);
+                let index = self.moves.iter().position(|it| it.number % LAP == number % LAP);
+                if let Some(it) = index.and_then(|it| self.moves.remove(it)) {
+                    self.unheard.insert(it.id, (Waiting { number, ..it }, outcome));
+                }
+                // A game that never reads its news must still be able to play.
+                if self.unheard.len() > MAX_WAITING
+                    && let Some(oldest) = self.unheard.first_entry()
+                    && oldest.key().0 <= self.reported
+                {
+                    oldest.remove();
+                }
+            }
+            Entry::Heard(number) => {
+                let heard = self.unheard.values().find(|it| it.0.number == number);
+                if let Some(id) = heard.map(|it| it.0.id) {
+                    self.unheard.remove(&id);
+                }
+                self.gone.truncate(MAX_WAITING - 1);
+                self.gone.push_front(number % LAP);
+            }
+            Entry::Highest(number) => self.highest = self.highest.max(u64::from_le_bytes(number)),
+            Entry::World(name) => self.world = name,
+            Entry::Commitment(id, it) => drop(self.commitments.insert(id, it)),
+        }
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let start = [Entry::World(self.world.clone()), Entry::Highest(self.highest.to_le_bytes())];
+        let unheard = self.unheard.values().flat_map(|(it, outcome)| {
+            [Entry::made(it), Entry::Settled(it.number, outcome.clone())]
+        });
+        let commitments =
+            self.commitments.iter().map(|(id, it)| Entry::Commitment(*id, it.clone()));
+        let entries = start.into_iter().chain(commitments).chain(unheard);
+        let mut bytes = PREFIXES[0].to_vec();
+        entries.chain(self.moves.iter().map(Entry::made)).for_each(|it| it.write(&mut bytes));
+        bytes
+    }
+}

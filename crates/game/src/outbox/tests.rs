@@ -1,0 +1,294 @@
+use fastrand::Rng;
+use murmuration_chain::types::{
+    Event, EventId, Identity, LedgerVersion, Position, Timestamp, World,
+};
+use murmuration_client::Delivery;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::host::Host;
+use crate::native::Native;
+use crate::player::{Player, Secrets};
+use crate::turns::RUNS_KEPT;
+use crate::{Context, Illegal, Rules};
+
+/// It refuses every multiple of seven.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct List(Vec<u32>);
+
+impl Rules for List {
+    type Move = (String, u32);
+    type Timer = ();
+
+    fn check(&self, _: &Context, action: &Self::Move) -> Result<(), Illegal> {
+        if action.1.is_multiple_of(7) { Err("seven".into()) } else { Ok(()) }
+    }
+
+    fn apply(&mut self, _: &mut Context, action: Self::Move) {
+        self.0.push(action.1);
+    }
+}
+
+fn value(json: &[u8]) -> u32 {
+    serde_json::from_slice::<(String, u32)>(json).unwrap().1
+}
+
+/// One session. All have the same key.
+struct Tab {
+    player: Player,
+    host: Native<List>,
+    outcomes: Vec<(u32, Outcome)>,
+    turns: Vec<u32>,
+}
+
+impl Tab {
+    fn open(stored: Option<&[u8]>, seed: u64, snapshot: Option<&Bytes>) -> Self {
+        let (id, outbox) = (Identity::from_secret([1; 32]).id(), Outbox::read(stored, seed));
+        let secrets = Secrets { lasting: [0; 32], random: [0; 32] };
+        let mut player =
+            Player::new((&World::new(id), None), (id, None), secrets, outbox.unwrap().0);
+        let mut host = Native::new(1, None).unwrap();
+        match snapshot {
+            Some(it) => player.replica.restore(&mut host, it).unwrap(),
+            None => player.replica.begin(&mut host, 1).unwrap(),
+        }
+        Self { player, host, outcomes: Vec::new(), turns: Vec::new() }
+    }
+
+    fn play(&mut self, value: u32) {
+        self.player.play(format!(r#"["p",{value}]"#).into()).unwrap();
+    }
+
+    fn read(&mut self, log: &[Bytes]) {
+        let id = EventId { timestamp: Timestamp(0), broadcaster: self.player.id, sequence: 0 };
+        self.player.acknowledge();
+        self.player.settle();
+        while let Some(payload) = log.get(self.player.position().0 as usize).cloned() {
+            let event = Event { position: self.player.position() + 1, id, topic: None, payload };
+            self.player.apply(&mut self.host, 0, &Delivery::Event(event)).unwrap();
+            self.player.settle();
+        }
+        while let Some(news) = self.player.take_news() {
+            match news {
+                News::Settled { json, outcome, .. } => self.outcomes.push((value(&json), outcome)),
+                News::Move { json, .. } => self.turns.push(value(&json)),
+                _ => {}
+            }
+        }
+    }
+
+    fn send(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        self.player.settle();
+        self.player.take_envelopes().into_iter().map(|it| it.1)
+    }
+
+    fn finish(&mut self, log: &mut Vec<Bytes>) {
+        for _ in 0..=self.player.unsettled() {
+            self.read(log);
+            log.extend(self.send());
+        }
+        assert_eq!(self.player.unsettled(), 0);
+    }
+
+    fn stored(&self) -> Vec<u8> {
+        self.player.outbox.encode()
+    }
+
+    fn snapshot(&mut self) -> Bytes {
+        [self.player.replica.record.encode(), self.host.save().unwrap()].concat().into()
+    }
+}
+
+/// Three sessions of one key lag, lose events, and start again from any old outbox and any snapshot.
+fn play_at_random(seed: u64, version: LedgerVersion) -> bool {
+    let (mut rng, mut log, mut wire) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+    let mut judge = Tab::open(None, 0, None);
+    let mut tabs = [(); 3].map(|()| Tab::open(None, rng.u64(..), None));
+    let (mut copies, mut snapshots) = (vec![judge.stored()], vec![judge.snapshot()]);
+    let (mut outcomes, mut makers, mut sessions) = (Vec::new(), BTreeMap::new(), [0, 1, 2]);
+    for step in 3..rng.u32(20..400) {
+        let index = rng.usize(..3);
+        let tab = &mut tabs[index];
+        // A third of the worlds move to the second edition on the way.
+        let has_moved = version == LedgerVersion::V1 && step > 100;
+        tab.player.ledger_version = if has_moved { LedgerVersion(2) } else { version };
+        match rng.u8(..20) {
+            0..4 => {
+                tab.play(step);
+                makers.insert(step, sessions[index]);
+            }
+            4..8 => wire.extend(tab.send()),
+            8..12 => tab.read(&log[..rng.usize(..=log.len()).max(rng.usize(..=log.len()))]),
+            12..15 => log.extend(wire.drain(..rng.usize(..=wire.len()))),
+            15 => {
+                rng.shuffle(&mut wire);
+                wire.pop();
+                wire.extend(rng.choice(&log).cloned());
+                tab.player.send_again(0);
+            }
+            16 => {
+                judge.read(&log);
+                snapshots.push(judge.snapshot());
+            }
+            17 => {
+                let other = Outbox::read(Some(rng.choice(&copies).unwrap()), 0).unwrap().0;
+                tab.player.outbox.merge(other);
+                copies.push(tab.stored());
+            }
+            _ => {
+                copies.push(tab.stored());
+                let stored = rng.choice(&copies).map(Vec::as_slice);
+                let next = Tab::open(stored, rng.u64(..), rng.choice(&snapshots));
+                outcomes.extend(std::mem::replace(tab, next).outcomes);
+                sessions[index] = step;
+            }
+        }
+    }
+    log.append(&mut wire);
+    let reopened = copies.iter().map(|it| Tab::open(Some(it), rng.u64(..), snapshots.last()));
+    for mut tab in tabs.into_iter().chain(reopened) {
+        tab.player.ledger_version = version;
+        tab.player.send_again(0);
+        tab.finish(&mut log);
+        judge.read(&log);
+        assert_eq!(tab.snapshot(), judge.snapshot(), "seed {seed}");
+        outcomes.extend(tab.outcomes);
+    }
+
+    let mut lasts = BTreeMap::new();
+    assert_eq!(BTreeSet::from_iter(&judge.turns).len(), judge.turns.len(), "seed {seed}");
+    // One copy may send a move that another has given up as forgotten, and gone past.
+    for &value in judge.turns.iter().filter(|&&it| !outcomes.contains(&(it, Outcome::Forgotten))) {
+        assert!(lasts.insert(makers[&value], value) < Some(value), "seed {seed}: {value}");
+    }
+    for (value, outcome) in outcomes.iter().filter(|it| it.1 != Outcome::Forgotten) {
+        assert!(judge.turns.contains(value), "seed {seed}: {value} had no turn");
+        assert_eq!(*outcome == Outcome::Taken, !value.is_multiple_of(7), "seed {seed}: {value}");
+    }
+    assert!(makers.keys().all(|value| outcomes.iter().any(|it| it.0 == *value)), "seed {seed}");
+    let mut all_turns = judge.player.replica.record.players.values();
+    let remembers_all = version.0 == 2 && all_turns.all(|it| it.fate(1) != Fate::Unknown);
+    assert!(!remembers_all || judge.turns.len() == makers.len(), "seed {seed} lost a move");
+    remembers_all
+}
+
+#[test]
+fn no_copy_of_an_outbox_doubles_or_reorders_a_move_or_reports_a_false_outcome() {
+    let runs = (0..900).filter(|&seed| play_at_random(seed, LedgerVersion(seed as u16 % 3)));
+    assert!(runs.count() > 50, "too few runs were checked for lost moves");
+}
+
+#[test]
+fn a_move_in_a_closed_outbox_has_its_turn_after_its_key_has_played_elsewhere() {
+    let (mut closed, mut log, mut snapshot) = (Tab::open(None, 1, None), Vec::new(), None);
+    closed.play(1);
+    for seed in 0..RUNS_KEPT as u64 {
+        let mut other = Tab::open(None, Rng::with_seed(seed).u64(..), snapshot.as_ref());
+        other.player.ledger_version = LedgerVersion(2);
+        other.play(2);
+        other.finish(&mut log);
+        snapshot = Some(other.snapshot());
+    }
+    let mut tab = Tab::open(Some(&closed.stored()), 9, snapshot.as_ref());
+    tab.finish(&mut log);
+    assert_eq!((tab.outcomes, tab.turns), (vec![(1, Outcome::Taken)], vec![1]));
+}
+
+#[test]
+fn an_outcome_is_kept_until_the_game_has_come_back_from_it() {
+    let (mut tab, mut log) = (Tab::open(None, 1, None), Vec::new());
+    tab.player.handed_out = None;
+    for value in [7, 8] {
+        tab.play(value);
+        tab.finish(&mut log);
+    }
+    let mut again = Tab::open(Some(&tab.stored()), 9, Some(&tab.snapshot()));
+    for (reads, expected) in [(1, &tab.outcomes[..]), (2, &tab.outcomes), (1, &[])] {
+        (0..reads).for_each(|_| again.read(&log));
+        assert_eq!(again.outcomes, expected);
+        again = Tab::open(Some(&again.stored()), 9, None);
+    }
+}
+
+#[test]
+fn a_damaged_byte_or_a_cut_costs_only_the_moves_that_it_hits() {
+    let mut tab = Tab::open(None, 1, None);
+    (1..=5).for_each(|it| tab.play(it));
+    let (whole, header) = (tab.stored(), b"murmuration outbox 2\n".len());
+    let numbers = |bytes: &[u8]| {
+        Vec::from_iter(Outbox::read(Some(bytes), 9).unwrap().0.moves.iter().map(|it| {
+            assert_eq!(it.number, u64::from(value(&it.body.json())));
+            it.number
+        }))
+    };
+    for index in header..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[index] ^= 0x10;
+        assert!(numbers(&damaged).len() >= 4);
+        assert!([1, 2, 3, 4].starts_with(&numbers(&whole[..index])));
+    }
+}
+
+/// Commit 427adc4f wrote these. Move 1 is settled, 2 and 3 have numbers, and 4 and 5 have none.
+const FIRST_FORMAT: &[u8] = b"murmuration outbox 1\n\x01\x81\xa0\x06\x12\xd0\x6b\x3e\
+    \x00\x82\xa0\x06\x00\x07[\"p\",2]\x5d\x2c\x8c\x24\x00\x83\xa0\x06\x00\x07[\"p\",3]\x73\x51\x32\xa6\
+    \x00\x00\x00\x07[\"p\",4]\xc5\x47\xba\x66\x00\x00\x00\x07[\"p\",5]\x84\x76\xa1\x7f\
+    \x01\x81\xa0\x06\x12\xd0\x6b\x3e";
+const FIRST_FORMATS_EVENTS: [&[u8]; 3] = [
+    b"\xfe\x01\x81\xa0\x06\x00\x00\x00\x07[\"p\",1]",
+    b"\xfe\x01\x82\xa0\x06\x00\x00\x00\x07[\"p\",2]",
+    b"\xfe\x01\x83\xa0\x06\x01\x01\x00\x07[\"p\",3]",
+];
+
+#[test]
+fn an_outbox_of_the_first_format_loses_and_doubles_no_move_however_often_it_is_opened() {
+    for (delivered, version) in [(1, 1), (2, 2), (3, 1), (3, 2)] {
+        let mut log = FIRST_FORMATS_EVENTS.map(Bytes::from_static)[..delivered].to_vec();
+        let mut tab = Tab::open(None, 0, None);
+        tab.read(&log);
+        for (seed, value) in [(LAP / 2, 8), (LAP / 3, 9)] {
+            tab = Tab::open(Some(FIRST_FORMAT), seed, Some(&tab.snapshot()));
+            tab.player.ledger_version = LedgerVersion(version);
+            tab.play(value);
+            tab.finish(&mut log);
+            assert!(value == 9 || tab.outcomes == [2, 3, 4, 5, 8].map(|it| (it, Outcome::Taken)));
+        }
+        assert_eq!(tab.host.state.0, [1, 2, 3, 4, 5, 8, 9]);
+    }
+}
+
+#[test]
+fn a_move_with_no_number_is_not_made_again_if_the_first_format_may_have_sent_it() {
+    let mut log = FIRST_FORMATS_EVENTS.map(Bytes::from_static).to_vec();
+    let number = 5000 << 10;
+    log.push(wrap(
+        Turn { number, follows: 0, unsettled: number },
+        &Body::Move(r#"["p",4]"#.into()),
+    ));
+    let mut tab = Tab::open(Some(FIRST_FORMAT), 1, None);
+    tab.finish(&mut log);
+    assert_eq!((tab.player.position(), &tab.outcomes[2]), (Position(4), &(4, Outcome::Forgotten)));
+}
+
+#[cfg(feature = "member")]
+#[test]
+fn the_file_has_one_session_and_stays_small_and_its_numbers_rise() {
+    let (folder, id) = (tempfile::tempdir().unwrap(), Identity::from_secret([1; 32]).id());
+    let open = || Outbox::open(folder.path(), id, None);
+    let (mut outbox, mut turns) = (open().unwrap(), Turns::default());
+    assert!(matches!(open(), Err(GameError::InUse)));
+    for _ in 0..300 {
+        let id = outbox.push(Body::Move(vec![b'1'; 10_000].into())).unwrap();
+        let number = outbox.moves[0].number;
+        assert!(turns.admit(Turn { number, follows: 0, unsettled: number }));
+        outbox.settle(&turns, &mut VecDeque::new());
+        outbox.hear(id);
+        outbox.write_notes();
+    }
+    let sizes = folder.path().read_dir().unwrap().map(|it| it.unwrap().metadata().unwrap().len());
+    assert!(sizes.sum::<u64>() < (1 << 20) + 30_000);
+    drop(outbox);
+    let mut outbox = open().unwrap();
+    outbox.push(Body::Move("1".into())).unwrap();
+    assert!(outbox.unheard.is_empty() && outbox.moves[0].number > turns.last());
+}
