@@ -5,7 +5,8 @@
 //! round, and jumps to any later date that the owner has signed. No cheater can move it. It lags
 //! the real date by any time that the world was stopped since the owner last signed something.
 //! A jump of over a day also needs the seats' clocks, but not in version 0. So an honest peer publishes
-//! nothing that its own clock shows to be dated far ahead.
+//! nothing that its own clock shows to be dated far ahead. From version 2 on, a world takes no date from
+//! anyone until it needs certificates.
 //!
 //! A barred member must go on voting until it is off the roster, like any leaver: if many expired
 //! at once and lost their links at once, the rest would hold for want of them. So links go by the
@@ -54,6 +55,9 @@ pub struct Gate {
     pub(crate) grace: Option<Grace>,
     #[serde(skip)]
     pub(crate) calendar: Calendar,
+    /// When the latest certificate that it has let in was issued. From version 2.
+    #[serde(skip)]
+    pub(crate) latest_certificate: Date,
     /// That of the round that is being applied.
     #[serde(skip)]
     version: LedgerVersion,
@@ -88,6 +92,7 @@ impl Gate {
             revoked: Arc::default(),
             grace: None,
             calendar: Calendar::default(),
+            latest_certificate: Date(0),
             version: LedgerVersion::V0,
         }
     }
@@ -178,7 +183,14 @@ impl Gate {
 
     /// Needs certificates from `now` on, but for a while not of these `members`.
     pub(crate) fn close(&mut self, now: Date, members: impl Iterator<Item = PeerId>) {
-        (self.certified, self.date) = (true, self.date.max(now));
+        self.certified = true;
+        if self.version >= LedgerVersion::V2 {
+            // No seat has had a say in any date that it took in an earlier version.
+            self.leap_to(Date(0));
+            self.note_signed(now);
+        } else {
+            self.date = self.date.max(now);
+        }
         self.grace = Some(Grace {
             players: Arc::new(members.collect()),
             until: self.date + CERTIFICATE_GRACE,
@@ -193,8 +205,18 @@ impl Gate {
     ) -> Result<Option<Validity>, Barred> {
         let validity = self.verify(player, certificate.filter(|_| self.heeds_the_owner()))?;
         self.standing(player, validity)?;
-        validity.into_iter().for_each(|it| self.note_signed(it.issued));
+        if let Some(Validity { issued, .. }) = validity {
+            self.note_signed(issued);
+            self.note_certificate(issued);
+        }
         Ok(validity)
+    }
+
+    /// A member or a client has used a certificate of this date.
+    pub(crate) fn note_certificate(&mut self, issued: Date) {
+        if self.version >= LedgerVersion::V2 {
+            self.latest_certificate = self.latest_certificate.max(issued);
+        }
     }
 
     fn has_calendar(&self) -> bool {
@@ -204,8 +226,8 @@ impl Gate {
     fn note_signed(&mut self, issued: Date) {
         if self.has_calendar() && issued > self.date + CLOCK_SLACK {
             self.calendar.allow_up_to(issued);
-        } else {
-            self.date = self.date.max(issued);
+        } else if self.certified || self.version < LedgerVersion::V2 {
+            self.leap_to(self.date.max(issued));
         }
     }
 
@@ -234,7 +256,7 @@ impl Gate {
         }
     }
 
-    /// What has been revoked stays so, and a grace gets no longer.
+    /// What has been revoked stays so. A grace gets no longer, and from version 2 on no shorter either.
     fn leap_to(&mut self, date: Date) {
         if date < self.date {
             self.milestones = self.milestones.map(|it| it.min(date));
@@ -242,7 +264,13 @@ impl Gate {
             Arc::make_mut(&mut self.revoked)
                 .values_mut()
                 .for_each(|it| it.since = it.since.min(links));
-            self.grace.iter_mut().for_each(|it| it.until = it.until.min(date + CERTIFICATE_GRACE));
+        }
+        if let Some(Grace { until, .. }) = &mut self.grace {
+            *until = match Duration::from_millis(until.0.saturating_sub(self.date.0)) {
+                _ if self.version < LedgerVersion::V2 => (*until).min(date + CERTIFICATE_GRACE),
+                Duration::ZERO => (*until).min(date),
+                left => date + left,
+            };
         }
         self.date = date;
     }
@@ -355,6 +383,19 @@ mod tests {
         assert!(gate.is_dated_ahead(day(102), Some(day(100))));
         for (issued, clock) in [(101, 100), (101, 99), (465, 465), (465, 0)] {
             assert!(!gate.is_dated_ahead(day(issued), Some(day(clock))), "{issued} on {clock}");
+        }
+    }
+
+    #[test]
+    fn a_grace_lasts_for_a_day_of_rounds_however_the_date_jumps() {
+        let owner = Identity::from_secret([9; 32]);
+        let mut gate = Gate::new(&World { round_ms: 3_600_000, ..World::new(owner.id()) });
+        gate.follow(LedgerVersion::V2);
+        gate.close(Date(0), [PLAYER].into_iter());
+        for hour in 0..30 {
+            assert_eq!(gate.admits(PLAYER, None).is_ok(), hour < 24, "after {hour} hours");
+            gate.pass_round();
+            gate.leap_to(Date(0) + CERTIFICATE_GRACE * (hour % 3 * 100));
         }
     }
 

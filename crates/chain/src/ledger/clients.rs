@@ -70,13 +70,18 @@ impl Ledger {
     fn counts(&mut self, event: &ClientEvent, new: &mut BTreeSet<Name>) -> bool {
         let &ClientEvent { client, terms: Terms { key, follows, from, .. }, .. } = event;
         let own = name(client, key);
-        self.admits(event).is_ok()
+        let counts = self.admits(event).is_ok()
             && from <= self.head + 1
             && !new.contains(&own)
             && self.clients.receipt(client, key).is_none()
-            && (follows.is_some_and(|it| new.contains(&name(client, it))) || self.is_in_turn(event))
+            && (follows.is_some_and(|it| new.contains(&name(client, it)))
+                || self.is_in_turn(event))
             && self.clients.charge(client, event.bytes.len() as u64, self.limits.usage())
-            && new.insert(own)
+            && new.insert(own);
+        if let Some(certificate) = event.certificate.filter(|_| counts) {
+            self.gate.note_certificate(certificate.validity.issued);
+        }
+        counts
     }
 
     /// Remembers the keys of a block's events, of which the `carried` ones are clients'.

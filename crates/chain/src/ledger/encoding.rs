@@ -67,6 +67,8 @@ layout! {
         succession, council_since, checkpoints;
     V1: amendment, trusteeship, last_event;
     inside: succession.hub_lot, succession.is_amended, gate.grace;
+    V2: ;
+    inside: gate.latest_certificate;
 }
 
 impl Ledger {

@@ -11,8 +11,10 @@ impl LedgerVersion {
     pub const V0: Self = Self(0);
     /// The first that a ledger names.
     pub const V1: Self = Self(1);
+    /// In it no one clock can move the world's date by over a day.
+    pub const V2: Self = Self(2);
     /// The last that this release knows. New worlds are founded in it.
-    pub const NEWEST: Self = Self::V1;
+    pub const NEWEST: Self = Self::V2;
     /// Stands in for a later release in tests. In it, joins and leaves take positions in every world.
     #[cfg(feature = "lab")]
     pub const NEXT: Self = Self(Self::NEWEST.0 + 1);

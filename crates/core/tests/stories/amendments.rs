@@ -1,9 +1,9 @@
 //! The owner changes a running world's settings, and bans from one that needs no certificates.
 
-use murmuration_core::wire::Change;
+use murmuration_core::wire::{Change, Line};
 use murmuration_core::{
-    Amendment, Barred, CERTIFICATE_GRACE, Date, MAX_PAYLOAD_BYTES, OwnerCommand, Phase, Rejected,
-    Revocation, Settings,
+    Amendment, Barred, CERTIFICATE_GRACE, Date, LedgerVersion, MAX_PAYLOAD_BYTES, OwnerCommand,
+    Phase, Rejected, Revocation, Settings,
 };
 
 use crate::owner::{OWNER, certify, enact, members};
@@ -119,15 +119,33 @@ fn an_open_world_comes_to_need_certificates_and_its_members_have_a_day_to_get_th
     assert_eq!([3, stranger].map(|it| village.phase(it)), [Phase::Live, Phase::Joining]);
     village.cut_power(stranger);
 
-    // A day has passed, and this certificate lets the world's date follow.
+    // The world has stood still for a day, and this certificate lets its date follow.
     let tomorrow = Date(1_200_000) + CERTIFICATE_GRACE;
     (0..4).for_each(|index| village.with(index, |peer, _| peer.set_date(tomorrow)));
     start_certified(&mut village, 2, 1200 + CERTIFICATE_GRACE.as_secs());
     village.run(10.0);
+    assert!((0..4).all(|it| village.accepts(it, "within a day of world time")));
+}
+
+/// Rounds of ten seconds make that day quick to play.
+#[test]
+fn a_member_that_has_no_certificate_after_that_day_is_dismissed() {
+    let mut village = Village::founded((LedgerVersion::NEWEST, Line::Weak), 4, 0, |it| {
+        it.world.round_ms = 10_000;
+        (0..3).for_each(|index| certify(it, index, 1000, 3 * CERTIFICATE_GRACE));
+    });
+    village.run(600.0);
+    let change = OwnerCommand::Amend(signed(&mut village, OWNER, |it| it.certified = true));
+    enact(&mut village, 0, &change).unwrap();
+    village.run(CERTIFICATE_GRACE.as_secs_f64() - 60.0);
+    assert_eq!(members(&mut village, 0), 4);
+    village.run(1600.0);
     assert_eq!(members(&mut village, 0), 3);
     let gate = village.with(1, |peer, _| peer.gate());
     assert_eq!(gate.allows_link(identity(3).id(), None), Err(Barred::Uncertified));
-    assert!((0..3).all(|it| village.accepts(it, "certified")));
+    (0..3).for_each(|it| _ = village.publish(it, "certified").unwrap());
+    village.run(60.0);
+    assert_eq!(village.story(0), ["certified"; 3]);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod clients;
 mod costs;
 mod council;
 mod crowds;
+mod dates;
 mod desyncs;
 mod disks;
 mod drafts;

@@ -27,7 +27,7 @@ pub fn certify(village: &mut Village, index: usize, issued_s: u64, life: Duratio
 }
 
 /// A village whose certificates were all issued at second 1,000, and last this long.
-fn certified(lives: &[Duration]) -> Village {
+pub fn certified(lives: &[Duration]) -> Village {
     let mut village = Village::of(0);
     village.world.certified = true;
     for (index, &life) in lives.iter().enumerate() {
@@ -38,7 +38,7 @@ fn certified(lives: &[Duration]) -> Village {
     village
 }
 
-fn standing(village: &mut Village, index: usize) -> Result<(), Barred> {
+pub fn standing(village: &mut Village, index: usize) -> Result<(), Barred> {
     let certificate = village.certificates[&index];
     village.with(0, |peer, _| peer.gate().admits(certificate.player, Some(&certificate)))
 }
@@ -454,7 +454,7 @@ fn a_certificate_that_was_signed_on_a_clock_far_ahead_expires_no_others() {
     assert_eq!(standing(&mut village, 1), Ok(()));
 }
 
-const NEXT_YEAR_S: u64 = 1000 + 365 * 24 * 3600;
+pub const NEXT_YEAR_S: u64 = 1000 + 365 * 24 * 3600;
 
 #[test]
 fn nor_does_such_a_renewal_revocation_or_recovery() {
@@ -510,7 +510,7 @@ fn a_newcomer_whose_certificate_is_hours_ahead_of_the_world_is_told_nothing_of_c
     assert_eq!(village.phase(2), Phase::Live);
 }
 
-fn set_clock(village: &mut Village, index: usize, today_s: u64) {
+pub fn set_clock(village: &mut Village, index: usize, today_s: u64) {
     village.with(index, |peer, _| peer.set_date(Date(today_s * 1000)));
 }
 

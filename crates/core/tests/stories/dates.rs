@@ -1,0 +1,89 @@
+//! Bans and the world's date, where a clock is wrong or the world has stood still.
+
+use std::time::Duration;
+
+use murmuration_core::{Amendment, Date, OwnerCommand, Revocation};
+
+use crate::owner::{NEXT_YEAR_S, OWNER, certify, enact, members, set_clock, standing};
+use crate::updates::pass_a_checkpoint;
+use crate::village::{Village, identity};
+
+const TODAY_S: u64 = 1000;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn ban(village: &Village, player: usize, issued_s: u64) -> OwnerCommand {
+    let (owner, player) = (identity(OWNER), identity(player).id());
+    OwnerCommand::Revoke(Revocation::sign(&village.world, &owner, player, Date(issued_s * 1000)))
+}
+
+fn require_certificates(village: &mut Village, issued_s: u64) {
+    let mut settings = village.with(0, |peer, _| peer.settings());
+    (settings.revision, settings.certified) = (settings.revision + 1, true);
+    let signed = Amendment::sign(&village.world, &identity(OWNER), settings, Date(issued_s * 1000));
+    enact(village, 0, &OwnerCommand::Amend(signed)).unwrap();
+    village.run(3.0);
+}
+
+/// Three seats in a world that needs no certificates, of which the first few have them.
+fn open_world(certified: usize) -> Village {
+    Village::with_settings(3, |it| {
+        (0..certified).for_each(|index| certify(it, index, TODAY_S, 90 * DAY))
+    })
+}
+
+#[test]
+fn one_wrong_clock_expires_no_certificate_as_a_world_comes_to_need_them_or_before() {
+    for occasion in ["the change", "a ban", "a guest's certificate"] {
+        let mut village = open_world(3);
+        set_clock(&mut village, 0, NEXT_YEAR_S);
+        match occasion {
+            "the change" => require_certificates(&mut village, NEXT_YEAR_S),
+            "a ban" => {
+                let command = ban(&village, 99, NEXT_YEAR_S);
+                enact(&mut village, 0, &command).unwrap();
+            }
+            _ => {
+                certify(&mut village, 3, NEXT_YEAR_S, DAY);
+                village.followers.insert(3);
+                village.add(0);
+                village.settle();
+            }
+        }
+        village.run(20.0);
+        set_clock(&mut village, 0, TODAY_S);
+        require_certificates(&mut village, TODAY_S + 2 * DAY.as_secs() / 3);
+        assert_eq!([0, 1, 2].map(|it| standing(&mut village, it)), [Ok(()); 3], "{occasion}");
+        village.run(20.0);
+        assert!((0..3).all(|it| village.accepts(it, "still here")), "{occasion}");
+    }
+}
+
+#[test]
+fn a_world_that_comes_to_need_certificates_takes_the_date_that_most_seats_have() {
+    let mut village = open_world(0);
+    certify(&mut village, 0, NEXT_YEAR_S, DAY);
+    certify(&mut village, 9, TODAY_S, 90 * DAY);
+    village.kill(0);
+    village.start(0, 1);
+    (0..3).for_each(|index| set_clock(&mut village, index, NEXT_YEAR_S));
+    village.settle();
+    require_certificates(&mut village, NEXT_YEAR_S);
+    village.run(30.0);
+    assert!(standing(&mut village, 9).is_err());
+    assert_eq!(members(&mut village, 0), 3);
+}
+
+#[test]
+fn a_break_takes_nothing_from_the_day_in_which_members_may_get_certificates() {
+    let (mut village, later_s) = (open_world(1), TODAY_S + 3 * DAY.as_secs());
+    require_certificates(&mut village, TODAY_S);
+    pass_a_checkpoint(&mut village);
+    certify(&mut village, 1, later_s, DAY);
+    certify(&mut village, 9, TODAY_S, 2 * DAY);
+    village.kill(1);
+    village.start(1, 0);
+    (0..3).for_each(|index| set_clock(&mut village, index, later_s));
+    village.run(60.0);
+    assert!(standing(&mut village, 9).is_err(), "the date has followed");
+    assert!(village.accepts(2, "with no certificate yet"));
+}
